@@ -1,0 +1,135 @@
+package dev.varve.model;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.util.Base64;
+import java.util.Date;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what a caller wrote, in Java, EDN or JSON, as a value of some type. Nothing is rounded. */
+public final class Coercion {
+  /** The most digits, and the largest exponent, of a decimal or a big integer. */
+  public static final int MAX_DIGITS = 1024;
+
+  private Coercion() {}
+
+  /**
+   * Converts to the class that stands for the type, or throws an invalid error that says why not. A
+   * ref must already be an id, and a tuple's slots are left to the caller.
+   */
+  public static Object to(ValueType type, @Nullable Object given) {
+    try {
+      Object value = given == null ? null : convert(type, given);
+      if (value != null) {
+        return value;
+      }
+    } catch (IllegalArgumentException | ArithmeticException | URISyntaxException e) {
+      throw new VarveException(ErrorCode.INVALID, mismatch(type, given), e);
+    }
+    throw VarveException.invalid(mismatch(type, given));
+  }
+
+  /** Writes a value for an error message, shortened if it is long. */
+  public static String describe(@Nullable Object value) {
+    String text = value instanceof String ? "\"" + value + "\"" : String.valueOf(value);
+    return text.length() > 80 ? text.substring(0, 77) + "..." : text;
+  }
+
+  private static String mismatch(ValueType type, @Nullable Object given) {
+    return describe(given) + " is not of type " + type.label();
+  }
+
+  private static @Nullable Object convert(ValueType type, Object given) throws URISyntaxException {
+    return switch (type) {
+      case STRING -> given instanceof String ? given : null;
+      case BOOLEAN -> given instanceof Boolean ? given : null;
+      case TUPLE -> given instanceof List ? given : null;
+      case KEYWORD ->
+          given instanceof String text ? Keyword.of(text) : given instanceof Keyword ? given : null;
+      case SYMBOL ->
+          given instanceof String text
+              ? new Symbol(Keyword.of(text).text())
+              : given instanceof Symbol ? given : null;
+      case URI ->
+          given instanceof String text ? new URI(text) : given instanceof URI ? given : null;
+      case LONG, REF -> given instanceof Long ? given : exactLong(whole(given));
+      case BIGINT -> whole(given);
+      case BIGDEC -> decimal(given);
+      case DOUBLE -> given instanceof Number number ? finite(number.doubleValue() + 0.0) : null;
+      case FLOAT -> given instanceof Number number ? finite(number.floatValue() + 0.0f) : null;
+      case UUID -> given instanceof String text ? uuid(text) : given instanceof UUID ? given : null;
+      case INSTANT -> inMicros(instant(given));
+      case BYTES ->
+          switch (given) {
+            case Bytes bytes -> bytes;
+            case byte[] array -> Bytes.copyOf(array);
+            case String text -> Bytes.copyOf(Base64.getDecoder().decode(text));
+            default -> null;
+          };
+    };
+  }
+
+  private static @Nullable Long exactLong(@Nullable BigInteger number) {
+    return number == null ? null : number.longValueExact();
+  }
+
+  private static @Nullable BigInteger whole(Object given) {
+    BigDecimal decimal = decimal(given);
+    return decimal == null ? null : decimal.toBigIntegerExact();
+  }
+
+  private static @Nullable BigDecimal decimal(Object given) {
+    BigDecimal decimal =
+        switch (given) {
+          case BigDecimal exact -> exact;
+          case Long number -> BigDecimal.valueOf(number);
+          case Integer number -> BigDecimal.valueOf(number);
+          case BigInteger number -> new BigDecimal(number);
+          case String text when text.length() <= 2 * MAX_DIGITS -> new BigDecimal(text);
+          default -> null;
+        };
+    if (decimal != null
+        && (decimal.precision() > MAX_DIGITS || Math.abs((long) decimal.scale()) > MAX_DIGITS)) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, describe(given) + " has more than " + MAX_DIGITS + " digits");
+    }
+    return decimal;
+  }
+
+  private static @Nullable Number finite(Number number) {
+    return Double.isFinite(number.doubleValue()) ? number : null;
+  }
+
+  /** The JDK also accepts short groups, such as 1-2-3-4-5. */
+  private static @Nullable UUID uuid(String text) {
+    UUID uuid = UUID.fromString(text);
+    return uuid.toString().equalsIgnoreCase(text) ? uuid : null;
+  }
+
+  @SuppressWarnings("JavaUtilDate") // Programs written for Datomic pass dates.
+  private static @Nullable Instant instant(Object given) {
+    return switch (given) {
+      case Instant instant -> instant;
+      case String text -> Instants.parse(text);
+      case OffsetDateTime time -> time.toInstant();
+      case ZonedDateTime time -> time.toInstant();
+      case Date date -> Instant.ofEpochMilli(date.getTime());
+      default -> null;
+    };
+  }
+
+  private static @Nullable Instant inMicros(@Nullable Instant instant) {
+    if (instant != null && !Instants.ofMicros(Instants.toMicros(instant)).equals(instant)) {
+      throw VarveException.invalid(
+          instant + " is finer than the microseconds that an instant keeps");
+    }
+    return instant;
+  }
+}

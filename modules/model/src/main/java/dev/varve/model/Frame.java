@@ -1,0 +1,189 @@
+package dev.varve.model;
+
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.ValueCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transaction as the log stores it, the feed sends it and novelty keeps it. These bytes are
+ * also its leaf in the Merkle tree, so they are never rewritten.
+ *
+ * <pre>
+ * frame   = version:u8 t:varint instant:i64 digest:i64 count:varint datom* tempids
+ * datom   = (e - previous e):varint (a * 2 + added):varint value
+ * tempids = count:varint (name:string e:varint)*
+ * </pre>
+ *
+ * <p>Datoms are in EAVT history order, so the facts about the transaction come last. The digest of
+ * the request and the tempids let a retry be recognised and given the first reply.
+ */
+public final class Frame {
+  private static final int VERSION = 1;
+
+  private final byte[] bytes;
+  private final long t;
+  private final long instantMicros;
+  private final long requestDigest;
+  private final int datomCount;
+  private final int datomsOffset;
+
+  /** Reads the header of an encoded frame. Keeps the array, which must not change afterwards. */
+  public Frame(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int version = in.readByte();
+    if (version != VERSION) {
+      throw VarveException.corrupt(
+          "a transaction has format " + version + ", and this release reads " + VERSION);
+    }
+    this.bytes = bytes;
+    this.t = in.readVarLong();
+    this.instantMicros = in.readLong();
+    this.requestDigest = in.readLong();
+    this.datomCount = in.readLength();
+    this.datomsOffset = in.position();
+  }
+
+  /** Encodes a transaction. The datoms may be in any order, and include the transaction's own. */
+  public static Frame of(
+      long t,
+      long instantMicros,
+      List<Datom> datoms,
+      Map<String, Long> tempids,
+      long requestDigest) {
+    Datom[] sorted = datoms.toArray(new Datom[0]);
+    Arrays.sort(sorted, Index.EAVT.historyOrder());
+    ByteWriter out = new ByteWriter(64 + 24 * sorted.length);
+    out.writeByte(VERSION).writeVarLong(t).writeLong(instantMicros).writeLong(requestDigest);
+    out.writeVarLong(sorted.length);
+    long e = 0;
+    for (Datom datom : sorted) {
+      out.writeVarLong(datom.e() - e).writeVarLong(datom.a() * 2L + (datom.added() ? 1 : 0));
+      ValueCodec.write(out, datom.v());
+      e = datom.e();
+    }
+    out.writeVarLong(tempids.size());
+    new TreeMap<>(tempids).forEach((name, id) -> out.writeString(name).writeVarLong(id));
+    return new Frame(out.toArray());
+  }
+
+  public long t() {
+    return t;
+  }
+
+  public long instantMicros() {
+    return instantMicros;
+  }
+
+  public long requestDigest() {
+    return requestDigest;
+  }
+
+  public int datomCount() {
+    return datomCount;
+  }
+
+  /** Returns the encoded frame itself, not a copy. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public Cursor cursor() {
+    return new Cursor();
+  }
+
+  public List<Datom> datoms() {
+    List<Datom> datoms = new ArrayList<>(datomCount);
+    for (Cursor cursor = cursor(); cursor.next(); ) {
+      datoms.add(cursor.datom());
+    }
+    return datoms;
+  }
+
+  public Map<String, Long> tempids() {
+    Cursor cursor = cursor();
+    while (cursor.next()) {
+      // The tempids follow the last datom.
+    }
+    Map<String, Long> tempids = new LinkedHashMap<>();
+    for (int left = cursor.in.readLength(); left > 0; left--) {
+      tempids.put(cursor.in.readString(), cursor.in.readVarLong());
+    }
+    return tempids;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Frame that && Arrays.equals(bytes, that.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return "Frame[t=" + t + ", " + datomCount + " datoms]";
+  }
+
+  /** Walks the datoms without building objects. */
+  public final class Cursor {
+    private final ByteReader in = new ByteReader(bytes, datomsOffset, bytes.length);
+    private int left = datomCount;
+    private long e;
+    private int attributeAndAdded;
+    private int valueStart;
+
+    private Cursor() {}
+
+    /** Moves to the next datom, and returns false if there is none. */
+    public boolean next() {
+      if (left == 0) {
+        return false;
+      }
+      left--;
+      e += in.readVarLong();
+      attributeAndAdded = in.readVarInt();
+      valueStart = in.position();
+      ValueCodec.skip(in);
+      return true;
+    }
+
+    public long e() {
+      return e;
+    }
+
+    public int a() {
+      return attributeAndAdded >>> 1;
+    }
+
+    public boolean added() {
+      return (attributeAndAdded & 1) != 0;
+    }
+
+    /** Returns where the encoded value starts in the frame's bytes. */
+    public int valueStart() {
+      return valueStart;
+    }
+
+    /** Returns where the encoded value ends in the frame's bytes. */
+    public int valueEnd() {
+      return in.position();
+    }
+
+    public Object value() {
+      return ValueCodec.read(new ByteReader(bytes, valueStart, in.position()));
+    }
+
+    public Datom datom() {
+      return new Datom(e, a(), value(), t, added());
+    }
+  }
+}

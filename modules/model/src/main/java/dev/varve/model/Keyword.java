@@ -1,0 +1,44 @@
+package dev.varve.model;
+
+/**
+ * A name such as {@code :claim/number}.
+ *
+ * @param text the name without its colon
+ */
+public record Keyword(String text) implements Comparable<Keyword> {
+  /** Returns the keyword for a name written with or without its colon. */
+  public static Keyword of(String name) {
+    String text = name.startsWith(":") ? name.substring(1) : name;
+    if (text.isEmpty() || text.charAt(0) == ':' || text.charAt(0) == '/' || text.endsWith("/")) {
+      throw VarveException.invalid(
+          "\"" + name + "\" is not a keyword: write it as name or namespace/name");
+    }
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (!Character.isLetterOrDigit(c) && "/.*+!-_?$%&=<>:#".indexOf(c) < 0) {
+        throw VarveException.invalid("\"" + name + "\" is not a keyword: it contains '" + c + "'");
+      }
+    }
+    return new Keyword(text);
+  }
+
+  /** Returns the part before the slash, or the empty string. */
+  public String namespace() {
+    return text.substring(0, Math.max(0, text.indexOf('/')));
+  }
+
+  /** Returns the part after the slash. */
+  public String name() {
+    return text.substring(text.indexOf('/') + 1);
+  }
+
+  @Override
+  public int compareTo(Keyword other) {
+    return Values.compareText(text, other.text);
+  }
+
+  @Override
+  public String toString() {
+    return ":" + text;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.varve.model;
+
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** A failure with a code that callers act on and a message that names the cause and the place. */
+public sealed class VarveException extends RuntimeException permits ConflictException {
+  private final ErrorCode code;
+
+  public VarveException(ErrorCode code, String message) {
+    this(code, message, null);
+  }
+
+  public VarveException(ErrorCode code, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.code = code;
+  }
+
+  public static VarveException invalid(String message) {
+    return new VarveException(ErrorCode.INVALID, message);
+  }
+
+  public static VarveException corrupt(String message) {
+    return new VarveException(ErrorCode.CORRUPT, message);
+  }
+
+  /** Unwraps what a future reports. Anything unforeseen becomes {@link ErrorCode#INTERNAL}. */
+  public static VarveException from(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (cause != null
+        && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
+      return from(cause);
+    }
+    return failure instanceof VarveException known
+        ? known
+        : new VarveException(ErrorCode.INTERNAL, failure.toString(), failure);
+  }
+
+  public ErrorCode code() {
+    return code;
+  }
+
+  @Override
+  public String getMessage() {
+    return Objects.requireNonNull(super.getMessage());
+  }
+}

@@ -1,0 +1,116 @@
+package dev.varve.model.codec;
+
+import dev.varve.model.VarveException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Reads what {@link ByteWriter} wrote, from part of an array. */
+public final class ByteReader {
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  public ByteReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public ByteReader(byte[] bytes, int start, int end) {
+    if (start < 0 || start > end || end > bytes.length) {
+      throw VarveException.corrupt(
+          "bytes " + start + " to " + end + " lie outside a record of " + bytes.length);
+    }
+    this.bytes = bytes;
+    this.position = start;
+    this.end = end;
+  }
+
+  /** Reads an unsigned byte. */
+  public int readByte() {
+    return bytes[skip(1)] & 0xFF;
+  }
+
+  public int readInt() {
+    return (int) ByteWriter.INTS.get(bytes, skip(4));
+  }
+
+  public long readLong() {
+    return (long) ByteWriter.LONGS.get(bytes, skip(8));
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      byte next = bytes[skip(1)];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw VarveException.corrupt("a varint runs past ten bytes");
+  }
+
+  /** Reads an unsigned varint that must fit an int. */
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value >>> 31 != 0) {
+      throw VarveException.corrupt(value + " stands where a small number belongs");
+    }
+    return (int) value;
+  }
+
+  /** Reads a count of things that each take at least one of the remaining bytes. */
+  public int readLength() {
+    int length = readVarInt();
+    if (length > remaining()) {
+      throw endsEarly(length);
+    }
+    return length;
+  }
+
+  public long readSigned() {
+    long zigzag = readVarLong();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  public byte[] readRaw(int length) {
+    int start = skip(length);
+    return Arrays.copyOfRange(bytes, start, position);
+  }
+
+  public byte[] readBytes() {
+    return readRaw(readVarInt());
+  }
+
+  public String readString() {
+    int length = readVarInt();
+    return new String(bytes, skip(length), length, StandardCharsets.UTF_8);
+  }
+
+  /** Moves past some bytes, and returns where they start in the array. */
+  public int skip(int length) {
+    if (length < 0 || length > end - position) {
+      throw endsEarly(length);
+    }
+    position += length;
+    return position - length;
+  }
+
+  /** Returns the array that is being read. */
+  public byte[] buffer() {
+    return bytes;
+  }
+
+  /** Returns the offset of the next byte in the array. */
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+
+  private VarveException endsEarly(int wanted) {
+    return VarveException.corrupt(
+        "a record ends early: " + wanted + " bytes wanted, " + remaining() + " left");
+  }
+}
