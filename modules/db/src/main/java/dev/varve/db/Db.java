@@ -1,0 +1,90 @@
+package dev.varve.db;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.runtime.Unit;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The database as of one transaction. Immutable and thread-safe. A method blocks while it fetches
+ * what is not cached.
+ */
+public interface Db {
+  long t();
+
+  /** Returns the schema as of t. */
+  Schema schema();
+
+  /** Returns the database as of an earlier transaction, or this one. */
+  Db asOf(long earlierT);
+
+  /** Returns the database as it would be after the next transaction, which nobody else sees. */
+  Db with(Frame frame);
+
+  /**
+   * Resolves an attribute's name, written as a keyword or a string, or its id. Names given after t
+   * count, so that today's pattern works on any date.
+   *
+   * @return the attribute as of t, or null if it was created later and so reads as absent
+   * @throws dev.varve.model.VarveException invalid, if it is unknown today too
+   */
+  @Nullable Attribute attribute(Object name);
+
+  /**
+   * Resolves an id, an ident or a lookup ref as of t. An id is returned as it is.
+   *
+   * @return {@link dev.varve.model.Ids#NONE} if the ident or the lookup ref finds nothing
+   */
+  long resolve(Object entity);
+
+  /**
+   * Reads what a caller wrote as a value of an attribute, resolving refs, in tuples too.
+   *
+   * @return null if it refers to an entity that does not exist as of t
+   * @throws dev.varve.model.VarveException invalid, if it cannot be of the attribute's type
+   */
+  @Nullable Object coerce(Attribute attribute, Object given);
+
+  /** Returns the holder of a unique value, or {@link dev.varve.model.Ids#NONE}. */
+  long lookup(int a, Object v);
+
+  /** Returns the datoms that hold for an entity, by attribute and value. */
+  List<Datom> facts(long e);
+
+  /** Returns the datoms that hold for an entity's attribute, by value. */
+  List<Datom> facts(long e, int a);
+
+  /** Streams the datoms that hold, in the order that the index's name spells. */
+  Iterator<Datom> scan(Scan scan);
+
+  /** Streams every assertion and retraction in ({@code afterT}, t], in history order. */
+  Iterator<Datom> history(Scan scan, long afterT);
+
+  /** Estimates, without fetching, how many datoms a scan walks through. */
+  long estimate(Scan scan);
+
+  /**
+   * Fetches together what these short scans need, so that reading them afterwards finds it cached:
+   * entities, single values and the refs to an entity. Does not block, and the future is already
+   * complete if nothing was missing.
+   */
+  CompletableFuture<Unit> prefetch(List<Scan> scans);
+
+  /**
+   * Finds the last transaction up to t whose instant is at or before this one, or 0. Does not
+   * block.
+   */
+  CompletableFuture<Long> tAt(long instantMicros);
+
+  /** Returns the lowest family above every one that has ever had a datom. For the newest t only. */
+  long nextFamily();
+
+  /** Returns the lowest member above every one of a family that has ever had a datom. */
+  int nextMember(long family);
+}

@@ -1,0 +1,5 @@
+/** The database value: runs plus novelty, cut at t. */
+@NullMarked
+package dev.varve.db;
+
+import org.jspecify.annotations.NullMarked;

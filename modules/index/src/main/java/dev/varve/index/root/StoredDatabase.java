@@ -1,0 +1,20 @@
+package dev.varve.index.root;
+
+import dev.varve.index.run.Runs;
+import dev.varve.model.Batch;
+import java.util.concurrent.CompletableFuture;
+
+/** What storage holds of a database, for a reader. Needs no writer and no quorum. Thread-safe. */
+public interface StoredDatabase {
+  /** A root with its runs open. */
+  record Opened(Root root, Runs runs) {}
+
+  /**
+   * Opens the newest root that can be found, never one older than before. Runs that were already
+   * open cost nothing. Fails with {@code NOT_READY} if the database has not been created.
+   */
+  CompletableFuture<Opened> newest();
+
+  /** Reads committed transactions as {@link dev.varve.storage.LogTail#read} does, sealed or not. */
+  CompletableFuture<Batch> log(long afterT, int maxBytes);
+}

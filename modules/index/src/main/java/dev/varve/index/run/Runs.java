@@ -1,0 +1,68 @@
+package dev.varve.index.run;
+
+import dev.varve.model.Datom;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Open runs that tile (0, {@link #indexedT}], read as one. Immutable and thread-safe.
+ *
+ * <p>Each read names the stretch of time that it wants, ({@code afterT}, {@code upToT}], touches
+ * only the runs that overlap it, and returns only datoms inside it, in {@link
+ * dev.varve.model.Index#historyOrder history order}. A read fails with {@code GONE} if one of the
+ * runs has been collected: make it again on a newer root.
+ */
+public interface Runs {
+  long indexedT();
+
+  /** Returns the schema as of {@link #indexedT}. */
+  Schema schema();
+
+  /** Returns the highest family that has a datom, or 0. */
+  long lastFamily();
+
+  /** Tells, from memory, whether a family may have datoms in the runs that overlap this stretch. */
+  boolean mayHoldFamily(long family, long afterT, long upToT);
+
+  /**
+   * Fetches several short scans together, in one round trip once the filters are loaded: families,
+   * transactions' entities, unique values, the refs to an entity.
+   *
+   * @param maxDatoms a scan that holds more than this is given up, and reported as incomplete
+   * @return a result for each read, in order
+   */
+  CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms);
+
+  /**
+   * Streams a scan of any length, reading ahead. The iterator blocks. An AVET scan works on any
+   * attribute, though slowly in runs that were written before it was indexed.
+   */
+  Iterator<Datom> scan(Read read);
+
+  /**
+   * Fetches the last datom of an entity's attribute up to t, as a list of one or none, with one
+   * seek a run however many revisions there were.
+   */
+  CompletableFuture<List<Datom>> last(long e, int a, long upToT);
+
+  /** Fetches the last indexed transaction at or before an instant, or 0 if there is none. */
+  CompletableFuture<Long> tAt(long instantMicros);
+
+  /** Estimates, from memory, how many datoms a read returns. */
+  long estimate(Read read);
+
+  /**
+   * A scan over a stretch of time.
+   *
+   * @param netOnly whether an assertion and its retraction, both inside the stretch, may be left
+   *     out together. That is right for a reader who wants only what holds at {@code upToT} or
+   *     later
+   */
+  record Read(Scan scan, long afterT, long upToT, boolean netOnly) {}
+
+  /** The datoms of one read. If it is not complete, there are none. */
+  record Fetched(List<Datom> datoms, boolean complete) {}
+}

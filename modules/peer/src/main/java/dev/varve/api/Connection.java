@@ -1,0 +1,81 @@
+package dev.varve.api;
+
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A peer: one application's link to one database, with its caches. Thread-safe, and meant to live
+ * as long as the application. Failures are {@link dev.varve.model.VarveException}s.
+ */
+public interface Connection extends AutoCloseable {
+  /** Returns the identity of the database. */
+  DatabaseInfo info();
+
+  /** Returns the database at this peer's newest basis, without waiting. */
+  Database db();
+
+  /**
+   * Returns the database at a basis, waiting for this peer to reach it.
+   *
+   * @throws dev.varve.model.VarveException {@code NOT_READY} if the basis was not reached or its
+   *     date was not settled in time, {@code UNAVAILABLE} if it needs a writer and none answered,
+   *     {@code LOST_HISTORY} if it lies past a restore
+   */
+  Database db(Basis basis);
+
+  /**
+   * Commits a transaction. One without a key gets a fresh one, and is sent again across a failover
+   * until time is up. When the future succeeds the transaction is saved, and {@link #db()} on this
+   * connection includes it. Callbacks on the future must not block.
+   *
+   * <p>After {@code UNKNOWN_OUTCOME} the transaction may have been saved: send it again with its
+   * key. After any other failure this call saved nothing.
+   *
+   * @param onBehalfOf the client that this process authenticated, recorded as part of the author
+   */
+  CompletableFuture<TxResult> transactAsync(
+      TxRequest request, @Nullable String onBehalfOf, Duration timeout);
+
+  /** As {@link #transactAsync(TxRequest, String, Duration)}, with the default timeout. */
+  default CompletableFuture<TxResult> transactAsync(TxRequest request) {
+    return transactAsync(request, null, Basis.DEFAULT_TIMEOUT);
+  }
+
+  /**
+   * Commits a transaction and waits for it. See {@link #transactAsync(TxRequest, String,
+   * Duration)}.
+   */
+  TxResult transact(TxRequest request);
+
+  /** Commits operations written as Java lists and maps. */
+  default TxResult transact(List<?> data) {
+    return transact(TxRequest.of(data));
+  }
+
+  /** Commits operations written as EDN. */
+  TxResult transact(String edn);
+
+  /**
+   * Streams the transactions from one number to another, both included, up to this peer's newest
+   * basis. The iterator blocks while it fetches.
+   */
+  Iterable<Transaction> log(long fromT, long toT);
+
+  /**
+   * Gives a listener every transaction after t, once each and in order, on a thread of its own,
+   * until the subscription is closed or the listener throws. A slow listener holds up nobody else.
+   */
+  Subscription subscribe(long afterT, Consumer<Transaction> listener);
+
+  /** Returns how far this peer has got. */
+  PeerStatus status();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,66 @@
+package dev.varve.api;
+
+import dev.varve.model.Index;
+import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The database as of one transaction: an immutable value that gives the same answers on every peer,
+ * forever. Thread-safe. A method blocks while it fetches what is not cached.
+ *
+ * <p>An entity is given as an id, an ident (a keyword, or a string that starts with a colon) or a
+ * lookup ref: a list of a unique attribute and its value. An attribute is a keyword or a string.
+ */
+public interface Database {
+  /** Returns the last transaction that this value includes. */
+  long t();
+
+  /** Returns the attributes and idents as of {@link #t}. */
+  Schema schema();
+
+  /** Returns the database as of a transaction. One beyond this value is invalid. */
+  Database asOf(long t);
+
+  /** Returns the database as of an instant. One that this value has not settled is not ready. */
+  Database asOf(Instant instant);
+
+  /** Returns a view whose {@link #datoms} are every assertion and retraction. It cannot pull. */
+  Database history();
+
+  /** Returns a view with only the facts added after a transaction. */
+  Database since(long t);
+
+  /**
+   * Reads an entity as a tree of maps and lists.
+   *
+   * @param pattern Datomic's pull grammar, as EDN text or as lists and maps
+   * @return null if the entity has no facts
+   */
+  @Nullable Map<Keyword, Object> pull(Object pattern, Object entity);
+
+  /** Pulls several entities, fetching them together. */
+  List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities);
+
+  /** Returns an entity, or null if it has no facts. */
+  @Nullable Entity entity(Object entity);
+
+  /** Streams an index, narrowed by its leading components in the order that its name spells. */
+  Iterable<Fact> datoms(Index index, Object... components);
+
+  /**
+   * Streams an attribute's facts by value, from {@code start} up to but not including {@code end}.
+   */
+  Iterable<Fact> indexRange(Object attribute, @Nullable Object start, @Nullable Object end);
+
+  /** Lists who changed what in an entity, up to {@link #t}. */
+  HistoryRequest.Page history(HistoryRequest request);
+
+  /**
+   * Returns the net change in an entity and its components between an earlier value and this one.
+   */
+  List<Change> diff(Object entity, Database earlier);
+}

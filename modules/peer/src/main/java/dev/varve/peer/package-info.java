@@ -1,0 +1,5 @@
+/** The library that applications embed. */
+@NullMarked
+package dev.varve.peer;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Datalog. */
+@NullMarked
+package dev.varve.query;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,67 @@
+package dev.varve.runtime;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A directory tree, with paths such as {@code log/0001}. Every call may block.
+ *
+ * <p>After a power loss a file holds what was synced and any part of what was not. Creating,
+ * renaming and deleting last only once the directory is synced.
+ */
+public interface Disk {
+  /** An open file. Several threads may use it at once. */
+  interface OpenFile extends AutoCloseable {
+    long size() throws IOException;
+
+    /** Reads exactly so many bytes, or throws {@link java.io.EOFException}. */
+    byte[] read(long position, int length) throws IOException;
+
+    void write(long position, byte[] bytes, int offset, int length) throws IOException;
+
+    void truncate(long size) throws IOException;
+
+    /** Makes the content and the size durable. After a failure, unsynced writes may be lost. */
+    void sync() throws IOException;
+
+    @Override
+    void close();
+  }
+
+  /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
+  OpenFile open(String path) throws IOException;
+
+  /** Creates an empty file, replacing any of that name. Missing directories are made durably. */
+  OpenFile create(String path) throws IOException;
+
+  /** Returns the names in a directory, sorted. A missing directory is empty. */
+  List<String> list(String directory) throws IOException;
+
+  /** Renames atomically, replacing any file of the new name. */
+  void rename(String from, String to) throws IOException;
+
+  /** Deletes a file if it exists. Those who have it open can still read it. */
+  void delete(String path) throws IOException;
+
+  /** Makes a directory's entries durable. The top directory is the empty string. */
+  void syncDirectory(String directory) throws IOException;
+
+  /** Returns a whole file, or throws {@link java.nio.file.NoSuchFileException}. */
+  default byte[] readAll(String path) throws IOException {
+    try (OpenFile file = open(path)) {
+      return file.read(0, Math.toIntExact(file.size()));
+    }
+  }
+
+  /**
+   * Writes a whole file durably, through a {@code .tmp} file, so a crash leaves the old or the new.
+   */
+  default void replace(String path, byte[] content) throws IOException {
+    try (OpenFile file = create(path + ".tmp")) {
+      file.write(0, content, 0, content.length);
+      file.sync();
+    }
+    rename(path + ".tmp", path);
+    syncDirectory(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+  }
+}

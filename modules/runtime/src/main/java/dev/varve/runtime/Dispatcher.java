@@ -1,0 +1,109 @@
+package dev.varve.runtime;
+
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.Codec;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The serving half of every {@link Network}: checks the caller, runs the handler, encodes the
+ * outcome.
+ */
+public final class Dispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+
+  private record Failure(
+      ErrorCode code, String message, ConflictException.@Nullable Detail conflict) {}
+
+  private record Route<Q, R>(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
+    CompletableFuture<byte[]> run(Network.Caller caller, byte[] request) {
+      if (!rpc.callers().contains(caller.role())) {
+        throw new VarveException(
+            ErrorCode.FORBIDDEN, "a " + caller.role().label() + " may not call " + rpc.name());
+      }
+      return handler
+          .handle(caller, rpc.request().decode(request))
+          .thenApply(reply -> {
+            ByteWriter out = new ByteWriter();
+            rpc.reply().write(out.writeByte(OK), reply);
+            if (out.size() > Network.MAX_MESSAGE) {
+              throw new VarveException(
+                  ErrorCode.TOO_LARGE,
+                  "the reply to " + rpc.name() + " would take " + out.size() + " bytes");
+            }
+            return out.toArray();
+          });
+    }
+  }
+
+  private static final int OK = 0;
+  private static final int FAILED = 1;
+  private static final Codec<Failure> FAILURE = Codec.of(Failure.class);
+
+  private final String node;
+  private final Map<String, Route<?, ?>> routes = new ConcurrentHashMap<>();
+
+  public Dispatcher(String node) {
+    this.node = node;
+  }
+
+  public <Q, R> void serve(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
+    routes.put(rpc.name(), new Route<>(rpc, handler));
+  }
+
+  /** Returns the encoded outcome of a request. The future never fails. */
+  public CompletableFuture<byte[]> dispatch(Network.Caller caller, String rpc, byte[] request) {
+    try {
+      Route<?, ?> route = routes.get(rpc);
+      if (route == null) {
+        throw new VarveException(ErrorCode.UNAVAILABLE, node + " is not serving " + rpc);
+      }
+      return route.run(caller, request).exceptionally(failure -> encode(rpc, failure));
+    } catch (RuntimeException e) {
+      return CompletableFuture.completedFuture(encode(rpc, e));
+    }
+  }
+
+  /** Completes a caller's future with an outcome that {@link #dispatch} encoded. */
+  public static <R> void complete(CompletableFuture<R> call, Rpc<?, R> rpc, byte[] outcome) {
+    try {
+      ByteReader in = new ByteReader(outcome);
+      if (in.readByte() == OK) {
+        call.complete(rpc.reply().read(in));
+        return;
+      }
+      Failure failure = FAILURE.read(in);
+      call.completeExceptionally(
+          failure.conflict() == null
+              ? new VarveException(failure.code(), failure.message())
+              : new ConflictException(failure.message(), failure.conflict()));
+    } catch (RuntimeException e) {
+      call.completeExceptionally(
+          new VarveException(
+              ErrorCode.UNKNOWN_OUTCOME, "the reply to " + rpc.name() + " does not parse", e));
+    }
+  }
+
+  private static byte[] encode(String rpc, Throwable thrown) {
+    VarveException e = VarveException.from(thrown);
+    if (e.code() == ErrorCode.INTERNAL) {
+      LOG.error("{} failed", rpc, e);
+    }
+    ByteWriter out = new ByteWriter().writeByte(FAILED);
+    FAILURE.write(
+        out,
+        new Failure(
+            e.code(),
+            e.getMessage(),
+            e instanceof ConflictException conflict ? conflict.detail() : null));
+    return out.toArray();
+  }
+}

@@ -1,0 +1,90 @@
+package dev.varve.runtime;
+
+import dev.varve.model.VarveException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything that one node may ask of the world: time, chance, threads, network and disk.
+ *
+ * <p>Protocol code uses nothing else, so a simulation can run it from a seed. That takes four
+ * rules:
+ *
+ * <ul>
+ *   <li>Block only in {@link #await} or in a {@link Disk} call, and never with a lock held.
+ *   <li>Block only in a spawned task, a loop or the application's own thread. Handlers, timers and
+ *       the callbacks of futures run on shared threads and must return at once.
+ *   <li>Start no thread and read no clock directly. That rules out {@code orTimeout} and the {@code
+ *       Async} methods of futures without an executor.
+ *   <li>Let no behaviour depend on an order that varies between runs: that of {@code Set.of},
+ *       {@code Map.of}, or a hash table keyed by enums or identity.
+ * </ul>
+ */
+public interface Host extends AutoCloseable {
+  /** Returns the name of this node. */
+  String name();
+
+  /** Returns a monotonic time, which means something only within this process. */
+  long nowNs();
+
+  /** Returns the wall clock, which may jump either way. */
+  long wallMicros();
+
+  /** Returns a generator that any thread may use. */
+  RandomGenerator random();
+
+  /** Returns how many tasks can usefully compute at once. */
+  int cores();
+
+  /** Returns an executor that runs tasks one at a time, in order, on a thread of its own. */
+  Loop newLoop(String name);
+
+  /** Runs a task that may block, on a cheap thread of its own. */
+  <T> CompletableFuture<T> spawn(Callable<T> task);
+
+  /** Runs a long computation that may block, on a thread that the system can preempt. */
+  <T> CompletableFuture<T> spawnHeavy(String name, Callable<T> task);
+
+  /** Runs an action after a delay. The action must not block. */
+  Timer schedule(Duration delay, Runnable action);
+
+  /**
+   * Waits for a future.
+   *
+   * @throws dev.varve.model.VarveException if the future failed
+   */
+  <T> T await(CompletableFuture<T> future);
+
+  Network network();
+
+  /** Returns the node's data directory. Only storage nodes have one. */
+  Disk disk();
+
+  Metrics metrics();
+
+  /** Stops every loop, task, timer and connection of this node. */
+  @Override
+  void close();
+
+  /** Returns a future that completes after a delay. */
+  default CompletableFuture<Unit> delay(Duration delay) {
+    CompletableFuture<Unit> done = new CompletableFuture<>();
+    schedule(delay, () -> done.complete(Unit.UNIT));
+    return done;
+  }
+
+  /** Returns a future that follows another, or fails with the given error once time is up. */
+  default <T> CompletableFuture<T> within(
+      Duration limit, CompletableFuture<T> future, Supplier<VarveException> late) {
+    if (future.isDone()) {
+      return future;
+    }
+    CompletableFuture<T> limited = future.copy();
+    Timer timer = schedule(limit, () -> limited.completeExceptionally(late.get()));
+    limited.whenComplete((_, _) -> timer.cancel());
+    return limited;
+  }
+}

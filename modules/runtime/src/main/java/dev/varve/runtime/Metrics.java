@@ -1,0 +1,93 @@
+package dev.varve.runtime;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
+
+/**
+ * One node's figures. Names get the prefix {@code varve_}. Asking for a name again returns the same
+ * figure, so a part that is rebuilt keeps its counts.
+ */
+public final class Metrics {
+  private static final String PREFIX = "varve_";
+
+  private record Described<T>(String help, T figure) {}
+
+  private final Map<String, Described<LongAdder>> counters = new ConcurrentHashMap<>();
+  private final Map<String, Described<DoubleSupplier>> gauges = new ConcurrentHashMap<>();
+  private final Map<String, Histogram> timers = new ConcurrentHashMap<>();
+
+  /** Returns a count that only rises. It is exported with the suffix {@code _total}. */
+  public LongAdder counter(String name, String help) {
+    return counters.computeIfAbsent(name, _ -> new Described<>(help, new LongAdder())).figure();
+  }
+
+  /** Exports a value that is read when asked for. A later call replaces the source. */
+  public void gauge(String name, String help, DoubleSupplier value) {
+    gauges.put(name, new Described<>(help, value));
+  }
+
+  /**
+   * Returns a recorder of nanoseconds. It is exported as a histogram with the suffix {@code
+   * _seconds}.
+   */
+  public LongConsumer timer(String name, String help) {
+    Histogram histogram =
+        timers.computeIfAbsent(
+            name,
+            _ ->
+                Histogram.builder()
+                    .name(PREFIX + name + "_seconds")
+                    .help(help)
+                    .classicOnly()
+                    .withoutExemplars()
+                    .classicExponentialUpperBounds(0.000125, 2, 17)
+                    .build());
+    return nanos -> histogram.observe(nanos / 1e9);
+  }
+
+  /** Returns every counter and gauge, by name. */
+  public Map<String, Double> values() {
+    Map<String, Double> values = new TreeMap<>();
+    counters.forEach((name, counter) -> values.put(name, counter.figure().doubleValue()));
+    gauges.forEach((name, gauge) -> values.put(name, gauge.figure().getAsDouble()));
+    return values;
+  }
+
+  /** Returns everything in Prometheus's text format. */
+  public String scrape() {
+    PrometheusRegistry registry = new PrometheusRegistry();
+    counters.forEach((name, counter) ->
+        CounterWithCallback.builder()
+            .name(PREFIX + name + "_total")
+            .help(counter.help())
+            .callback(out -> out.call(counter.figure().doubleValue()))
+            .register(registry));
+    gauges.forEach((name, gauge) ->
+        GaugeWithCallback.builder()
+            .name(PREFIX + name)
+            .help(gauge.help())
+            .callback(out -> out.call(gauge.figure().getAsDouble()))
+            .register(registry));
+    timers.values().forEach(registry::register);
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString(StandardCharsets.UTF_8);
+  }
+}

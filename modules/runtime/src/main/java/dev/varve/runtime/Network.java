@@ -1,0 +1,34 @@
+package dev.varve.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Requests and replies between authenticated nodes of one database.
+ *
+ * <p>A request is delivered at most once, possibly long after its caller gave up. Requests from one
+ * thread to one address usually arrive in order, but nothing may rely on that for safety.
+ */
+public interface Network {
+  /** The largest request or reply, in bytes. */
+  int MAX_MESSAGE = 96 << 20;
+
+  /** Who made a call, as its credentials say. */
+  record Caller(String name, Role role) {}
+
+  /** Answers one kind of call. It runs on a network thread, so it must not block. */
+  interface Handler<Q, R> {
+    CompletableFuture<R> handle(Caller caller, Q request);
+  }
+
+  /**
+   * Makes a call. It fails with {@code UNAVAILABLE} if the request certainly reached no handler,
+   * with {@code UNKNOWN_OUTCOME} if it may have and no reply came in time, and otherwise with
+   * whatever {@link dev.varve.model.VarveException} the handler raised. Callbacks run on a network
+   * thread.
+   */
+  <Q, R> CompletableFuture<R> call(Address to, Rpc<Q, R> rpc, Q request, Duration timeout);
+
+  /** Starts answering a kind of call, at this node's address. */
+  <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler);
+}

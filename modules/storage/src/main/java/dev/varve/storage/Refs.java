@@ -1,0 +1,17 @@
+package dev.varve.storage;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Small named values with linearizable reads and compare-and-set. */
+public interface Refs extends RefReader {
+  /** Returns the newest committed value. */
+  CompletableFuture<Ref> read(String name);
+
+  /**
+   * Sets a ref if its version is still the one expected, making it the next version.
+   *
+   * @return false if the ref has another version and this call changed nothing. After a failure,
+   *     the change may or may not have been made
+   */
+  CompletableFuture<Boolean> compareAndSet(String name, long expectedVersion, byte[] bytes);
+}

@@ -1,0 +1,17 @@
+package dev.varve.storage;
+
+/**
+ * The name of a segment, which is never reused.
+ *
+ * @param job the piece of work that wrote it
+ * @param part tells the job's segments apart
+ * @param shard segments with the same shard live on the same nodes
+ */
+public record SegmentId(Job job, int part, long shard) {
+  /**
+   * One flush, compaction or seal. Its segments are collected together.
+   *
+   * @param epoch the epoch of the indexer that ran it
+   */
+  public record Job(long epoch, long number) {}
+}

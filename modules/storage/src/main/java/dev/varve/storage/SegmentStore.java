@@ -1,0 +1,25 @@
+package dev.varve.storage;
+
+import dev.varve.runtime.Unit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Segments, as the indexer uses them. It cannot check epochs, so names are never reused. */
+public interface SegmentStore extends SegmentReader {
+  /**
+   * Stores a segment of a few MB on all its nodes. Completes once two have synced it, or the only
+   * one. Repair makes up the rest. Storing the same blocks again is harmless.
+   *
+   * @param blocks in key order, numbered from 0
+   */
+  CompletableFuture<Unit> put(SegmentId id, List<Block> blocks);
+
+  /** Tells whether every node that should hold these segments has a synced copy of each. */
+  CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids);
+
+  /** Returns the jobs that have a segment on any node that answers. */
+  CompletableFuture<List<SegmentId.Job>> jobs();
+
+  /** Deletes these jobs' segments from every node that answers. They must have been tombstoned. */
+  CompletableFuture<Unit> delete(List<SegmentId.Job> jobs);
+}
