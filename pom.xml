@@ -12,6 +12,7 @@
     <module>modules/runtime</module>
     <module>testing/simhost</module>
     <module>modules/storage</module>
+    <module>testing/memstore</module>
     <module>modules/quorum</module>
     <module>modules/segments</module>
     <module>modules/index</module>
@@ -71,6 +72,11 @@
       <dependency>
         <groupId>dev.varve</groupId>
         <artifactId>varve-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.varve</groupId>
+        <artifactId>varve-memstore</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -27,5 +27,10 @@
       <artifactId>varve-simhost</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.varve</groupId>
+      <artifactId>varve-memstore</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -24,5 +24,10 @@
       <artifactId>varve-tx</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.varve</groupId>
+      <artifactId>varve-memstore</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,31 @@
+package dev.varve.memstore;
+
+import dev.varve.storage.Refs;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Refs in a map. */
+public final class MemoryRefs implements Refs {
+  private final Map<String, Ref> refs = new HashMap<>();
+
+  @Override
+  public CompletableFuture<Ref> peek(String name) {
+    return read(name);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Ref> read(String name) {
+    return CompletableFuture.completedFuture(refs.getOrDefault(name, Ref.ABSENT));
+  }
+
+  @Override
+  public synchronized CompletableFuture<Boolean> compareAndSet(
+      String name, long expectedVersion, byte[] bytes) {
+    boolean current = refs.getOrDefault(name, Ref.ABSENT).version() == expectedVersion;
+    if (current) {
+      refs.put(name, new Ref(expectedVersion + 1, bytes.clone()));
+    }
+    return CompletableFuture.completedFuture(current);
+  }
+}
