@@ -1,0 +1,114 @@
+package dev.varve.model.text;
+
+import dev.varve.model.Bytes;
+import dev.varve.model.Instants;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
+import dev.varve.model.TempId;
+import dev.varve.model.VarveException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes EDN as plain data.
+ *
+ * <p>Scalars are null, {@link Boolean}, {@link String}, {@link Keyword}, {@link Symbol}, {@link
+ * Long}, {@link BigInteger}, {@link BigDecimal} and {@link Double}. The tags are {@code #inst}
+ * ({@link Instant}), {@code #uuid}, {@code #db/id} ({@link TempId}), {@code #bytes} (base64, {@link
+ * Bytes}) and {@code #uri}. A vector is a {@link List} and a list is an {@link EdnList}. Sets and
+ * maps keep the order in which they were written.
+ *
+ * <p>Malformed text is an invalid error that names the line and the column.
+ */
+public final class Edn {
+  private Edn() {}
+
+  /** Reads a text that holds exactly one form, which is not {@code nil}. */
+  public static Object parse(String text) {
+    return new EdnReader(text).only();
+  }
+
+  /** Reads every form of a text. None may be {@code nil}. */
+  public static List<Object> parseAll(String text) {
+    return new EdnReader(text).all();
+  }
+
+  /** Writes data on one line, so that {@link #parse} reads it back. */
+  public static String print(@Nullable Object data) {
+    StringBuilder out = new StringBuilder();
+    print(out, data);
+    return out.toString();
+  }
+
+  private static void print(StringBuilder out, @Nullable Object data) {
+    switch (data) {
+      case null -> out.append("nil");
+      case String text -> quote(out, text);
+      case Keyword _, Symbol _, Long _, Integer _, Boolean _, Double _, Float _ -> out.append(data);
+      case BigDecimal number -> out.append(number).append('M');
+      case BigInteger number -> out.append(number).append('N');
+      case Instant instant -> quote(out.append("#inst "), Instants.format(instant));
+      case UUID uuid -> quote(out.append("#uuid "), uuid.toString());
+      case Bytes bytes -> quote(out.append("#bytes "), bytes.toString());
+      case URI uri -> quote(out.append("#uri "), uri.toString());
+      case TempId id ->
+          out.append("#db/id [:")
+              .append(id.partition())
+              .append(id.number() == 0 ? "" : " " + id.number())
+              .append(']');
+      case EdnList items -> printAll(out, "(", items, ')');
+      case Set<?> items -> printAll(out, "#{", items, '}');
+      case Iterable<?> items -> printAll(out, "[", items, ']');
+      case Map<?, ?> map -> {
+        String separator = "";
+        out.append('{');
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+          print(out.append(separator), entry.getKey());
+          print(out.append(' '), entry.getValue());
+          separator = ", ";
+        }
+        out.append('}');
+      }
+      default -> throw VarveException.invalid("EDN has no form for " + data.getClass().getName());
+    }
+  }
+
+  private static void printAll(StringBuilder out, String open, Iterable<?> items, char close) {
+    String separator = "";
+    out.append(open);
+    for (Object item : items) {
+      print(out.append(separator), item);
+      separator = " ";
+    }
+    out.append(close);
+  }
+
+  private static void quote(StringBuilder out, String text) {
+    out.append('"');
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      switch (c) {
+        case '"', '\\' -> out.append('\\').append(c);
+        case '\n' -> out.append("\\n");
+        case '\r' -> out.append("\\r");
+        case '\t' -> out.append("\\t");
+        default -> {
+          if (c < ' ') {
+            out.append("\\u").append(HexFormat.of().toHexDigits(c));
+          } else {
+            out.append(c);
+          }
+        }
+      }
+    }
+    out.append('"');
+  }
+}

@@ -1,0 +1,284 @@
+package dev.varve.model.text;
+
+import dev.varve.model.Coercion;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
+import dev.varve.model.TempId;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ValueCodec;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import us.bpsm.edn.EdnException;
+import us.bpsm.edn.Tag;
+import us.bpsm.edn.parser.Parseable;
+import us.bpsm.edn.parser.Scanner;
+import us.bpsm.edn.parser.Scanners;
+import us.bpsm.edn.parser.Token;
+
+/**
+ * Builds data from edn-java's tokens. That library's own parser knows no positions and recurses
+ * without bound, through tags and discards as well as brackets.
+ */
+final class EdnReader {
+  /** RFC 3339, of which EDN lets everything after the year be left out. */
+  private static final DateTimeFormatter INST =
+      new DateTimeFormatterBuilder()
+          .appendPattern("uuuu[-MM[-dd['T'HH[:mm[:ss")
+          .optionalStart()
+          .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
+          .optionalEnd()
+          .optionalEnd()
+          .optionalEnd()
+          .optionalEnd()
+          .optionalEnd()
+          .optionalEnd()
+          .appendPattern("[XXX]")
+          .parseDefaulting(ChronoField.MONTH_OF_YEAR, 1)
+          .parseDefaulting(ChronoField.DAY_OF_MONTH, 1)
+          .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
+          .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
+  private final class Cursor implements Parseable {
+    @Override
+    public int read() {
+      return ++position > text.length() ? END_OF_INPUT : text.charAt(position - 1);
+    }
+
+    @Override
+    public void unread(int c) {
+      position--;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final Scanner scanner = Scanners.newScanner();
+  private final Cursor cursor = new Cursor();
+  private final String text;
+  private int position;
+  private int tokenStart;
+
+  EdnReader(String text) {
+    this.text = text;
+  }
+
+  Object only() {
+    Object form = topLevel(token(0));
+    if (token(0) != Token.END_OF_INPUT) {
+      throw invalid(tokenStart, "there is more text after the form has ended");
+    }
+    return form;
+  }
+
+  List<Object> all() {
+    List<Object> forms = new ArrayList<>();
+    for (Object token = token(0); token != Token.END_OF_INPUT; token = token(0)) {
+      forms.add(topLevel(token));
+    }
+    return forms;
+  }
+
+  private Object topLevel(Object token) {
+    Object form = form(token, 0);
+    if (form == null) {
+      throw invalid(tokenStart, "nil stands where data belongs");
+    }
+    return form;
+  }
+
+  /** Returns the next token that is not discarded. */
+  private Object token(int depth) {
+    if (depth > ValueCodec.MAX_DEPTH) {
+      throw error(
+          ErrorCode.TOO_LARGE, position, "nested more than " + ValueCodec.MAX_DEPTH + " deep");
+    }
+    while (true) {
+      skipBlank();
+      tokenStart = position;
+      checkNumberLength();
+      Object token;
+      try {
+        token = scanner.nextToken(cursor);
+      } catch (EdnException | IllegalArgumentException e) {
+        throw invalid(tokenStart, String.valueOf(e.getMessage()));
+      } catch (AssertionError e) {
+        // With assertions on, this is how the scanner refuses some malformed symbols.
+        throw invalid(tokenStart, "malformed name");
+      }
+      if (token != Token.DISCARD) {
+        return token;
+      }
+      form(token(depth + 1), depth + 1);
+    }
+  }
+
+  private void skipBlank() {
+    for (boolean comment = false; position < text.length(); position++) {
+      char c = text.charAt(position);
+      comment = c == ';' || (comment && c != '\n' && c != '\r');
+      if (!comment && c > ' ' && c != ',') {
+        return;
+      }
+    }
+  }
+
+  /** Reading a number takes time quadratic in its length. */
+  private void checkNumberLength() {
+    int end = position;
+    while (end < text.length() && "0123456789+-.eE".indexOf(text.charAt(end)) >= 0) {
+      end++;
+    }
+    if (end - position > 2 * Coercion.MAX_DIGITS) {
+      throw error(
+          ErrorCode.TOO_LARGE,
+          position,
+          "a number has more than " + Coercion.MAX_DIGITS + " digits");
+    }
+  }
+
+  private @Nullable Object form(Object token, int depth) {
+    int start = tokenStart;
+    return switch (token) {
+      case Token.NIL -> null;
+      case Token.BEGIN_VECTOR -> items(Token.END_VECTOR, depth);
+      case Token.BEGIN_LIST -> new EdnList(items(Token.END_LIST, depth));
+      case Token.BEGIN_MAP -> map(null, depth);
+      case Token.BEGIN_SET -> {
+        Set<@Nullable Object> set = new LinkedHashSet<>();
+        for (Object item : items(Token.END_MAP_OR_SET, depth)) {
+          if (!set.add(item)) {
+            throw invalid(start, "the set has " + Coercion.describe(item) + " twice");
+          }
+        }
+        yield set;
+      }
+      case Token.DEFAULT_NAMESPACE_FOLLOWS -> {
+        if (token(depth) instanceof us.bpsm.edn.Symbol name && token(depth) == Token.BEGIN_MAP) {
+          yield map(name.toString(), depth);
+        }
+        throw invalid(start, "#: is followed by a namespace and a map");
+      }
+      case Token.END_OF_INPUT -> throw invalid(start, "the text ends where a form belongs");
+      case Token _ -> throw invalid(start, "unexpected " + text.charAt(start));
+      case Tag tag -> {
+        Object body = form(token(depth + 1), depth + 1);
+        yield at(start, () -> tagged(tag.toString(), body));
+      }
+      case us.bpsm.edn.Keyword keyword -> at(start, () -> Keyword.of(keyword.toString()));
+      case us.bpsm.edn.Symbol symbol -> new Symbol(symbol.toString());
+      case Character _ -> throw invalid(start, "a character is not a value: write a string");
+      case Double number when number.isInfinite() ->
+          throw invalid(start, "the number is too large for a double");
+      default -> token;
+    };
+  }
+
+  private List<@Nullable Object> items(Token end, int depth) {
+    int start = tokenStart;
+    List<@Nullable Object> items = new ArrayList<>();
+    for (Object token = token(depth + 1); token != end; token = token(depth + 1)) {
+      if (token == Token.END_OF_INPUT) {
+        throw invalid(start, "this bracket is never closed");
+      }
+      items.add(form(token, depth + 1));
+    }
+    return items;
+  }
+
+  private Map<Object, @Nullable Object> map(@Nullable String namespace, int depth) {
+    int start = tokenStart;
+    List<@Nullable Object> items = items(Token.END_MAP_OR_SET, depth);
+    if (items.size() % 2 != 0) {
+      throw invalid(start, "the map has a key with no value");
+    }
+    Map<Object, @Nullable Object> map = new LinkedHashMap<>();
+    for (int i = 0; i < items.size(); i += 2) {
+      Object key = items.get(i);
+      if (key == null) {
+        throw invalid(start, "the map has nil as a key");
+      }
+      if (namespace != null && key instanceof Keyword keyword) {
+        key =
+            switch (keyword.namespace()) {
+              case "" -> new Keyword(namespace + "/" + keyword.name());
+              case "_" -> new Keyword(keyword.name());
+              default -> keyword;
+            };
+      }
+      if (map.containsKey(key)) {
+        throw invalid(start, "the map has the key " + Coercion.describe(key) + " twice");
+      }
+      map.put(key, items.get(i + 1));
+    }
+    return map;
+  }
+
+  private static Object tagged(String tag, @Nullable Object body) {
+    return switch (tag) {
+      case "#inst" -> Coercion.to(ValueType.INSTANT, inst(body));
+      case "#uuid" -> Coercion.to(ValueType.UUID, body);
+      case "#bytes" -> Coercion.to(ValueType.BYTES, body);
+      case "#uri" -> Coercion.to(ValueType.URI, body);
+      case "#db/id" -> tempId(body);
+      default -> throw VarveException.invalid("unknown tag " + tag);
+    };
+  }
+
+  private static Instant inst(@Nullable Object body) {
+    try {
+      return INST.parse((String) Coercion.to(ValueType.STRING, body), Instant::from);
+    } catch (DateTimeException e) {
+      throw new VarveException(
+          ErrorCode.INVALID, Coercion.describe(body) + " is not an RFC 3339 instant", e);
+    }
+  }
+
+  private static TempId tempId(@Nullable Object body) {
+    if (body instanceof List<?> parts && !parts.isEmpty() && parts.get(0) instanceof Keyword part) {
+      if (parts.size() == 1) {
+        return new TempId(part.text(), 0);
+      }
+      if (parts.size() == 2 && parts.get(1) instanceof Long number && number < 0) {
+        return new TempId(part.text(), number);
+      }
+    }
+    throw VarveException.invalid("#db/id takes [partition] or [partition negative-number]");
+  }
+
+  private Object at(int start, Supplier<Object> conversion) {
+    try {
+      return conversion.get();
+    } catch (VarveException e) {
+      throw error(e.code(), start, e.getMessage());
+    }
+  }
+
+  private VarveException invalid(int offset, String problem) {
+    return error(ErrorCode.INVALID, offset, problem);
+  }
+
+  private VarveException error(ErrorCode code, int offset, String problem) {
+    String before = text.substring(0, Math.min(offset, text.length()));
+    long line = 1 + before.chars().filter(c -> c == '\n').count();
+    int column = before.length() - before.lastIndexOf('\n');
+    return new VarveException(code, "EDN at line " + line + ", column " + column + ": " + problem);
+  }
+}

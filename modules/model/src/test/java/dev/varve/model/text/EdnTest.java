@@ -1,0 +1,113 @@
+package dev.varve.model.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
+import dev.varve.model.TempId;
+import dev.varve.model.VarveException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EdnTest {
+  @Test
+  void readsPlainData() {
+    assertThat(Edn.parse("[:a/b ?x 1 2N 1.50M 0.5 \"\\u00e9\" nil true #db/id[:db.part/user -3]]"))
+        .isEqualTo(
+            Arrays.asList(
+                new Keyword("a/b"),
+                new Symbol("?x"),
+                1L,
+                BigInteger.TWO,
+                new BigDecimal("1.50"),
+                0.5,
+                "é",
+                null,
+                true,
+                new TempId("db.part/user", -3)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[:find (pull ?e [*]) . :in $ % [?x ...] :where [(>= ?a -1)] [_ :a/_b ?e] [(/ 4 2) ?q]]",
+        "{:z 1, :a #{3 1 2}, :m nil}",
+        "[#inst \"1500-03-01T09:30:00.000001Z\" #bytes \"AQI=\" #uri \"urn:a\" #db/id [:db.part/tx]]",
+        "[#uuid \"00000000-0000-0000-0000-00000000000a\" 1E+3M 1.0E-9 9223372036854775808N]",
+        "\"a\\\"b\\\\c\\n\\u0001\""
+      })
+  void printsWhatItRead(String text) {
+    assertThat(Edn.print(Edn.parse(text))).isEqualTo(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          '#inst "2020"' | #inst "2020-01-01T00:00:00.000Z"
+          '#inst "2020-02-03"' | #inst "2020-02-03T00:00:00.000Z"
+          '#inst "2020-02-03T04:05"' | #inst "2020-02-03T04:05:00.000Z"
+          '#inst "2020-02-03T04:05:06.7-01:00"' | #inst "2020-02-03T05:05:06.700Z"
+          '#:a{:b 1 :c/d 2 :_/e 3}' | {:a/b 1, :c/d 2, :e 3}
+          [1 #_ #_ 2 3 4 #_5] ; six           | [1 4]
+          """)
+  void readsShortForms(String text, String printed) {
+    assertThat(Edn.print(Edn.parse(text))).isEqualTo(printed);
+  }
+
+  @Test
+  void namesThePlaceOfAnError() {
+    Map.of(
+            "[1\n  {:a 1 :a 2}]", "line 2, column 3: the map has the key :a twice",
+            "[1] 2", "line 1, column 5: there is more text",
+            "[1 (2", "line 1, column 4: this bracket is never closed",
+            "[1)", "line 1, column 3: unexpected )",
+            "", "line 1, column 1: the text ends",
+            " \"abc", "line 1, column 2",
+            "#foo 1", "unknown tag #foo",
+            "#inst \"2021-02-30\"", "is not an RFC 3339 instant",
+            "#inst \"2021-02-03T00:00:00.0000001Z\"", "finer than the microseconds",
+            "{:a}", "a key with no value")
+        .forEach((text, message) ->
+            assertThatThrownBy(() -> Edn.parse(text)).hasMessageContaining(message));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[", "#_", "#inst ", "#:a{", "9"})
+  void boundsDepthAndDigits(String piece) {
+    assertThatThrownBy(() -> Edn.parse(piece.repeat(100_000)))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
+  }
+
+  @Test
+  void anyTextIsReadOrRefused() {
+    Random random = new Random(1);
+    String alphabet = "[](){}#_:\\\"/ ;.-+1eMNau'^\n";
+    for (int i = 0; i < 50_000; i++) {
+      StringBuilder text = new StringBuilder();
+      random
+          .ints(random.nextInt(7), 0, alphabet.length())
+          .forEach(c -> text.append(alphabet.charAt(c)));
+      List<Object> forms;
+      try {
+        forms = Edn.parseAll(text.toString());
+      } catch (VarveException e) {
+        assertThat(e).hasMessageStartingWith("EDN at line");
+        continue;
+      }
+      assertThat(Edn.parse(Edn.print(forms))).as("%s", text).isEqualTo(forms);
+    }
+  }
+}
