@@ -147,8 +147,8 @@ public final class ValueCodec {
     }
     return switch (tag) {
       case NULL -> null;
-      case FALSE -> Boolean.FALSE;
-      case TRUE -> Boolean.TRUE;
+      case FALSE -> false;
+      case TRUE -> true;
       case LONG -> Long.valueOf(in.readSigned());
       case STRING -> in.readString();
       case KEYWORD -> new Keyword(in.readString());
