@@ -1,0 +1,79 @@
+package dev.varve.oracle.load;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The right answers to the standard load's Datalog reads. Those that span claims take the version
+ * of each claim at the basis: from the {@link Schedule} for the imported past, and from the record
+ * of acknowledged writes after that.
+ */
+public final class Reports {
+  public static final int PAGE = 20;
+
+  private final Schedule schedule;
+  private final People people;
+  private final Stories stories;
+
+  Reports(Schedule schedule, People people, Stories stories) {
+    this.schedule = schedule;
+    this.people = people;
+    this.stories = stories;
+  }
+
+  /**
+   * A basis, as the versions of all claims.
+   *
+   * @param allTicks a number of ticks that are all included
+   * @param anyTicks a number of ticks beyond which none is included
+   */
+  public record Versions(long allTicks, long anyTicks, ToIntFunction<Claim> of) {}
+
+  /** Returns the versions after exactly the first ticks. */
+  public Versions after(long ticks) {
+    return new Versions(ticks, ticks, claim -> schedule.version(claim, ticks));
+  }
+
+  /** Returns the first page of the numbers of an adjuster's open claims, in their order as text. */
+  public List<String> worklist(int adjuster, Versions versions) {
+    return people
+        .ranksOf(adjuster)
+        .boxed()
+        .flatMap(rank ->
+            IntStream.range(
+                    Math.max(0, schedule.opened(rank, versions.allTicks()) - 1),
+                    schedule.opened(rank, versions.anyTicks()))
+                .mapToObj(generation -> new Claim(rank, generation)))
+        .filter(claim -> {
+          int version = versions.of().applyAsInt(claim);
+          return version > 0 && version < schedule.closingVersion(claim);
+        })
+        .map(Claim::number)
+        .sorted()
+        .limit(PAGE)
+        .toList();
+  }
+
+  /** Returns the numbers of all claims that name a party, in their order as text. */
+  public List<String> claimsOf(int party, Versions versions) {
+    return people.claimsOf(party, schedule, versions.anyTicks()).stream()
+        .filter(claim -> versions.of().applyAsInt(claim) > 0)
+        .map(Claim::number)
+        .sorted()
+        .toList();
+  }
+
+  /** Sums the {@code amount} of a claim's components of one kind: reserve or payment. */
+  public BigDecimal total(Claim claim, int version, String kind) {
+    BigDecimal total = BigDecimal.ZERO;
+    if (stories.view(claim, version).get("claim/" + kind + "s") instanceof List<?> parts) {
+      for (Object part : parts) {
+        total = total.add((BigDecimal) ((Map<?, ?>) part).get(kind + "/amount"));
+      }
+    }
+    return total;
+  }
+}
