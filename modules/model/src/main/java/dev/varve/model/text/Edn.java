@@ -93,18 +93,20 @@ public final class Edn {
 
   private static void quote(StringBuilder out, String text) {
     out.append('"');
-    for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
+    for (int i = 0; i < text.length(); ) {
+      int c = text.codePointAt(i);
+      i += Character.charCount(c);
       switch (c) {
-        case '"', '\\' -> out.append('\\').append(c);
+        case '"', '\\' -> out.append('\\').append((char) c);
         case '\n' -> out.append("\\n");
         case '\r' -> out.append("\\r");
         case '\t' -> out.append("\\t");
         default -> {
-          if (c < ' ') {
-            out.append("\\u").append(HexFormat.of().toHexDigits(c));
+          // UTF-8 has no form for half a surrogate pair.
+          if (c < ' ' || Character.getType(c) == Character.SURROGATE) {
+            out.append("\\u").append(HexFormat.of().toHexDigits((char) c));
           } else {
-            out.append(c);
+            out.appendCodePoint(c);
           }
         }
       }

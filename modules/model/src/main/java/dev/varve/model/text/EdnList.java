@@ -1,5 +1,6 @@
 package dev.varve.model.text;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.RandomAccess;
  * A list that was written in parentheses, such as a call in a query. It equals any other list with
  * the same items.
  */
-public final class EdnList extends java.util.AbstractList<Object> implements RandomAccess {
+public final class EdnList extends AbstractList<Object> implements RandomAccess {
   private final List<Object> items;
 
   /** Copies the items, which may include nulls. */

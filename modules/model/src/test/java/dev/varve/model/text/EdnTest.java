@@ -44,7 +44,7 @@ class EdnTest {
         "{:z 1, :a #{3 1 2}, :m nil}",
         "[#inst \"1500-03-01T09:30:00.000001Z\" #bytes \"AQI=\" #uri \"urn:a\" #db/id [:db.part/tx]]",
         "[#uuid \"00000000-0000-0000-0000-00000000000a\" 1E+3M 1.0E-9 9223372036854775808N]",
-        "\"a\\\"b\\\\c\\n\\u0001\""
+        "\"a\\\"b\\\\c\\n\\u0001 \\ud83d 😀\""
       })
   void printsWhatItRead(String text) {
     assertThat(Edn.print(Edn.parse(text))).isEqualTo(text);
