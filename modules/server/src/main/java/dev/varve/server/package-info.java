@@ -1,4 +1,12 @@
-/** The HTTP interface. */
+/**
+ * The HTTP interface.
+ *
+ * <p>{@link dev.varve.server.Server} listens. An {@code Exchange} reads one connection's requests
+ * on a network thread, one at a time, and refuses what it can from the head alone. {@code Calls}
+ * then runs each on a virtual thread and encodes the reply straight into network buffers. The calls
+ * themselves are the table in {@code Api}: a new one is a line there, a method, and an entry in
+ * {@code docs/openapi.yaml}.
+ */
 @NullMarked
 package dev.varve.server;
 

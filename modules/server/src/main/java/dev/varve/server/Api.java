@@ -1,0 +1,227 @@
+package dev.varve.server;
+
+import dev.varve.api.Change;
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.api.Fact;
+import dev.varve.api.HistoryRequest;
+import dev.varve.api.Transaction;
+import dev.varve.model.Bytes;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that a peer answers. */
+final class Api {
+  private static final List<String> FRESHNESS = List.of("minT", "sync");
+  private static final int LOG_PAGE_TRANSACTIONS = 1000;
+  private static final long LOG_PAGE_BYTES = 4 << 20;
+  private static final long FACT_BYTES = 80;
+
+  private final Supplier<Connection> peer;
+
+  /** The supplier throws not-ready while the peer is starting. */
+  Api(Supplier<Connection> peer) {
+    this.peer = peer;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        write("/v1/transact", this::transact, "data", "key", "user", "reason"),
+        read("POST", "/v1/pull", this::pull, "entity", "pattern", "asOf"),
+        read(
+            "POST",
+            "/v1/history",
+            this::history,
+            "entity",
+            "attribute",
+            "components",
+            "from",
+            "limit",
+            "cursor",
+            "asOf"),
+        read("POST", "/v1/diff", this::diff, "entity", "from", "to"),
+        read("GET", "/v1/log", this::log, "from", "to", "limit"));
+  }
+
+  private Object transact(Request request) {
+    Connection connection = peer.get();
+    TxRequest transaction =
+        TxRequest.of(request.list("data"))
+            .withKey(request.text("key"))
+            .withUser(request.text("user"))
+            .withReason(request.text("reason"));
+    checkIdentity(request.database(), connection.info());
+    TxResult saved =
+        connection.transactAsync(transaction, request.client(), request.timeout()).join();
+    return reply(saved.t())
+        .with("instant", saved.instant())
+        .with("tempids", saved.tempids())
+        .build();
+  }
+
+  private Object pull(Request request) {
+    Object entity = request.required("entity");
+    Object pattern = request.required("pattern");
+    Database db = db(request, request.moment("asOf"));
+    Object result = db.pull(pattern, entity);
+    return reply(db.t())
+        .with("result", request.flag("longsAsStrings") ? Longs.inTree(db.schema(), result) : result)
+        .build();
+  }
+
+  private Object history(Request request) {
+    Object entity = request.required("entity");
+    Object from = request.moment("from");
+    boolean components = request.flag("components");
+    int limit = (int) request.number("limit", 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    String cursor = request.text("cursor");
+    Database db = db(request, request.moment("asOf"));
+    HistoryRequest.Page page =
+        db.history(
+            new HistoryRequest(
+                entity,
+                request.optional("attribute"),
+                components,
+                firstT(request, from),
+                limit,
+                cursor));
+    return reply(page.t())
+        .with("result", changes(request, db, page.changes()))
+        .withOptional("next", page.next())
+        .build();
+  }
+
+  private Object diff(Request request) {
+    Object entity = request.required("entity");
+    request.required("from");
+    Object to = request.moment("to");
+    Database earlier = db(request, request.moment("from"));
+    // Without an end, the start must have been reached before the newest basis is taken.
+    long fromT = earlier.t();
+    Database later = db(request, to);
+    if (fromT > later.t()) {
+      throw VarveException.invalid(
+          "from (t = " + fromT + ") is later than to (t = " + later.t() + ")");
+    }
+    List<Change> changes = later.diff(entity, earlier);
+    return reply(later.t())
+        .with("from", fromT)
+        .with("result", changes(request, later, changes))
+        .build();
+  }
+
+  private Object log(Request request) {
+    Object from = request.moment("from");
+    long limit = request.number("limit", 1, Long.MAX_VALUE, LOG_PAGE_TRANSACTIONS);
+    Database db = db(request, request.moment("to"));
+    long next = Math.max(1, firstT(request, from));
+    List<Transaction> page = new ArrayList<>();
+    if (next <= db.t()) {
+      long last = next + Math.min(db.t() - next, limit - 1);
+      long bytes = 0;
+      for (Iterator<Transaction> log = peer.get().log(next, last).iterator();
+          bytes < LOG_PAGE_BYTES && log.hasNext(); ) {
+        Transaction transaction = log.next();
+        page.add(transaction);
+        bytes += transaction.facts().stream().mapToLong(Api::roughBytes).sum();
+        next = transaction.t() + 1;
+      }
+    }
+    Iterable<Object> result =
+        lazily(
+            page,
+            transaction ->
+                new Reply()
+                    .with("t", transaction.t())
+                    .with(transaction.provenance())
+                    .with(
+                        "facts",
+                        lazily(transaction.facts(), fact -> row(request, db, fact).build()))
+                    .build());
+    return reply(db.t())
+        .with("result", result)
+        .withOptional("next", next <= db.t() ? next : null)
+        .build();
+  }
+
+  private Database db(Request request, @Nullable Object moment) {
+    return peer.get().db(request.basis(moment));
+  }
+
+  /** Returns the first transaction at or after a moment. */
+  private long firstT(Request request, @Nullable Object moment) {
+    return switch (moment) {
+      case Long t -> t;
+      case Instant instant -> db(request, instant.minus(1, ChronoUnit.MICROS)).t() + 1;
+      case null, default -> 0;
+    };
+  }
+
+  private Reply reply(long t) {
+    return new Reply().with("t", t).with("db", peer.get().info().id());
+  }
+
+  /** A write may hold entity ids, which mean nothing in another database, a parent included. */
+  private static void checkIdentity(@Nullable UUID given, DatabaseInfo info) {
+    if (given != null && !given.equals(info.id())) {
+      boolean parent = info.fork() != null && info.fork().parent().equals(given);
+      throw new VarveException(
+          parent ? ErrorCode.LOST_HISTORY : ErrorCode.INVALID,
+          "db: this is database " + info.id() + (parent ? ", restored from " : ", not ") + given);
+    }
+  }
+
+  private static Iterable<Object> changes(Request request, Database db, List<Change> changes) {
+    return lazily(
+        changes, change -> row(request, db, change.fact()).with(change.provenance()).build());
+  }
+
+  private static Reply row(Request request, Database db, Fact fact) {
+    return new Reply()
+        .with("e", fact.e())
+        .with("a", fact.a())
+        .with("v", request.flag("longsAsStrings") ? Longs.inFact(db.schema(), fact) : fact.v())
+        .with("t", fact.t())
+        .with("added", fact.added());
+  }
+
+  /** Builds each row only as it is written out. */
+  private static <T> Iterable<Object> lazily(List<T> items, Function<T, Object> row) {
+    return () -> items.stream().map(row).iterator();
+  }
+
+  private static long roughBytes(Fact fact) {
+    return FACT_BYTES
+        + switch (fact.v()) {
+          case String text -> text.length();
+          case Bytes bytes -> bytes.length();
+          default -> 0;
+        };
+  }
+
+  private static Route write(String path, Function<Request, Object> handler, String... own) {
+    return new Route("POST", path, Route.Kind.WRITE, Access.WRITE, fields(own, List.of()), handler);
+  }
+
+  private static Route read(
+      String method, String path, Function<Request, Object> handler, String... own) {
+    return new Route(method, path, Route.Kind.READ, Access.READ, fields(own, FRESHNESS), handler);
+  }
+
+  private static List<String> fields(String[] own, List<String> shared) {
+    return Stream.of(List.of(own), shared, Request.COMMON).flatMap(List::stream).toList();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.varve.server;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Metrics;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs calls on virtual threads, within one server's limits. */
+final class Calls {
+  private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
+
+  private record Share(Semaphore slots, LongConsumer timer) {}
+
+  final ServerConfig config;
+  final Semaphore bodyBudget;
+  private final Semaphore replyBudget;
+  private final Map<Route.Kind, Share> shares = new EnumMap<>(Route.Kind.class);
+  private final LongAdder refused;
+  private final LongAdder failed;
+  private volatile boolean stopping;
+
+  Calls(ServerConfig config, Metrics metrics) {
+    this.config = config;
+    this.bodyBudget = new Semaphore(config.bodyBudgetBytes());
+    this.replyBudget = new Semaphore(config.replyBudgetBytes());
+    for (Route.Kind kind : Route.Kind.values()) {
+      String name = kind.name().toLowerCase(Locale.ROOT);
+      shares.put(
+          kind,
+          new Share(
+              new Semaphore(config.maxCalls()),
+              metrics.timer("http_" + name, "Time from a whole request to its encoded reply")));
+    }
+    this.refused = metrics.counter("http_client_errors", "Replies with a status of 400 to 499");
+    this.failed = metrics.counter("http_server_errors", "Replies with a status of 500 or more");
+  }
+
+  /** Starts a call whose body is complete. Its thread passes on exactly one response. */
+  Thread start(Call call, Consumer<Response> done) {
+    if (stopping) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "this node is stopping: try another");
+    }
+    Share share = Objects.requireNonNull(shares.get(call.route.kind()));
+    if (!share.slots().tryAcquire()) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED,
+          "this peer has " + config.maxCalls() + " such calls in progress: try again");
+    }
+    long startNs = System.nanoTime();
+    return Thread.startVirtualThread(() -> {
+      Response response;
+      try {
+        response = run(call, startNs);
+      } finally {
+        call.release();
+        share.slots().release();
+      }
+      share.timer().accept(System.nanoTime() - startNs);
+      done.accept(response);
+    });
+  }
+
+  void count(HttpResponseStatus status) {
+    if (status.code() >= 400) {
+      (status.code() < 500 ? refused : failed).increment();
+    }
+  }
+
+  /** Refuses new calls, and waits a while for those in progress. */
+  void drain(Duration limit) throws InterruptedException {
+    stopping = true;
+    long deadlineNs = System.nanoTime() + limit.toNanos();
+    for (Share share : shares.values()) {
+      if (!share
+          .slots()
+          .tryAcquire(config.maxCalls(), deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        LOG.warn("Stopping with calls still in progress");
+      }
+    }
+  }
+
+  private Response run(Call call, long startNs) {
+    boolean read = call.route.kind() == Route.Kind.READ;
+    try {
+      Object data = call.route.handler().apply(call.parse(startNs));
+      ReplyBuffer body = new ReplyBuffer(read ? replyBudget : null, config.maxReplyBytes());
+      return Response.of(HttpResponseStatus.OK, call.replyFormat, data, body);
+    } catch (RuntimeException | StackOverflowError | OutOfMemoryError thrown) {
+      VarveException e = VarveException.from(thrown);
+      if ((e.code() == ErrorCode.INTERNAL || e.code() == ErrorCode.CORRUPT)
+          && !Thread.currentThread().isInterrupted()) {
+        LOG.error("{} failed", call.route.path(), e);
+      }
+      ErrorCode code = outside(e.code(), read);
+      return Response.error(
+          call.replyFormat, code == e.code() ? e : new VarveException(code, e.getMessage()));
+    }
+  }
+
+  /** Translates the codes that nodes use among themselves. Only a sure refusal says "not saved". */
+  private static ErrorCode outside(ErrorCode code, boolean read) {
+    return switch (code) {
+      case UNKNOWN_OUTCOME, TIMEOUT -> read ? ErrorCode.TIMEOUT : ErrorCode.UNKNOWN_OUTCOME;
+      case GONE, FENCED -> read ? ErrorCode.UNAVAILABLE : ErrorCode.UNKNOWN_OUTCOME;
+      default -> code;
+    };
+  }
+}

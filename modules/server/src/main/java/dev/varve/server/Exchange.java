@@ -1,0 +1,313 @@
+package dev.varve.server;
+
+import dev.varve.model.Coercion;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * One connection, on its network thread. It takes one request at a time, and reads no further while
+ * the next is waiting, so replies keep their order and a slow client holds one at most.
+ *
+ * <p>A refusal is sent as soon as its cause is known. The rest of that body is then read and
+ * dropped, because a client that is still sending would lose the reply if the connection closed.
+ */
+final class Exchange extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+  private record Running(Call call, Thread thread) {}
+
+  private final Map<String, Route> routes;
+  private final Gate gate;
+  private final Calls calls;
+  private final Queue<HttpObject> backlog = new ArrayDeque<>();
+  private @Nullable Call receiving;
+  private @Nullable Running running;
+  private @Nullable Future<?> watchdog;
+  private boolean sending;
+  private boolean advancing;
+  private Format replyFormat = Format.JSON;
+  private HttpVersion version = HttpVersion.HTTP_1_1;
+  private boolean keepAlive;
+  private boolean moreToCome;
+
+  Exchange(Map<String, Route> routes, Gate gate, Calls calls) {
+    this.routes = routes;
+    this.gate = gate;
+    this.calls = calls;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    backlog.add((HttpObject) message);
+    advance(context);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    // The first event comes even while a long reply is making progress.
+    if (event instanceof IdleStateEvent idle && !idle.isFirst() && (moreToCome || sending)) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
+        .log(
+            "Closing the connection from {}: {}",
+            context.channel().remoteAddress(),
+            cause.toString());
+    context.close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    backlog.forEach(ReferenceCountUtil::release);
+    backlog.clear();
+    dropBody();
+    abandon();
+  }
+
+  private void advance(ChannelHandlerContext context) {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    while (running == null && !sending && !backlog.isEmpty()) {
+      HttpObject part = backlog.remove();
+      try {
+        take(context, part);
+      } catch (VarveException e) {
+        dropBody();
+        send(context, Response.error(replyFormat, e), null);
+      } finally {
+        ReferenceCountUtil.release(part);
+      }
+    }
+    advancing = false;
+    context.channel().config().setAutoRead(backlog.isEmpty());
+  }
+
+  private void take(ChannelHandlerContext context, HttpObject part) {
+    Throwable malformed = part.decoderResult().cause();
+    if (malformed != null) {
+      keepAlive = false;
+      moreToCome = false;
+      if (!(part instanceof HttpRequest) && receiving == null) {
+        context.close();
+        return;
+      }
+      throw new VarveException(
+          malformed instanceof TooLongFrameException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID,
+          "malformed HTTP: " + malformed.getMessage());
+    }
+    if (part instanceof HttpRequest head) {
+      begin(context, head);
+    }
+    if (part instanceof HttpContent content) {
+      moreToCome = !(part instanceof LastHttpContent);
+      Call call = receiving;
+      if (call != null) {
+        call.append(content.content());
+        if (!moreToCome) {
+          run(context, call);
+        }
+      } else if (!moreToCome && !keepAlive) {
+        context.close();
+      }
+    }
+  }
+
+  private void begin(ChannelHandlerContext context, HttpRequest head) {
+    HttpHeaders headers = head.headers();
+    boolean waiting = HttpUtil.is100ContinueExpected(head);
+    replyFormat = Format.named(headers.get(HttpHeaderNames.ACCEPT));
+    version = head.protocolVersion();
+    // If a waiting client is refused, there is no telling whether its body will follow.
+    keepAlive = HttpUtil.isKeepAlive(head) && !waiting;
+    moreToCome = !waiting;
+    QueryStringDecoder uri =
+        QueryStringDecoder.builder().htmlQueryDecoding(false).build(head.uri());
+    Route route = route(context, head.method(), uri.rawPath());
+    if (route == null) {
+      return;
+    }
+    Access needed = route.access();
+    String client =
+        needed == null ? null : gate.admit(headers.get(HttpHeaderNames.AUTHORIZATION), needed);
+    String encoding = headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+    if (!encoding.equalsIgnoreCase("identity")) {
+      throw VarveException.invalid("Content-Encoding " + encoding + " is not supported");
+    }
+    Call call =
+        new Call(
+            route,
+            uri,
+            Format.named(headers.get(HttpHeaderNames.CONTENT_TYPE)),
+            replyFormat,
+            client,
+            calls.bodyBudget,
+            // Whoever has no token gets no share of the memory.
+            client == null ? 0 : calls.config.maxBodyBytes());
+    call.checkSize(HttpUtil.getContentLength(head, 0L));
+    receiving = call;
+    if (waiting) {
+      keepAlive = HttpUtil.isKeepAlive(head);
+      moreToCome = true;
+      context.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  /** Returns the route, or refuses the request and returns null. */
+  private @Nullable Route route(ChannelHandlerContext context, HttpMethod method, String path) {
+    Route route = routes.get(path);
+    if (route == null) {
+      VarveException e =
+          VarveException.invalid(
+              Coercion.describe(path)
+                  + " is not a call: this node serves "
+                  + String.join(", ", routes.keySet()));
+      send(context, Response.error(HttpResponseStatus.NOT_FOUND, replyFormat, e), null);
+      return null;
+    }
+    if (!route.method().equals(method.equals(HttpMethod.HEAD) ? "GET" : method.name())) {
+      VarveException e =
+          VarveException.invalid(path + " takes " + route.method() + ", not " + method);
+      send(
+          context,
+          Response.error(HttpResponseStatus.METHOD_NOT_ALLOWED, replyFormat, e),
+          route.method());
+      return null;
+    }
+    return route;
+  }
+
+  private void run(ChannelHandlerContext context, Call call) {
+    Thread thread =
+        calls.start(
+            call, response -> context.executor().execute(() -> finish(context, call, response)));
+    receiving = null;
+    running = new Running(call, thread);
+    watch(context, call, calls.config.grace(), false);
+  }
+
+  /** The time limit is known only once the body is read, and few calls outlast the grace. */
+  private void watch(ChannelHandlerContext context, Call call, Duration delay, boolean last) {
+    Runnable check =
+        () -> {
+          Request request = call.request();
+          if (request == null) {
+            watch(context, call, delay, false);
+          } else if (!last) {
+            watch(context, call, request.timeLeft().plus(calls.config.grace()), true);
+          } else {
+            abandon();
+            send(context, Response.error(replyFormat, late(call, request)), null);
+          }
+        };
+    watchdog = context.executor().schedule(check, delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private static VarveException late(Call call, Request request) {
+    String limit = "timeoutMs (" + request.timeout().toMillis() + ")";
+    return call.route.kind() == Route.Kind.WRITE
+        ? new VarveException(
+            ErrorCode.UNKNOWN_OUTCOME,
+            "no acknowledgment came within " + limit + ": send the transaction again with its key")
+        : new VarveException(ErrorCode.TIMEOUT, "the read did not finish within " + limit);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void finish(ChannelHandlerContext context, Call call, Response response) {
+    if (running == null || running.call() != call) {
+      response.body().close();
+      return;
+    }
+    stopWatching();
+    send(context, response, null);
+  }
+
+  /** Gives up on the running call. A write goes on, since it may already be saved. */
+  private void abandon() {
+    if (running != null && running.call().route.kind() == Route.Kind.READ) {
+      running.thread().interrupt();
+    }
+    stopWatching();
+  }
+
+  private void stopWatching() {
+    running = null;
+    if (watchdog != null) {
+      watchdog.cancel(false);
+    }
+  }
+
+  private void dropBody() {
+    if (receiving != null) {
+      receiving.release();
+      receiving = null;
+    }
+  }
+
+  private void send(ChannelHandlerContext context, Response response, @Nullable String allow) {
+    ByteBuf content = response.body().take();
+    FullHttpResponse message =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, response.status(), content);
+    HttpHeaders headers = message.headers();
+    headers.set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
+    headers.setInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
+    if (!keepAlive || !version.isKeepAliveDefault()) {
+      headers.set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+    }
+    if (allow != null) {
+      headers.set(HttpHeaderNames.ALLOW, allow);
+    }
+    if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+      headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    calls.count(response.status());
+    sending = true;
+    context
+        .writeAndFlush(message)
+        .addListener(sent -> {
+          response.body().close();
+          if (sent.isSuccess() && (keepAlive || moreToCome)) {
+            sending = false;
+            advance(context);
+          } else {
+            context.close();
+          }
+        });
+  }
+}

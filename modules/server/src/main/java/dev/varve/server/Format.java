@@ -1,0 +1,94 @@
+package dev.varve.server;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The two ways to write requests and replies. Both read to the plain data of {@link Edn}. */
+public enum Format {
+  JSON("application/json"),
+  EDN("application/edn");
+
+  private static final Pattern WEIGHT = Pattern.compile("[^,]*; *q=([01](\\.\\d*)?)");
+
+  private final String mediaType;
+
+  Format(String mediaType) {
+    this.mediaType = mediaType;
+  }
+
+  public String mediaType() {
+    return mediaType;
+  }
+
+  /** Reads every top-level value of UTF-8, or of UTF-16 that begins with a byte order mark. */
+  public List<Object> read(byte[] bytes) {
+    String text = decode(bytes);
+    return this == JSON ? Json.parseAll(text) : Edn.parseAll(text);
+  }
+
+  /** Writes data as one line of UTF-8. */
+  public void write(Object data, OutputStream out) {
+    try {
+      if (this == JSON) {
+        Json.write(data, out);
+      } else {
+        out.write(Edn.print(data).getBytes(StandardCharsets.UTF_8));
+      }
+      out.write('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the format that a Content-Type or Accept header prefers, which by default is JSON. */
+  static Format named(@Nullable String header) {
+    if (header == null) {
+      return JSON;
+    }
+    String types = header.toLowerCase(Locale.ROOT);
+    return types.contains(EDN.mediaType) && EDN.quality(types) > JSON.quality(types) ? EDN : JSON;
+  }
+
+  /** Returns the weight in an Accept header, less a little for coming late. */
+  private double quality(String types) {
+    int at = types.indexOf(mediaType);
+    if (at < 0) {
+      return 0;
+    }
+    Matcher weight = WEIGHT.matcher(types).region(at, types.length());
+    return (weight.lookingAt() ? Double.parseDouble(weight.group(1)) : 1) - at * 1e-9;
+  }
+
+  private static String decode(byte[] bytes) {
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    char mark = bytes.length < 2 ? 0 : in.getChar(0);
+    Charset charset =
+        mark == 0xFEFF || mark == 0xFFFE ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8;
+    String text;
+    try {
+      text = charset.newDecoder().decode(in).toString();
+    } catch (CharacterCodingException e) {
+      throw new VarveException(
+          ErrorCode.INVALID,
+          "the text is not valid " + charset + " at byte " + in.position() + ": save it as UTF-8",
+          e);
+    }
+    if (text.indexOf(0) >= 0) {
+      throw VarveException.invalid("the text holds zero bytes: save it as UTF-8");
+    }
+    return text.startsWith("\uFEFF") ? text.substring(1) : text;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.varve.server;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks bearer tokens against a copy of the token file that is never older than its promise. */
+final class Gate {
+  private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
+  private static final String SCHEME = "Bearer ";
+
+  private record Copy(long readNs, List<TokenFile.Token> tokens) {}
+
+  private final TokenFile file;
+  private volatile Copy copy;
+
+  Gate(TokenFile file) {
+    this.file = file;
+    this.copy = new Copy(System.nanoTime(), file.read());
+  }
+
+  /** Returns the name of the caller's token, or throws unauthorized or forbidden. */
+  String admit(@Nullable String authorization, Access needed) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      throw new VarveException(
+          ErrorCode.UNAUTHORIZED, "the header \"Authorization: Bearer TOKEN\" is missing");
+    }
+    TokenFile.Token token =
+        TokenFile.find(tokens(), authorization.substring(SCHEME.length()).strip());
+    if (token == null) {
+      throw new VarveException(ErrorCode.UNAUTHORIZED, "the token is unknown or has been revoked");
+    }
+    if (!token.access().includes(needed)) {
+      throw new VarveException(
+          ErrorCode.FORBIDDEN,
+          "the token %s has the role %s, and this call needs %s"
+              .formatted(token.name(), token.access().label(), needed.label()));
+    }
+    return token.name();
+  }
+
+  private List<TokenFile.Token> tokens() {
+    Copy current = copy;
+    long nowNs = System.nanoTime();
+    if (nowNs - current.readNs() >= TokenFile.RELOAD.toNanos()) {
+      try {
+        current = new Copy(nowNs, file.read());
+      } catch (RuntimeException e) {
+        // The unreadable version may be the one that revokes a token.
+        LOG.error("Refusing every token: {}", e.getMessage());
+        current = new Copy(nowNs, List.of());
+      }
+      copy = current;
+    }
+    return current.tokens();
+  }
+}

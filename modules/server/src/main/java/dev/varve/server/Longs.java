@@ -1,0 +1,62 @@
+package dev.varve.server;
+
+import dev.varve.api.Fact;
+import dev.varve.model.Attribute;
+import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
+import dev.varve.model.ValueType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out {@code longsAsStrings}. Entity ids fit a double, so they stay numbers. */
+final class Longs {
+  private static final Keyword ID = new Keyword("db/id");
+
+  private Longs() {}
+
+  /** Converts the result of a pull. */
+  static @Nullable Object inTree(Schema schema, @Nullable Object tree) {
+    return convert(schema, null, tree);
+  }
+
+  /** Converts a value of an attribute. */
+  static @Nullable Object inFact(Schema schema, Fact fact) {
+    return convert(schema, schema.attribute(fact.a()), fact.v());
+  }
+
+  private static @Nullable Object convert(
+      Schema schema, @Nullable Attribute attribute, @Nullable Object value) {
+    return switch (value) {
+      case Long number when attribute == null || !attribute.isRef() -> number.toString();
+      case Map<?, ?> entity -> {
+        Map<Object, @Nullable Object> converted = new LinkedHashMap<>();
+        entity.forEach((key, item) ->
+            converted.put(
+                key,
+                ID.equals(key)
+                    ? item
+                    : convert(
+                        schema,
+                        key instanceof Keyword name ? schema.attribute(name) : null,
+                        item)));
+        yield converted;
+      }
+      case List<?> items -> {
+        List<ValueType> slots = attribute == null ? List.of() : attribute.tupleTypes();
+        List<@Nullable Object> converted = new ArrayList<>();
+        for (Object item : items) {
+          boolean id =
+              item instanceof Long
+                  && !slots.isEmpty()
+                  && slots.get(Math.min(converted.size(), slots.size() - 1)) == ValueType.REF;
+          converted.add(id ? item : convert(schema, attribute, item));
+        }
+        yield converted;
+      }
+      case null, default -> value;
+    };
+  }
+}

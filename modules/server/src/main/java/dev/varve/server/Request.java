@@ -1,0 +1,154 @@
+package dev.varve.server;
+
+import dev.varve.api.Basis;
+import dev.varve.model.Coercion;
+import dev.varve.model.Instants;
+import dev.varve.model.Keyword;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of one call, read by type. A field that is null counts as absent. */
+final class Request {
+  static final List<String> COMMON = List.of("timeoutMs", "db", "longsAsStrings");
+  private static final long MAX_TIMEOUT_MS = Duration.ofDays(1).toMillis();
+
+  private final Map<String, @Nullable Object> fields = new HashMap<>();
+  private final @Nullable String client;
+  private final long startNs;
+  private final Duration timeout;
+
+  Request(Route route, Map<?, ?> given, @Nullable String client, long startNs) {
+    given.forEach((key, value) -> {
+      String name = key instanceof Keyword keyword ? keyword.text() : String.valueOf(key);
+      if (!route.fields().contains(name)) {
+        throw VarveException.invalid(
+            "unknown field %s: %s takes %s"
+                .formatted(
+                    Coercion.describe(name), route.path(), String.join(", ", route.fields())));
+      }
+      if (fields.containsKey(name)) {
+        throw VarveException.invalid("the field " + name + " is given twice");
+      }
+      fields.put(name, value);
+    });
+    this.client = client;
+    this.startNs = startNs;
+    this.timeout =
+        Duration.ofMillis(number("timeoutMs", 0, MAX_TIMEOUT_MS, Basis.DEFAULT_TIMEOUT.toMillis()));
+    flag("longsAsStrings");
+  }
+
+  /** Returns the name of the caller's token. */
+  @Nullable String client() {
+    return client;
+  }
+
+  Duration timeout() {
+    return timeout;
+  }
+
+  Duration timeLeft() {
+    return Duration.ofNanos(Math.max(0, timeout.toNanos() - (System.nanoTime() - startNs)));
+  }
+
+  @Nullable Object optional(String name) {
+    return fields.get(name);
+  }
+
+  Object required(String name) {
+    Object value = fields.get(name);
+    if (value == null) {
+      throw VarveException.invalid("the field " + name + " is missing");
+    }
+    return value;
+  }
+
+  List<?> list(String name) {
+    if (required(name) instanceof List<?> list) {
+      return list;
+    }
+    throw wrong(name, "a list");
+  }
+
+  @Nullable String text(String name) {
+    return switch (fields.get(name)) {
+      case null -> null;
+      case String text -> text;
+      default -> throw wrong(name, "a string");
+    };
+  }
+
+  boolean flag(String name) {
+    return switch (fields.get(name)) {
+      case null -> false;
+      case Boolean flag -> flag;
+      default -> throw wrong(name, "true or false");
+    };
+  }
+
+  long number(String name, long least, long most, long otherwise) {
+    return switch (fields.get(name)) {
+      case null -> otherwise;
+      case Long number when number >= least && number <= most -> number;
+      default ->
+          throw wrong(
+              name,
+              "a whole number from " + least + (most == Long.MAX_VALUE ? " up" : " to " + most));
+    };
+  }
+
+  /** Returns the identity of the database that the caller means, if it gave one. */
+  @Nullable UUID database() {
+    Object given = fields.get("db");
+    return given == null ? null : (UUID) coerce("db", ValueType.UUID, given);
+  }
+
+  /** Returns a transaction number as a {@link Long}, a date as an {@link Instant}, or null. */
+  @Nullable Object moment(String name) {
+    return switch (fields.get(name)) {
+      case null -> null;
+      case Long t when t >= 0 -> t;
+      case Instant instant -> instant;
+      // No transaction falls between two microseconds, so finer digits change no answer.
+      case String text ->
+          at(name, () -> Instants.ofMicros(Instants.toMicros(Instants.parse(text))));
+      default -> throw wrong(name, "a transaction number or an ISO-8601 instant with an offset");
+    };
+  }
+
+  /** Returns the basis that the caller asked for, cut at a {@link #moment}. */
+  Basis basis(@Nullable Object moment) {
+    return new Basis(
+        moment instanceof Long t ? t : null,
+        moment instanceof Instant instant ? instant : null,
+        number("minT", 0, Long.MAX_VALUE, 0),
+        flag("sync"),
+        timeLeft(),
+        database());
+  }
+
+  private static Object coerce(String name, ValueType type, Object given) {
+    return at(name, () -> Coercion.to(type, given));
+  }
+
+  private static Object at(String name, Supplier<Object> conversion) {
+    try {
+      return conversion.get();
+    } catch (VarveException e) {
+      throw new VarveException(e.code(), name + ": " + e.getMessage(), e);
+    }
+  }
+
+  private VarveException wrong(String name, String wanted) {
+    return VarveException.invalid(
+        name + " must be " + wanted + ", not " + Coercion.describe(fields.get(name)));
+  }
+}

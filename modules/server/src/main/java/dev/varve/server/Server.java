@@ -1,0 +1,165 @@
+package dev.varve.server;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Connection;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Role;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One node's HTTP port: health and metrics and, on a peer, the calls of the database. */
+public final class Server implements AutoCloseable {
+  private static final int MAX_HEAD_BYTES = 16 << 10;
+  private static final int CHUNK_BYTES = 64 << 10;
+  private static final int CORES_PER_THREAD = 4;
+
+  /** The node that a server speaks for. */
+  public record Node(String name, Role role, UUID database, Metrics metrics) {}
+
+  private final Node node;
+  private final Calls calls;
+  private final Map<String, Route> routes = new LinkedHashMap<>();
+  private final EventLoopGroup threads;
+  private final Channel listener;
+  private volatile @Nullable Connection connection;
+
+  /**
+   * Starts listening. A peer's server answers not-ready until it is given a connection.
+   *
+   * @param tls used only off loopback, where it is required
+   */
+  public static Server start(
+      Node node, Address listen, Supplier<SslContext> tls, TokenFile tokens, ServerConfig config) {
+    return new Server(node, listen, tls, tokens, config);
+  }
+
+  /** Tells whether a server at this address speaks plain HTTP. */
+  public static boolean isLoopback(Address address) {
+    InetAddress host = new InetSocketAddress(address.host(), address.port()).getAddress();
+    return host != null && host.isLoopbackAddress();
+  }
+
+  /** Returns the URL of a server at this address, with no path. */
+  public static String url(Address address) {
+    return (isLoopback(address) ? "http://" : "https://") + address;
+  }
+
+  private Server(
+      Node node, Address listen, Supplier<SslContext> tls, TokenFile tokens, ServerConfig config) {
+    this.node = node;
+    this.calls = new Calls(config, node.metrics());
+    boolean loopback = isLoopback(listen);
+    if (node.role() == Role.PEER) {
+      new Api(this::connection).routes().forEach(route -> routes.put(route.path(), route));
+    }
+    new Monitor(node, this::connection)
+        .routes(loopback)
+        .forEach(route -> routes.put(route.path(), route));
+    Gate gate = new Gate(tokens);
+    SslContext ssl = loopback ? null : tls.get();
+    int cores = node.role() == Role.PEER ? Runtime.getRuntime().availableProcessors() : 1;
+    this.threads =
+        new MultiThreadIoEventLoopGroup(
+            Math.ceilDiv(cores, CORES_PER_THREAD),
+            new DefaultThreadFactory("http", true),
+            NioIoHandler.newFactory());
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    prepare(channel, ssl, gate);
+                  }
+                })
+            .bind(listen.host(), listen.port())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "cannot listen for HTTP on " + listen + ": " + bound.cause(),
+          bound.cause());
+    }
+    this.listener = bound.channel();
+  }
+
+  /** Starts answering the database's calls. The connection stays the caller's to close. */
+  public void serve(Connection peer) {
+    connection = peer;
+  }
+
+  public int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** Stops listening, lets the calls in progress finish for a few seconds, and hangs up. */
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+    try {
+      calls.drain(Basis.DEFAULT_TIMEOUT.plus(calls.config.grace()));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    threads.shutdownGracefully(50, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+  }
+
+  Collection<Route> routes() {
+    return routes.values();
+  }
+
+  private void prepare(Channel channel, @Nullable SslContext ssl, Gate gate) {
+    if (ssl != null) {
+      channel.pipeline().addLast(ssl.newHandler(channel.alloc()));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(
+                true, 0, 0, calls.config.stall().toMillis() / 2, TimeUnit.MILLISECONDS),
+            new HttpServerCodec(
+                new HttpDecoderConfig()
+                    .setMaxInitialLineLength(MAX_HEAD_BYTES)
+                    .setMaxHeaderSize(MAX_HEAD_BYTES)
+                    .setMaxChunkSize(CHUNK_BYTES)),
+            new Exchange(routes, gate, calls));
+  }
+
+  private Connection connection() {
+    Connection peer = connection;
+    if (peer == null) {
+      throw new VarveException(
+          ErrorCode.NOT_READY, node.name() + " is starting, and has not yet read from storage");
+    }
+    return peer;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.varve.server;
+
+import java.time.Duration;
+
+/**
+ * The limits of one server.
+ *
+ * @param bodyBudgetBytes the most that all request bodies may hold at once
+ * @param replyBudgetBytes the most that all unsent replies to reads may hold at once
+ * @param maxCalls the most reads, and apart from them the most writes, in progress
+ * @param grace how long a call may go on after its {@code timeoutMs}, which it may have spent
+ *     waiting for its basis
+ * @param stall how long a client may pause in the middle of a body or a reply
+ */
+public record ServerConfig(
+    int maxBodyBytes,
+    int bodyBudgetBytes,
+    int maxReplyBytes,
+    int replyBudgetBytes,
+    int maxCalls,
+    Duration grace,
+    Duration stall) {
+  public static ServerConfig defaults() {
+    return new ServerConfig(
+        16 << 20,
+        24 << 20,
+        64 << 20,
+        80 << 20,
+        4096,
+        Duration.ofSeconds(1),
+        Duration.ofSeconds(30));
+  }
+}
