@@ -92,6 +92,11 @@ public final class Dispatcher {
     }
   }
 
+  static VarveException noReply(Address from, Rpc<?, ?> rpc, String reason) {
+    return new VarveException(
+        ErrorCode.UNKNOWN_OUTCOME, "no reply to " + rpc.name() + " from " + from + ": " + reason);
+  }
+
   private static byte[] encode(String rpc, Throwable thrown) {
     VarveException e = VarveException.from(thrown);
     if (e.code() == ErrorCode.INTERNAL) {

@@ -1,0 +1,203 @@
+package dev.varve.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A real directory, which one host at a time may use. */
+final class DirectoryDisk implements Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryDisk.class);
+  private static final String LOCK = "lock";
+
+  /** The JDK copies through a native buffer as large as the call, and keeps one for each thread. */
+  private static final int MAX_TRANSFER = 256 << 10;
+
+  /** Closing any channel on a file drops the process's lock, so a second one is never opened. */
+  private static final Set<Path> LOCKED_HERE = ConcurrentHashMap.newKeySet();
+
+  private final Path root;
+  private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  DirectoryDisk(Path directory) {
+    try {
+      makeDirectories(directory.toAbsolutePath());
+      root = directory.toRealPath();
+      if (!LOCKED_HERE.add(root)) {
+        throw VarveException.invalid(directory + " is already open in this process");
+      }
+      boolean locked = false;
+      try {
+        locked = track(FileChannel.open(root.resolve(LOCK), CREATE, WRITE)).tryLock() != null;
+      } finally {
+        if (!locked) {
+          close();
+        }
+      }
+      if (!locked) {
+        throw VarveException.invalid(directory + " is in use by another process");
+      }
+    } catch (IOException e) {
+      throw new VarveException(ErrorCode.INVALID, "cannot use " + directory + " for data: " + e, e);
+    }
+  }
+
+  @Override
+  public OpenFile open(String path) throws IOException {
+    return new Channel(track(FileChannel.open(resolve(path), READ, WRITE)));
+  }
+
+  @Override
+  public OpenFile create(String path) throws IOException {
+    Path file = resolve(path);
+    makeDirectories(Objects.requireNonNull(file.getParent()));
+    return new Channel(track(FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE)));
+  }
+
+  @Override
+  public List<String> list(String directory) throws IOException {
+    try (Stream<Path> entries = Files.list(resolve(directory))) {
+      return entries
+          .filter(entry -> !entry.equals(root.resolve(LOCK)))
+          .map(entry -> String.valueOf(entry.getFileName()))
+          .sorted()
+          .toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(resolve(from), resolve(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String path) throws IOException {
+    Files.deleteIfExists(resolve(path));
+  }
+
+  @Override
+  public void syncDirectory(String directory) throws IOException {
+    sync(resolve(directory));
+  }
+
+  /** Closes every file and gives up the lock. Later calls fail. */
+  void close() {
+    if (closed.compareAndSet(false, true)) {
+      channels.forEach(this::release);
+      LOCKED_HERE.remove(root);
+    }
+  }
+
+  private Path resolve(String path) throws IOException {
+    if (closed.get()) {
+      throw new IOException(root + " has been closed");
+    }
+    return root.resolve(path);
+  }
+
+  private FileChannel track(FileChannel channel) {
+    channels.add(channel);
+    return channel;
+  }
+
+  private void release(FileChannel channel) {
+    channels.remove(channel);
+    try {
+      channel.close();
+    } catch (IOException e) {
+      LOG.warn("Closing a file under {} failed", root, e);
+    }
+  }
+
+  /** Synchronized so that nobody sees a new directory before its entry is durable. */
+  private static synchronized void makeDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      makeDirectories(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
+  }
+
+  private static void sync(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private final class Channel implements OpenFile {
+    private final FileChannel channel;
+
+    Channel(FileChannel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public long size() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public byte[] read(long position, int length) throws IOException {
+      byte[] bytes = new byte[length];
+      for (int done = 0; done < length; ) {
+        int read =
+            channel.read(
+                ByteBuffer.wrap(bytes, done, Math.min(length - done, MAX_TRANSFER)),
+                position + done);
+        if (read < 0) {
+          throw new EOFException("the file ends before byte " + (position + length));
+        }
+        done += read;
+      }
+      return bytes;
+    }
+
+    @Override
+    public void write(long position, byte[] bytes, int offset, int length) throws IOException {
+      for (int done = 0; done < length; ) {
+        done +=
+            channel.write(
+                ByteBuffer.wrap(bytes, offset + done, Math.min(length - done, MAX_TRANSFER)),
+                position + done);
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() {
+      release(channel);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.varve.runtime;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Joins hosts inside one process, with no sockets. Messages are encoded just as on the wire. */
+public final class LocalNetwork {
+  private final Map<Address, Port> ports = new ConcurrentHashMap<>();
+
+  /** Starts a host at an address of this network, replacing any that was there. */
+  public SystemHost host(String name, Role role, Address address, @Nullable Path dataDir) {
+    return new SystemHost(
+        name,
+        dataDir,
+        host -> {
+          Port port = new Port(host, new Network.Caller(name, role), address);
+          ports.put(address, port);
+          return port;
+        });
+  }
+
+  private final class Port implements SystemHost.Link {
+    private final SystemHost host;
+    private final Caller self;
+    private final Address address;
+    private final Dispatcher dispatcher;
+    private final Loop inbox;
+    private final Map<Long, CompletableFuture<?>> calls = new ConcurrentHashMap<>();
+    private final AtomicLong nextId = new AtomicLong();
+
+    Port(SystemHost host, Caller self, Address address) {
+      this.host = host;
+      this.self = self;
+      this.address = address;
+      this.dispatcher = new Dispatcher(self.name());
+      this.inbox = host.newLoop("network");
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        Address to, Rpc<Q, R> rpc, Q request, Duration timeout) {
+      Port target = ports.get(to);
+      if (target == null || !equals(ports.get(address))) {
+        return CompletableFuture.failedFuture(
+            target == null
+                ? new VarveException(ErrorCode.UNAVAILABLE, "nothing listens at " + to)
+                : host.closedError());
+      }
+      byte[] bytes = rpc.request().encode(request);
+      CompletableFuture<R> reply = new CompletableFuture<>();
+      long id = nextId.getAndIncrement();
+      calls.put(id, reply);
+      Timer timer =
+          host.schedule(
+              timeout,
+              () ->
+                  reply.completeExceptionally(
+                      Dispatcher.noReply(
+                          to, rpc, "none came within " + timeout.toMillis() + " ms")));
+      reply.whenComplete((_, _) -> {
+        calls.remove(id);
+        timer.cancel();
+      });
+      target.inbox.execute(() ->
+          target
+              .dispatcher
+              .dispatch(self, rpc.name(), bytes)
+              .thenAcceptAsync(outcome -> Dispatcher.complete(reply, rpc, outcome), inbox));
+      return reply;
+    }
+
+    @Override
+    public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
+      dispatcher.serve(rpc, handler);
+    }
+
+    @Override
+    public void close() {
+      ports.remove(address, this);
+      calls
+          .values()
+          .forEach(call ->
+              call.completeExceptionally(
+                  new VarveException(
+                      ErrorCode.UNKNOWN_OUTCOME, self.name() + " was closed during a call")));
+    }
+  }
+}

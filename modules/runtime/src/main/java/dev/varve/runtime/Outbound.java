@@ -1,0 +1,169 @@
+package dev.varve.runtime;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calling end of one connection, from the attempt to connect until it ends. All its state
+ * belongs to one event loop.
+ */
+final class Outbound extends Wire {
+  /**
+   * A connection this silent is replaced when a call on it times out. After a partition heals, TCP
+   * could otherwise back off for as long as the partition lasted.
+   */
+  private static final long SILENCE_NS = Duration.ofSeconds(2).toNanos();
+
+  private final class Call<R> {
+    final Rpc<?, R> rpc;
+    final CompletableFuture<R> reply;
+    final Future<?> timeout;
+    byte @Nullable [] unsent;
+
+    Call(Rpc<?, R> rpc, byte[] request, CompletableFuture<R> reply, Future<?> timeout) {
+      this.rpc = rpc;
+      this.unsent = request;
+      this.reply = reply;
+      this.timeout = timeout;
+    }
+
+    void complete(byte[] outcome) {
+      timeout.cancel(false);
+      Dispatcher.complete(reply, rpc, outcome);
+    }
+
+    void fail(String reason) {
+      timeout.cancel(false);
+      reply.completeExceptionally(
+          unsent == null
+              ? Dispatcher.noReply(address, rpc, reason)
+              : new VarveException(
+                  ErrorCode.UNAVAILABLE, "cannot reach " + address + ": " + reason));
+    }
+  }
+
+  private final Address address;
+  private final EventLoop loop;
+  private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+  private @Nullable Channel ready;
+  private @Nullable String endedBecause;
+  private long endedNs;
+  private long nextId;
+  private boolean expecting;
+  private long expectingSinceNs;
+
+  Outbound(UUID database, Metrics metrics, Address address, EventLoop loop) {
+    super(database, metrics);
+    this.address = address;
+    this.loop = loop;
+  }
+
+  /** Tells whether this connection has ended, and long enough ago for another attempt. */
+  boolean replaceable(long pauseNs) {
+    return endedBecause != null && (ready != null || System.nanoTime() - endedNs >= pauseNs);
+  }
+
+  <R> void call(Rpc<?, R> rpc, byte[] request, Duration timeout, CompletableFuture<R> reply) {
+    long id = nextId++;
+    Call<R> call =
+        new Call<>(
+            rpc,
+            request,
+            reply,
+            loop.schedule(
+                () -> expire(id, timeout),
+                TimeUnit.NANOSECONDS.convert(timeout),
+                TimeUnit.NANOSECONDS));
+    if (endedBecause != null) {
+      call.fail(endedBecause);
+    } else if (ready != null && !ready.isWritable()) {
+      call.fail("too much is waiting to be sent to it");
+      dropIfSilent();
+    } else {
+      calls.put(id, call);
+      if (ready != null) {
+        transmit(ready, id, call);
+      }
+    }
+  }
+
+  void end(String reason) {
+    if (endedBecause == null) {
+      endedBecause = reason;
+      endedNs = System.nanoTime();
+      List<Call<?>> pending = List.copyOf(calls.values());
+      calls.clear();
+      pending.forEach(call -> call.fail(reason));
+    }
+  }
+
+  @Override
+  void greeted(Channel channel, Network.Caller who) {
+    if (who.role() == Role.PEER) {
+      throw new VarveException(
+          ErrorCode.FORBIDDEN, "it holds a peer's credentials, and peers serve no other node");
+    }
+    ready = channel;
+    new LinkedHashMap<>(calls).forEach((id, call) -> transmit(channel, id, call));
+  }
+
+  @Override
+  void received(Channel channel, Network.Caller from, long id, ByteReader body) {
+    expecting = false;
+    Call<?> call = calls.remove(id);
+    if (call != null) {
+      call.complete(body.readRaw(body.remaining()));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    end("the connection closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    end(reason(failure));
+    context.close();
+  }
+
+  private void transmit(Channel channel, long id, Call<?> call) {
+    byte[] request = Objects.requireNonNull(call.unsent);
+    call.unsent = null;
+    if (!expecting) {
+      expecting = true;
+      expectingSinceNs = System.nanoTime();
+    }
+    send(channel, new ByteWriter(48).writeVarLong(id).writeString(call.rpc.name()), request);
+  }
+
+  private void expire(long id, Duration timeout) {
+    Call<?> call = calls.remove(id);
+    if (call != null) {
+      call.fail("nothing came within " + timeout.toMillis() + " ms");
+      dropIfSilent();
+    }
+  }
+
+  private void dropIfSilent() {
+    if (ready != null && expecting && System.nanoTime() - expectingSinceNs > SILENCE_NS) {
+      end("the connection went silent");
+      ready.close();
+    }
+  }
+}

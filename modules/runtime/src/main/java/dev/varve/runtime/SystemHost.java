@@ -1,0 +1,291 @@
+package dev.varve.runtime;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Instants;
+import dev.varve.model.VarveException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A host on the real clock, threads and disk. */
+public final class SystemHost implements Host {
+  private static final Logger LOG = LoggerFactory.getLogger(SystemHost.class);
+  private static final ScopedValue<SystemHost> OWNER = ScopedValue.newInstance();
+  private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
+
+  /** A network that can be shut. */
+  interface Link extends Network {
+    void close();
+  }
+
+  /** Unwinds a task of a closed host, past the handlers that would retry. */
+  private static final class Stopped extends Error {
+    Stopped() {
+      super("the node has stopped", null, false, false);
+    }
+  }
+
+  private final String name;
+  private final Metrics metrics = new Metrics();
+  private final @Nullable DirectoryDisk disk;
+  private final Link network;
+  private final ScheduledThreadPoolExecutor timers;
+  private final ExecutorService cheapThreads;
+  private final ExecutorService heavyThreads;
+  private final Set<ExecutorService> executors = ConcurrentHashMap.newKeySet();
+  private final Map<Thread, CompletableFuture<?>> awaited = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  SystemHost(String name, @Nullable Path dataDir, Function<SystemHost, Link> connect) {
+    this.name = name;
+    this.disk = dataDir == null ? null : new DirectoryDisk(dataDir);
+    this.timers = scheduler("timer");
+    this.cheapThreads =
+        Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name(name + "-task").factory());
+    this.heavyThreads = Executors.newCachedThreadPool(threads("worker"));
+    executors.add(cheapThreads);
+    executors.add(heavyThreads);
+    try {
+      this.network = connect.apply(this);
+    } catch (RuntimeException e) {
+      release();
+      throw e;
+    }
+  }
+
+  /**
+   * Starts a host that talks to other processes over mutual TLS.
+   *
+   * @param listen where to take calls, or null for a node that only makes them
+   * @param dataDir the directory that {@link #disk} stands for, which is locked while the host runs
+   */
+  public static SystemHost start(
+      String name,
+      Cluster cluster,
+      @Nullable Address listen,
+      @Nullable Path dataDir,
+      Credentials credentials) {
+    return new SystemHost(
+        name, dataDir, host -> new TlsNetwork(host, cluster.database(), listen, credentials));
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public long nowNs() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMicros() {
+    return Instants.toMicros(Instant.now());
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return () -> ThreadLocalRandom.current().nextLong();
+  }
+
+  @Override
+  public int cores() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public Loop newLoop(String loopName) {
+    ScheduledThreadPoolExecutor thread = scheduler(loopName);
+    return new Loop() {
+      private volatile boolean stopped;
+
+      @Override
+      public void execute(Runnable task) {
+        schedule(Duration.ZERO, task);
+      }
+
+      @Override
+      public Timer schedule(Duration delay, Runnable task) {
+        return after(
+            thread,
+            delay,
+            () -> {
+              if (!stopped) {
+                task.run();
+              }
+            });
+      }
+
+      @Override
+      public void close() {
+        stopped = true;
+        thread.shutdown();
+        executors.removeIf(ExecutorService::isTerminated);
+      }
+    };
+  }
+
+  @Override
+  public <T> CompletableFuture<T> spawn(Callable<T> task) {
+    return submit(cheapThreads, task);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> spawnHeavy(String taskName, Callable<T> task) {
+    return submit(
+        heavyThreads,
+        () -> {
+          Thread.currentThread().setName(name + "-" + taskName);
+          return task.call();
+        });
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable action) {
+    return after(timers, delay, action);
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.isDone() && !closed ? future.get() : block(future.copy());
+    } catch (ExecutionException | CancellationException e) {
+      if (closed && OWNER.isBound()) {
+        throw new Stopped();
+      }
+      throw VarveException.from(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e);
+    }
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public Disk disk() {
+    if (disk == null) {
+      throw VarveException.invalid(name + " was started without a data directory");
+    }
+    return disk;
+  }
+
+  @Override
+  public Metrics metrics() {
+    return metrics;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    network.close();
+    release();
+  }
+
+  ThreadFactory threads(String purpose) {
+    return Thread.ofPlatform().daemon().name(name + "-" + purpose).factory();
+  }
+
+  VarveException closedError() {
+    return new VarveException(ErrorCode.UNAVAILABLE, name + " has been closed");
+  }
+
+  private void release() {
+    executors.forEach(ExecutorService::shutdown);
+    awaited.values().forEach(wait -> wait.completeExceptionally(closedError()));
+    long deadlineNs = nowNs() + CLOSE_PATIENCE.toNanos();
+    try {
+      for (ExecutorService executor : executors) {
+        executor.awaitTermination(OWNER.isBound() ? 0 : deadlineNs - nowNs(), TimeUnit.NANOSECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    if (disk != null) {
+      disk.close();
+    }
+  }
+
+  private <T> T block(CompletableFuture<T> wait) throws ExecutionException, InterruptedException {
+    awaited.put(Thread.currentThread(), wait);
+    try {
+      if (closed) {
+        throw new ExecutionException(closedError());
+      }
+      return wait.get();
+    } finally {
+      awaited.remove(Thread.currentThread());
+    }
+  }
+
+  private ScheduledThreadPoolExecutor scheduler(String purpose) {
+    ScheduledThreadPoolExecutor executor =
+        new ScheduledThreadPoolExecutor(1, threads(purpose), (_, _) -> {});
+    executor.setRemoveOnCancelPolicy(true);
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    executors.add(executor);
+    return executor;
+  }
+
+  private Timer after(ScheduledThreadPoolExecutor executor, Duration delay, Runnable task) {
+    ScheduledFuture<?> scheduled =
+        executor.schedule(
+            () -> {
+              try {
+                if (!closed) {
+                  ScopedValue.where(OWNER, this).run(task);
+                }
+              } catch (RuntimeException | Error e) {
+                if (!closed) {
+                  LOG.error("A task on {} failed", Thread.currentThread().getName(), e);
+                }
+              }
+            },
+            TimeUnit.NANOSECONDS.convert(delay),
+            TimeUnit.NANOSECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  private <T> CompletableFuture<T> submit(Executor executor, Callable<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    try {
+      executor.execute(() -> {
+        try {
+          result.complete(ScopedValue.where(OWNER, this).call(task::call));
+        } catch (Stopped e) {
+          result.completeExceptionally(closedError());
+        } catch (Exception | Error e) {
+          result.completeExceptionally(e);
+        }
+      });
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(closedError());
+    }
+    return result;
+  }
+}

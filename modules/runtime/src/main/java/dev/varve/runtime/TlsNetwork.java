@@ -1,0 +1,179 @@
+package dev.varve.runtime;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls between processes, over one TCP connection for each address called.
+ *
+ * <p>Every connection uses mutual TLS, on loopback too. A node is trusted for what the cluster's
+ * authority signed, not for its host name, so nodes can move.
+ */
+final class TlsNetwork implements SystemHost.Link {
+  private static final int CONNECT_TIMEOUT_MS = 900;
+  private static final long RECONNECT_PAUSE_NS = Duration.ofMillis(50).toNanos();
+  private static final WriteBufferWaterMark UNSENT_REQUESTS =
+      new WriteBufferWaterMark(64 << 20, 128 << 20);
+  private static final WriteBufferWaterMark UNSENT_REPLIES =
+      new WriteBufferWaterMark(4 << 20, 8 << 20);
+
+  private final SystemHost host;
+  private final UUID database;
+  private final Dispatcher dispatcher;
+  private final SslContext clientTls;
+  private final EventLoopGroup loops;
+  private final Map<Address, Route> routes = new ConcurrentHashMap<>();
+
+  TlsNetwork(SystemHost host, UUID database, @Nullable Address listen, Credentials credentials) {
+    this.host = host;
+    this.database = database;
+    this.dispatcher = new Dispatcher(host.name());
+    this.clientTls =
+        tls(
+            SslContextBuilder.forClient()
+                .keyManager(credentials.key(), credentials.certificate())
+                .endpointIdentificationAlgorithm(null),
+            credentials);
+    int threads = credentials.holder().role() == Role.PEER ? 1 : Math.clamp(host.cores() / 2, 2, 4);
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            threads, host.threads("network"), NioIoHandler.newFactory());
+    if (listen != null) {
+      listen(
+          listen,
+          tls(
+              SslContextBuilder.forServer(credentials.key(), credentials.certificate())
+                  .clientAuth(ClientAuth.REQUIRE),
+              credentials));
+    }
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(Address to, Rpc<Q, R> rpc, Q request, Duration timeout) {
+    byte[] bytes = rpc.request().encode(request);
+    if (bytes.length > MAX_MESSAGE) {
+      return CompletableFuture.failedFuture(
+          new VarveException(
+              ErrorCode.TOO_LARGE,
+              "the request takes " + bytes.length + " bytes, and the limit is " + MAX_MESSAGE));
+    }
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    Route route = routes.computeIfAbsent(to, Route::new);
+    try {
+      route.loop.execute(() -> route.connection().call(rpc, bytes, timeout, reply));
+    } catch (RejectedExecutionException e) {
+      reply.completeExceptionally(host.closedError());
+    }
+    return reply;
+  }
+
+  @Override
+  public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
+    dispatcher.serve(rpc, handler);
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  private void listen(Address address, SslContext serverTls) {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REPLIES)
+            .childHandler(
+                initializer(serverTls, () -> new Inbound(database, host.metrics(), dispatcher)))
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new VarveException(
+          ErrorCode.INVALID,
+          host.name() + " cannot listen on " + address + ": " + Wire.reason(bound.cause()),
+          bound.cause());
+    }
+  }
+
+  private static SslContext tls(SslContextBuilder builder, Credentials credentials) {
+    try {
+      return builder
+          .trustManager(credentials.authority())
+          .protocols("TLSv1.3")
+          .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
+          .build();
+    } catch (SSLException e) {
+      throw new VarveException(ErrorCode.INVALID, "cannot use " + credentials + ": " + e, e);
+    }
+  }
+
+  private static ChannelInitializer<Channel> initializer(SslContext tls, Supplier<Wire> wire) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        wire.get().install(channel, tls.newHandler(channel.alloc()));
+      }
+    };
+  }
+
+  /** The way to one address: whichever connection is current. */
+  private final class Route {
+    private final Address address;
+    private final EventLoop loop = loops.next();
+    private @Nullable Outbound current;
+
+    Route(Address address) {
+      this.address = address;
+    }
+
+    Outbound connection() {
+      if (current != null && !current.replaceable(RECONNECT_PAUSE_NS)) {
+        return current;
+      }
+      Outbound fresh = new Outbound(database, host.metrics(), address, loop);
+      current = fresh;
+      new Bootstrap()
+          .group(loop)
+          .channel(NioSocketChannel.class)
+          .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+          .option(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REQUESTS)
+          .handler(initializer(clientTls, () -> fresh))
+          .connect(address.host(), address.port())
+          .addListener(connected -> {
+            if (!connected.isSuccess()) {
+              fresh.end(Wire.reason(connected.cause()));
+            }
+          });
+      return fresh;
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.varve.runtime;
+
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a connection between nodes. Inside TLS, each message is a 32-bit length and a body:
+ *
+ * <pre>
+ * greeting = "VRVE" version:u8 database:uuid      first, from both ends
+ * request  = id:varint name:string arguments
+ * reply    = id:varint outcome                    in any order
+ * </pre>
+ */
+abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final int MAGIC = 0x56525645;
+  private static final int VERSION = 1;
+  private static final int MAX_HEADER = 256;
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
+
+  private final UUID database;
+  private final LongAdder sentBytes;
+  private final LongAdder receivedBytes;
+  private Network.@Nullable Caller other;
+
+  Wire(UUID database, Metrics metrics) {
+    this.database = database;
+    this.sentBytes = metrics.counter("network_sent_bytes", "Bytes sent to other nodes");
+    this.receivedBytes =
+        metrics.counter("network_received_bytes", "Bytes received from other nodes");
+  }
+
+  /** Called once the other end has proved who it is and that it belongs to this database. */
+  abstract void greeted(Channel channel, Network.Caller who);
+
+  abstract void received(Channel channel, Network.Caller from, long id, ByteReader body);
+
+  final void install(Channel channel, SslHandler tls) {
+    tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT.toMillis());
+    tls.setCloseNotifyFlushTimeoutMillis(1);
+    channel
+        .pipeline()
+        .addLast(
+            tls,
+            new FlushConsolidationHandler(256, true),
+            new LengthFieldBasedFrameDecoder(Network.MAX_MESSAGE + MAX_HEADER, 0, 4, 0, 4),
+            this);
+  }
+
+  final void send(Channel channel, ByteWriter header, byte[] body) {
+    int length = header.size() + body.length;
+    sentBytes.add(length);
+    channel.write(
+        channel
+            .alloc()
+            .heapBuffer(4 + header.size())
+            .writeInt(length)
+            .writeBytes(header.buffer(), 0, header.size()),
+        channel.voidPromise());
+    channel.writeAndFlush(Unpooled.wrappedBuffer(body), channel.voidPromise());
+  }
+
+  @Override
+  public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      send(
+          context.channel(),
+          new ByteWriter()
+              .writeInt(MAGIC)
+              .writeByte(VERSION)
+              .writeLong(database.getMostSignificantBits())
+              .writeLong(database.getLeastSignificantBits()),
+          new byte[0]);
+    }
+  }
+
+  @Override
+  protected final void channelRead0(ChannelHandlerContext context, ByteBuf message)
+      throws SSLPeerUnverifiedException {
+    receivedBytes.add(message.readableBytes());
+    ByteReader in = new ByteReader(ByteBufUtil.getBytes(message));
+    if (other != null) {
+      received(context.channel(), other, in.readVarLong(), in);
+      return;
+    }
+    if (in.readInt() != MAGIC || in.readByte() != VERSION) {
+      throw VarveException.invalid("it speaks another version of the protocol");
+    }
+    UUID theirs = new UUID(in.readLong(), in.readLong());
+    if (!theirs.equals(database)) {
+      throw VarveException.invalid("it belongs to database " + theirs + ", not " + database);
+    }
+    SslHandler tls = context.pipeline().get(SslHandler.class);
+    Network.Caller who =
+        Credentials.holder((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+    greeted(context.channel(), who);
+    other = who;
+  }
+
+  /** Returns the innermost explanation of a network failure. */
+  static String reason(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause != null
+        ? reason(cause)
+        : Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+  }
+}
