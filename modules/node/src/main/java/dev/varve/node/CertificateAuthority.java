@@ -1,0 +1,146 @@
+package dev.varve.node;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Role;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.UUID;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/**
+ * Signs the credentials of one cluster's nodes.
+ *
+ * <p>Certificates are valid at any date, because a node whose clock jumps must keep its
+ * connections. To withdraw credentials, make a new authority and issue them all again.
+ */
+public final class CertificateAuthority {
+  private static final Date FIRST = Date.from(Instant.EPOCH);
+
+  /** RFC 5280's spelling of "no expiry". */
+  private static final Date LAST = Date.from(Instant.parse("9999-12-31T23:59:59Z"));
+
+  private final Credentials own;
+
+  private CertificateAuthority(Credentials own) {
+    this.own = own;
+  }
+
+  public static CertificateAuthority create() {
+    KeyPair keys = newKeys();
+    X500Name name =
+        new X500NameBuilder().addRDN(BCStyle.CN, "Varve authority " + UUID.randomUUID()).build();
+    X509Certificate certificate = sign(name, keys.getPrivate(), name, keys.getPublic(), List.of());
+    return new CertificateAuthority(new Credentials(certificate, certificate, keys.getPrivate()));
+  }
+
+  public static CertificateAuthority load(Path pem) {
+    return new CertificateAuthority(Credentials.load(pem));
+  }
+
+  /** Writes the authority's key to a file that only its owner can read. */
+  public void save(Path pem) {
+    write(own, pem);
+  }
+
+  /**
+   * Makes new credentials.
+   *
+   * @param hosts the names and addresses under which HTTPS clients will reach the holder
+   */
+  public Credentials issue(String name, Role role, List<String> hosts) {
+    KeyPair keys = newKeys();
+    X500Name subject =
+        new X500NameBuilder().addRDN(BCStyle.OU, role.label()).addRDN(BCStyle.CN, name).build();
+    X500Name issuer =
+        X500Name.getInstance(own.certificate().getSubjectX500Principal().getEncoded());
+    return new Credentials(
+        sign(issuer, own.key(), subject, keys.getPublic(), hosts),
+        own.certificate(),
+        keys.getPrivate());
+  }
+
+  /** Writes new credentials to a file that only its owner can read. */
+  public void issue(String name, Role role, Path pem, String... hosts) {
+    write(issue(name, role, List.of(hosts)), pem);
+  }
+
+  private static KeyPair newKeys() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static X509Certificate sign(
+      X500Name issuer, PrivateKey issuerKey, X500Name subject, PublicKey key, List<String> hosts) {
+    try {
+      X509v3CertificateBuilder builder =
+          new JcaX509v3CertificateBuilder(
+                  issuer, new BigInteger(127, new SecureRandom()), FIRST, LAST, subject, key)
+              .addExtension(
+                  Extension.basicConstraints, true, new BasicConstraints(issuer.equals(subject)));
+      if (!hosts.isEmpty()) {
+        builder.addExtension(
+            Extension.subjectAlternativeName,
+            false,
+            new GeneralNames(
+                hosts.stream()
+                    .map(host ->
+                        new GeneralName(
+                            IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
+                            host))
+                    .toArray(GeneralName[]::new)));
+      }
+      return new JcaX509CertificateConverter()
+          .getCertificate(
+              builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey)));
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static void write(Credentials credentials, Path pem) {
+    try {
+      Files.createDirectories(pem.toAbsolutePath().getParent());
+      Files.deleteIfExists(pem);
+      Files.createFile(
+          pem, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      Files.writeString(pem, credentials.toPem(), StandardOpenOption.SYNC);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new VarveException(
+          ErrorCode.INVALID, "cannot write credentials to " + pem + ": " + e, e);
+    }
+  }
+}
