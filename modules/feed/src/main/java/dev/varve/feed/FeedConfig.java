@@ -1,0 +1,40 @@
+package dev.varve.feed;
+
+import java.time.Duration;
+
+/**
+ * The feed's limits and pace.
+ *
+ * @param bufferBytes how much of the log's end a transactor or relay keeps for those who follow it
+ * @param replyBytes a soft limit on one reply
+ * @param hold how long a server keeps a request that it has no news for
+ * @param patience how long a follower waits for a reply before it turns to another source
+ * @param pace the least time between a follower's requests, while nobody waits for news
+ * @param rootPace about how often a follower looks for a new root
+ * @param maxNoveltyBytes a follower that holds this much novelty takes in no more until a root
+ *     covers some of it
+ */
+public record FeedConfig(
+    long bufferBytes,
+    int replyBytes,
+    Duration hold,
+    Duration patience,
+    Duration pace,
+    Duration rootPace,
+    long maxNoveltyBytes) {
+  public static FeedConfig defaults() {
+    return new FeedConfig(
+        32 << 20,
+        1 << 20,
+        Duration.ofMillis(100),
+        Duration.ofMillis(400),
+        Duration.ofMillis(15),
+        Duration.ofSeconds(1),
+        192 << 20);
+  }
+
+  public FeedConfig withPace(Duration newPace) {
+    return new FeedConfig(
+        bufferBytes, replyBytes, hold, patience, newPace, rootPace, maxNoveltyBytes);
+  }
+}

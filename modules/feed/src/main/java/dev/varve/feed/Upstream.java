@@ -1,0 +1,190 @@
+package dev.varve.feed;
+
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.Batch;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds what comes after a position: from the best server that answers, and from the log when none
+ * does or the server no longer holds it. For one task at a time.
+ */
+final class Upstream {
+  private static final Logger LOG = LoggerFactory.getLogger(Upstream.class);
+
+  /**
+   * How long a server may go without news before the log is asked whether it has been left behind.
+   */
+  private static final long SUSPICION_NS = Duration.ofMillis(400).toNanos();
+
+  /** How long a follower stays with its second choice before it tries its first again. */
+  private static final long RETURN_NS = Duration.ofSeconds(5).toNanos();
+
+  private static final Duration IDLE = Duration.ofMillis(30);
+
+  private final Host host;
+  private final FeedConfig config;
+  private final StoredDatabase stored;
+  private final List<Address> servers;
+  private final LongAdder logReads;
+  private int current;
+  private int failuresInARow;
+  private long quietSinceNs;
+  private long lastReturnNs;
+  private volatile boolean firstChoiceAnswered;
+  private volatile @Nullable FeedWriter writer;
+
+  /** Takes its servers in order of preference. */
+  Upstream(Host host, FeedConfig config, StoredDatabase stored, List<Address> servers) {
+    this.host = host;
+    this.config = config;
+    this.stored = stored;
+    this.servers = servers;
+    this.logReads =
+        host.metrics().counter("feed_log_reads", "Reads of the log in place of the feed");
+    this.quietSinceNs = host.nowNs();
+    this.lastReturnNs = quietSinceNs;
+  }
+
+  /** Returns the transactors other than this node. */
+  static List<Address> transactors(Host host, Cluster cluster) {
+    return cluster.nodes(Role.TRANSACTOR).stream()
+        .filter(node -> !node.name().equals(host.name()))
+        .map(Cluster.Node::address)
+        .toList();
+  }
+
+  /** Returns the relays in a random order, which spreads peers over them, then the transactors. */
+  static List<Address> relaysFirst(Host host, Cluster cluster) {
+    List<Address> servers =
+        new ArrayList<>(cluster.nodes(Role.RELAY).stream().map(Cluster.Node::address).toList());
+    Collections.shuffle(servers, host.random());
+    servers.addAll(transactors(host, cluster));
+    return servers;
+  }
+
+  /** Returns the writer with the highest epoch heard of. */
+  @Nullable FeedWriter writer() {
+    return writer;
+  }
+
+  /**
+   * Blocks for a short time, and returns the batch that follows a position. With no news, that is a
+   * watermark at the position itself.
+   *
+   * @param interruption ends the wait early
+   */
+  Batch next(Position after, CompletableFuture<Unit> interruption) {
+    Batch offered = servers.isEmpty() ? null : poll(after, interruption);
+    if (interruption.isDone()) {
+      return Batch.watermark(after);
+    }
+    if (offered != null && follows(after, offered)) {
+      quietSinceNs = host.nowNs();
+      return offered;
+    }
+    if (offered != null && offered.afterT() > after.t()) {
+      return catchUp(after);
+    }
+    if (offered == null && failuresInARow >= servers.size()) {
+      Batch logged = fromLog(after, interruption);
+      if (logged.size() < config.replyBytes()) {
+        host.await(CompletableFuture.anyOf(host.delay(IDLE), interruption));
+      }
+      return logged;
+    }
+    if (offered != null && host.nowNs() - quietSinceNs > SUSPICION_NS) {
+      quietSinceNs = host.nowNs();
+      Batch logged = fromLog(after, interruption);
+      if (follows(after, logged)) {
+        turnToNext();
+      }
+      return logged;
+    }
+    return Batch.watermark(after);
+  }
+
+  /**
+   * As {@link #next}, when more is known to have committed: reads the log without asking a server.
+   */
+  Batch catchUp(Position after) {
+    Batch logged = fromLog(after, new CompletableFuture<>());
+    if (logged.frames().isEmpty()) {
+      host.await(host.delay(IDLE));
+    }
+    return logged;
+  }
+
+  private @Nullable Batch poll(Position after, CompletableFuture<Unit> interruption) {
+    considerReturning(after);
+    CompletableFuture<FeedProtocol.News> call =
+        host.network().call(servers.get(current), FeedProtocol.POLL, after, config.patience());
+    try {
+      host.await(CompletableFuture.anyOf(call, interruption));
+      if (!call.isDone()) {
+        return null;
+      }
+      FeedProtocol.News news = host.await(call);
+      failuresInARow = 0;
+      FeedWriter known = writer;
+      if (news.writer() != null && (known == null || news.writer().epoch() > known.epoch())) {
+        writer = news.writer();
+      }
+      return news.batch();
+    } catch (VarveException e) {
+      LOG.debug("No feed from {}: {}", servers.get(current), e.getMessage());
+      failuresInARow++;
+      turnToNext();
+      return null;
+    }
+  }
+
+  /** Tries the first choice on the side, so that one that is still frozen costs no wait. */
+  private void considerReturning(Position after) {
+    if (firstChoiceAnswered) {
+      firstChoiceAnswered = false;
+      current = 0;
+    } else if (current != 0 && host.nowNs() - lastReturnNs > RETURN_NS) {
+      lastReturnNs = host.nowNs();
+      host.network()
+          .call(servers.getFirst(), FeedProtocol.POLL, after, config.patience())
+          .thenAccept(news -> firstChoiceAnswered = news.batch().end().isAfter(after));
+    }
+  }
+
+  private void turnToNext() {
+    current = (current + 1) % servers.size();
+  }
+
+  private Batch fromLog(Position after, CompletableFuture<Unit> interruption) {
+    logReads.increment();
+    CompletableFuture<Batch> read = stored.log(after.t(), config.replyBytes());
+    try {
+      host.await(CompletableFuture.anyOf(read, interruption));
+      if (read.isDone() && follows(after, host.await(read))) {
+        return host.await(read);
+      }
+    } catch (VarveException e) {
+      LOG.debug("Cannot read the log after {}: {}", after.t(), e.getMessage());
+    }
+    return Batch.watermark(after);
+  }
+
+  private static boolean follows(Position after, Batch batch) {
+    return batch.afterT() == after.t() && batch.end().isAfter(after);
+  }
+}
