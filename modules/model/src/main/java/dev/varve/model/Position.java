@@ -16,9 +16,10 @@ public record Position(long t, long settledMicros, boolean live) {
     return new Position(0, NEVER, live);
   }
 
-  /** Returns whichever is further on, given two positions in one history. */
+  /** Returns all that two positions in one history prove together. */
   public Position max(Position other) {
-    return other.isAfter(this) ? other : this;
+    return new Position(
+        Math.max(t, other.t), Math.max(settledMicros, other.settledMicros), live || other.live);
   }
 
   /** Tells whether this is further on than another position in the same history. */

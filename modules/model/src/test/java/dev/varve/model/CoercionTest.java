@@ -1,0 +1,43 @@
+package dev.varve.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class CoercionTest {
+  @Test
+  void readsWhatJsonCanSay() {
+    assertThat(Coercion.to(ValueType.LONG, "9223372036854775807")).isEqualTo(Long.MAX_VALUE);
+    assertThat(Coercion.to(ValueType.BIGDEC, "12.50")).hasToString("12.50");
+    assertThat(Coercion.to(ValueType.KEYWORD, ":status/open"))
+        .isEqualTo(new Keyword("status/open"));
+    assertThat(Coercion.to(ValueType.INSTANT, "2024-03-01 10:30:00.000001+01:00"))
+        .isEqualTo(Instant.parse("2024-03-01T09:30:00.000001Z"));
+    assertThat(Coercion.to(ValueType.BYTES, "AQI=")).isEqualTo(Bytes.copyOf(new byte[] {1, 2}));
+  }
+
+  @Test
+  void roundsNothing() {
+    assertThatThrownBy(() -> Coercion.to(ValueType.LONG, new BigDecimal("1.5")))
+        .hasMessage("1.5 is not of type long");
+    assertThatThrownBy(() -> Coercion.to(ValueType.LONG, "9223372036854775808"))
+        .hasMessageEndingWith("is not of type long");
+    assertThatThrownBy(() -> Coercion.to(ValueType.BIGDEC, 0.1))
+        .hasMessage("0.1 is not of type bigdec");
+    assertThatThrownBy(() -> Coercion.to(ValueType.INSTANT, "2024-03-01T09:30:00.0000001Z"))
+        .hasMessageContaining("finer than the microseconds");
+    assertThatThrownBy(() -> Coercion.to(ValueType.UUID, "1-2-3-4-5"))
+        .hasMessageEndingWith("is not of type uuid");
+    assertThatThrownBy(() -> Coercion.to(ValueType.BIGINT, "1e999999999"))
+        .hasMessageContaining("more than 1024 digits");
+  }
+
+  @Test
+  void aDateNeedsAnOffset() {
+    assertThatThrownBy(() -> Coercion.to(ValueType.INSTANT, "2024-03-01"))
+        .hasMessageContaining("with an offset");
+  }
+}
