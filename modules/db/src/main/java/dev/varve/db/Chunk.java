@@ -1,0 +1,182 @@
+package dev.varve.db;
+
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Scan;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ValueCodec;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Consecutive frames and their {@link Links}, in arrays of fixed size that are dropped together.
+ *
+ * <p>The links of one hash form a chain, newest first, whose head is in an open-addressed table.
+ * The one appender writes a link before it publishes it as a head, so readers take no lock. They
+ * may meet frames that are newer than their basis, and pass over them.
+ */
+final class Chunk {
+  private static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final int FRAME_OVERHEAD_BYTES = 64;
+
+  final long firstT;
+
+  private final Frame[] frames;
+
+  /** How many datoms come before each frame. */
+  private final int[] datomsBefore;
+
+  /** One more than the newest link of a hash, or 0. */
+  private final int[] heads;
+
+  private final long[] wide;
+  private final int[] narrow;
+  private final int[] previous;
+  private final int[] frameOf;
+  private volatile int[] datomsByAttribute = new int[256];
+  private volatile int frameCount;
+  private volatile int linkCount;
+  private volatile long heapBytes;
+
+  Chunk(long firstT, int links) {
+    this.firstT = firstT;
+    frames = new Frame[links / 4 + 1];
+    datomsBefore = new int[frames.length + 1];
+    heads = new int[Integer.highestOneBit(4 * links - 1)];
+    wide = new long[links * Links.WIDE];
+    narrow = new int[links * Links.NARROW];
+    previous = new int[links];
+    frameOf = new int[links];
+    heapBytes = 8L * frames.length + 4L * heads.length + 36L * links;
+  }
+
+  boolean hasRoom(Links links) {
+    return frameCount < frames.length && linkCount + links.size <= previous.length;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one appender.
+  void append(Frame frame, Links links) {
+    int place = frameCount;
+    int first = linkCount;
+    frames[place] = frame;
+    datomsBefore[place + 1] = datomsBefore[place] + frame.datomCount();
+    System.arraycopy(links.wide, 0, wide, first * Links.WIDE, links.size * Links.WIDE);
+    System.arraycopy(links.narrow, 0, narrow, first * Links.NARROW, links.size * Links.NARROW);
+    for (int link = first; link < first + links.size; link++) {
+      long hash = hash(link);
+      int slot = firstSlot(hash);
+      while (heads[slot] != 0 && hash(heads[slot] - 1) != hash) {
+        slot = (slot + 1) & (heads.length - 1);
+      }
+      previous[link] = heads[slot] - 1;
+      frameOf[link] = place;
+      HEADS.setRelease(heads, slot, link + 1);
+    }
+    int[] counts = datomsByAttribute;
+    for (int i = 0; i < links.attributes.size(); i++) {
+      int a = links.attributes.get(i);
+      if (a >= counts.length) {
+        counts = Arrays.copyOf(counts, 2 * a);
+        datomsByAttribute = counts;
+      }
+      counts[a]++;
+    }
+    heapBytes += frame.bytes().length + FRAME_OVERHEAD_BYTES;
+    linkCount = first + links.size;
+    frameCount = place + 1;
+  }
+
+  long lastT() {
+    return firstT + frameCount - 1;
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  /** Returns those of its frames that are in ({@code afterT}, {@code upToT}]. */
+  List<Frame> frames(long afterT, long upToT) {
+    return Arrays.asList(frames).subList(framesUpTo(Math.min(afterT, upToT)), framesUpTo(upToT));
+  }
+
+  int datoms(long afterT, long upToT) {
+    return datomsBefore[framesUpTo(upToT)] - datomsBefore[framesUpTo(Math.min(afterT, upToT))];
+  }
+
+  int datomsOf(int a) {
+    int[] counts = datomsByAttribute;
+    return a < counts.length ? counts[a] : 0;
+  }
+
+  /** Returns the newest link of a hash, or -1. */
+  int head(long hash) {
+    for (int slot = firstSlot(hash); ; slot = (slot + 1) & (heads.length - 1)) {
+      int link = (int) HEADS.getAcquire(heads, slot) - 1;
+      if (link < 0 || hash(link) == hash) {
+        return link;
+      }
+    }
+  }
+
+  /** Returns the next older link of the same hash, or -1. */
+  int previous(int link) {
+    return previous[link];
+  }
+
+  long t(int link) {
+    return firstT + frameOf[link];
+  }
+
+  /** Decodes the datoms of a link that a scan contains. It reads the layout of {@link Frame}. */
+  void decode(int link, Scan scan, List<Datom> out) {
+    byte[] bytes = frames[frameOf[link]].bytes();
+    ByteReader in = new ByteReader(bytes, narrow[link * Links.NARROW], bytes.length);
+    long e = wide[link * Links.WIDE + 1];
+    int attributeAndAdded = narrow[link * Links.NARROW + 1];
+    for (int left = narrow[link * Links.NARROW + 2]; e <= scan.lastE(); ) {
+      if (e < scan.firstE()) {
+        ValueCodec.skip(in);
+      } else {
+        Datom datom =
+            new Datom(
+                e,
+                attributeAndAdded >>> 1,
+                ValueCodec.read(in),
+                t(link),
+                (attributeAndAdded & 1) != 0);
+        if (scan.contains(datom)) {
+          out.add(datom);
+        }
+      }
+      if (--left == 0) {
+        return;
+      }
+      e += in.readVarLong();
+      attributeAndAdded = in.readVarInt();
+    }
+  }
+
+  /** Reports, once each, the hashes that have links in ({@code afterT}, {@code upToT}]. */
+  void forEachHash(long afterT, long upToT, LongConsumer action) {
+    for (int link = 0, end = linkCount; link < end && t(link) <= upToT; link++) {
+      if (t(link) > afterT && (previous[link] < 0 || t(previous[link]) <= afterT)) {
+        action.accept(hash(link));
+      }
+    }
+  }
+
+  private long hash(int link) {
+    return wide[link * Links.WIDE];
+  }
+
+  private int firstSlot(long hash) {
+    return (int) (hash >>> 32) & (heads.length - 1);
+  }
+
+  private int framesUpTo(long t) {
+    return Math.clamp(t - firstT + 1, 0, frameCount);
+  }
+}

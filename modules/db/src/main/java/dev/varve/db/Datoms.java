@@ -1,0 +1,198 @@
+package dev.varve.db;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.Values;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Operations on sorted streams and lists of datoms. */
+final class Datoms {
+  private static final Comparator<Datom> BY_VALUE = (x, y) -> Values.compare(x.v(), y.v());
+  private static final Comparator<Datom> BY_ENTITY = Comparator.comparingLong(Datom::e);
+  private static final Comparator<Datom> BY_ATTRIBUTE = Comparator.comparingInt(Datom::a);
+
+  private Datoms() {}
+
+  /** An iterator that is written as one method. */
+  abstract static class Source implements Iterator<Datom> {
+    private @Nullable Datom ahead;
+    private boolean ended;
+
+    /** Returns the next datom, or null after the last. */
+    abstract @Nullable Datom advance();
+
+    @Override
+    public final boolean hasNext() {
+      if (ahead == null && !ended) {
+        ahead = advance();
+        ended = ahead == null;
+      }
+      return !ended;
+    }
+
+    @Override
+    public final Datom next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      Datom next = Objects.requireNonNull(ahead);
+      ahead = null;
+      return next;
+    }
+  }
+
+  static @Nullable Datom poll(Iterator<Datom> datoms) {
+    return datoms.hasNext() ? datoms.next() : null;
+  }
+
+  /** Returns the order of the datoms that hold, which an index's name spells. */
+  static Comparator<Datom> factOrder(Index index) {
+    return switch (index) {
+      case EAVT -> BY_ENTITY.thenComparing(BY_ATTRIBUTE).thenComparing(BY_VALUE);
+      case AEVT -> BY_ATTRIBUTE.thenComparing(BY_ENTITY).thenComparing(BY_VALUE);
+      case AVET, VAET -> index.historyOrder();
+    };
+  }
+
+  /** Returns those of some datoms that a scan covers, in its history order. */
+  static List<Datom> select(List<Datom> datoms, Scan scan, Schema schema) {
+    List<Datom> selected = new ArrayList<>();
+    for (Datom datom : datoms) {
+      if (scan.contains(datom) && (scan.index() != Index.VAET || isRef(datom.a(), schema))) {
+        selected.add(datom);
+      }
+    }
+    selected.sort(scan.index().historyOrder());
+    return selected;
+  }
+
+  static boolean isRef(int a, Schema schema) {
+    Attribute attribute = schema.attribute(a);
+    return attribute != null && attribute.isRef();
+  }
+
+  /**
+   * Reduces the end of a list, which is the history of one entity's attribute from its beginning,
+   * to the datoms that hold after it, by value.
+   */
+  static void keepHolding(List<Datom> datoms, int start) {
+    int end = datoms.size();
+    int plain = start + 1;
+    while (plain < end
+        && datoms.get(plain).added()
+        && BY_VALUE.compare(datoms.get(plain - 1), datoms.get(plain)) < 0) {
+      plain++;
+    }
+    if (start == end || (plain == end && datoms.get(start).added())) {
+      return;
+    }
+    datoms.subList(start, end).sort(BY_VALUE);
+    int kept = start;
+    for (int i = start; i < end; i++) {
+      Datom datom = datoms.get(i);
+      if (datom.added() && (i + 1 == end || BY_VALUE.compare(datom, datoms.get(i + 1)) != 0)) {
+        datoms.set(kept++, datom);
+      }
+    }
+    datoms.subList(kept, end).clear();
+  }
+
+  /** Turns a stream of history into the datoms that hold at its end. */
+  static Iterator<Datom> holding(Iterator<Datom> history, Index index) {
+    boolean byValue = index == Index.AVET || index == Index.VAET;
+    return new Source() {
+      private final List<Datom> group = new ArrayList<>();
+      private int taken;
+      private @Nullable Datom following;
+
+      @Override
+      @Nullable Datom advance() {
+        while (taken == group.size()) {
+          Datom first = following != null ? following : poll(history);
+          if (first == null) {
+            return null;
+          }
+          readGroup(first);
+        }
+        return group.get(taken++);
+      }
+
+      /** Reduces a long group as it goes, so that memory follows what holds, not what once did. */
+      private void readGroup(Datom first) {
+        group.clear();
+        taken = 0;
+        int reduceAt = 1024;
+        following = first;
+        while (following != null
+            && following.e() == first.e()
+            && following.a() == first.a()
+            && (!byValue || BY_VALUE.compare(following, first) == 0)) {
+          group.add(following);
+          if (group.size() == reduceAt) {
+            keepHolding(group, 0);
+            reduceAt = 1024 + 2 * group.size();
+          }
+          following = poll(history);
+        }
+        keepHolding(group, 0);
+      }
+    };
+  }
+
+  /** Merges streams that are each in order. */
+  static Iterator<Datom> merge(List<Iterator<Datom>> streams, Comparator<Datom> order) {
+    record Head(Datom datom, Iterator<Datom> rest) {}
+    PriorityQueue<Head> heads = new PriorityQueue<>(Comparator.comparing(Head::datom, order));
+    for (Iterator<Datom> stream : streams) {
+      if (stream.hasNext()) {
+        heads.add(new Head(stream.next(), stream));
+      }
+    }
+    return new Source() {
+      private Iterator<Datom> leader = Collections.emptyIterator();
+
+      @Override
+      @Nullable Datom advance() {
+        Datom next = poll(leader);
+        Head rival = heads.peek();
+        if (rival == null || (next != null && order.compare(next, rival.datom()) <= 0)) {
+          return next;
+        }
+        heads.remove();
+        if (next != null) {
+          heads.add(new Head(next, leader));
+        }
+        leader = rival.rest();
+        return rival.datom();
+      }
+    };
+  }
+
+  /** Joins the streams of several scans, opening each when it is reached. */
+  static Iterator<Datom> concat(List<Scan> scans, Function<Scan, Iterator<Datom>> open) {
+    Iterator<Scan> rest = scans.iterator();
+    return new Source() {
+      private Iterator<Datom> current = Collections.emptyIterator();
+
+      @Override
+      @Nullable Datom advance() {
+        while (!current.hasNext() && rest.hasNext()) {
+          current = open.apply(rest.next());
+        }
+        return poll(current);
+      }
+    };
+  }
+}

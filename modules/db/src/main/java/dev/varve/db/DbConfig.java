@@ -1,0 +1,23 @@
+package dev.varve.db;
+
+/**
+ * The tunables of a {@link TieredDb}. None changes an answer.
+ *
+ * @param cacheBytes the heap given to cached families and lookups
+ * @param viewBytes the heap given to sorted views of novelty
+ * @param maxFamilyDatoms a family with a longer history is read by entity, and such an entity by
+ *     attribute
+ * @param maxLookupDatoms a value with a longer history is streamed, not cached
+ * @param chunkLinks how many hash links one chunk of novelty holds
+ */
+public record DbConfig(
+    long cacheBytes, long viewBytes, int maxFamilyDatoms, int maxLookupDatoms, int chunkLinks) {
+  /** Returns the settings for a peer with a heap of about 450 MiB. */
+  public static DbConfig defaults() {
+    return new DbConfig(160L << 20, 24L << 20, 1 << 18, 1 << 15, 1 << 14);
+  }
+
+  public DbConfig withCacheBytes(long bytes) {
+    return new DbConfig(bytes, viewBytes, maxFamilyDatoms, maxLookupDatoms, chunkLinks);
+  }
+}

@@ -1,0 +1,210 @@
+package dev.varve.db;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * The datoms of one {@link Key} from the beginning, as a few {@link Layer}s, oldest first.
+ * Immutable.
+ *
+ * <p>Each layer is at least four times the size of the next, so adding a transaction to a long
+ * history does not copy it.
+ */
+final class History {
+  static final History EMPTY = new History(new Layer[0]);
+
+  /** Stands for a history that is too long to hold. Histories only grow, so this stays true. */
+  static final History GIANT = new History(new Layer[0]);
+
+  private static final int GROWTH = 4;
+  private static final int SMALL_LAYER_BYTES = 512;
+
+  private final Layer[] layers;
+
+  private History(Layer[] layers) {
+    this.layers = layers;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isGiant() {
+    return this == GIANT;
+  }
+
+  /** Adds the datoms of later transactions, given in any order. */
+  History plus(List<Datom> later) {
+    if (later.isEmpty()) {
+      return this;
+    }
+    List<Datom> sorted = new ArrayList<>(later);
+    sorted.sort(Index.EAVT.historyOrder());
+    Layer top = Layer.of(sorted);
+    int kept = layers.length;
+    while (kept > 0
+        && layers[kept - 1].heapBytes()
+            <= Math.max(SMALL_LAYER_BYTES, GROWTH * (long) top.heapBytes())) {
+      top = layers[--kept].merge(top);
+    }
+    Layer[] next = Arrays.copyOf(layers, kept + 1);
+    next[kept] = top;
+    return new History(next);
+  }
+
+  /** Drops what came after t. */
+  History upTo(long t) {
+    return layers.length == 0 || layers[layers.length - 1].lastT <= t
+        ? this
+        : EMPTY.plus(changes(Scan.all(Index.EAVT), -1, t));
+  }
+
+  int datoms() {
+    int datoms = 0;
+    for (Layer layer : layers) {
+      datoms += layer.datoms;
+    }
+    return datoms;
+  }
+
+  int heapBytes() {
+    int bytes = 0;
+    for (Layer layer : layers) {
+      bytes += layer.heapBytes();
+    }
+    return bytes;
+  }
+
+  /** Returns what holds at t for one entity and one attribute or all, by attribute and value. */
+  List<Datom> facts(long e, int a, long t, Schema schema) {
+    Layer.Groups groups = null;
+    for (Layer layer : layers) {
+      int place = Arrays.binarySearch(layer.entities, e);
+      if (place >= 0) {
+        groups = layer.groups(place, groups);
+      }
+    }
+    if (groups == null) {
+      return List.of();
+    }
+    List<Datom> out = new ArrayList<>(a == Scan.ANY ? 16 : 1);
+    addFacts(groups, a, t, schema, out);
+    return out;
+  }
+
+  /** Returns what holds at t for a scan's entities and attribute, in EAVT order. */
+  List<Datom> facts(Scan scan, long t, Schema schema) {
+    List<Datom> out = new ArrayList<>();
+    forEachEntity(scan, groups -> addFacts(groups, scan.a(), t, schema, out));
+    return out;
+  }
+
+  /** Returns the datoms of a scan's entities and attribute in a stretch of time, in any order. */
+  List<Datom> changes(Scan scan, long afterT, long upToT) {
+    List<Datom> out = new ArrayList<>();
+    forEachEntity(
+        scan,
+        newest -> {
+          for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
+            for (; groups.a != Layer.Groups.END; groups.next()) {
+              if (scan.a() == Scan.ANY || scan.a() == groups.a) {
+                groups.changes(afterT, upToT, out);
+              }
+            }
+          }
+        });
+    return out;
+  }
+
+  /** Returns the highest entity with a datom up to t, or {@link Ids#NONE}. */
+  long lastEntity(long t) {
+    long last = Ids.NONE;
+    for (Layer layer : layers) {
+      for (int place = layer.entities.length - 1;
+          place >= 0 && layer.entities[place] > last;
+          place--) {
+        if (layer.lastT <= t
+            || !changes(Scan.entity(layer.entities[place], Scan.ANY), -1, t).isEmpty()) {
+          last = layer.entities[place];
+        }
+      }
+    }
+    return last;
+  }
+
+  private void forEachEntity(Scan scan, Consumer<Layer.Groups> action) {
+    int[] places = new int[layers.length];
+    for (int i = 0; i < layers.length; i++) {
+      places[i] = layers[i].ceiling(scan.firstE());
+    }
+    while (true) {
+      long e = Long.MAX_VALUE;
+      for (int i = 0; i < layers.length; i++) {
+        e = Math.min(e, layers[i].entityAt(places[i]));
+      }
+      if (e == Long.MAX_VALUE || e > scan.lastE()) {
+        return;
+      }
+      Layer.Groups groups = null;
+      for (int i = 0; i < layers.length; i++) {
+        if (layers[i].entityAt(places[i]) == e) {
+          groups = layers[i].groups(places[i]++, groups);
+        }
+      }
+      action.accept(Objects.requireNonNull(groups));
+    }
+  }
+
+  private static void addFacts(
+      Layer.Groups newest, int only, long t, Schema schema, List<Datom> out) {
+    while (true) {
+      int a = newest.a;
+      for (Layer.Groups groups = newest.older; groups != null; groups = groups.older) {
+        a = Math.min(a, groups.a);
+      }
+      if (a == Layer.Groups.END || (only != Scan.ANY && a > only)) {
+        return;
+      }
+      Attribute attribute = only == Scan.ANY || a == only ? schema.attribute(a) : null;
+      if (attribute != null && attribute.everMany()) {
+        int start = out.size();
+        addChanges(newest, a, t, out);
+        Datoms.keepHolding(out, start);
+      } else if (attribute != null) {
+        addLast(newest, a, t, out);
+      }
+      for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
+        if (groups.a == a) {
+          groups.next();
+        }
+      }
+    }
+  }
+
+  private static void addChanges(Layer.Groups groups, int a, long t, List<Datom> out) {
+    if (groups.older != null) {
+      addChanges(groups.older, a, t, out);
+    }
+    if (groups.a == a) {
+      groups.changes(-1, t, out);
+    }
+  }
+
+  private static void addLast(Layer.Groups newest, int a, long t, List<Datom> out) {
+    for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
+      Datom last = groups.a == a ? groups.last(t) : null;
+      if (last != null) {
+        if (last.added()) {
+          out.add(last);
+        }
+        return;
+      }
+    }
+  }
+}

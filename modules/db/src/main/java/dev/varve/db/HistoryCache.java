@@ -1,0 +1,276 @@
+package dev.varve.db;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Policy;
+import dev.varve.index.run.Runs;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Schema;
+import dev.varve.runtime.Metrics;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The histories of families and lookups, each up to some t. Thread-safe.
+ *
+ * <p>An entry is never invalid, only short. A reader at t takes what the entry covers, and makes up
+ * the rest from novelty if that reaches back far enough, and from the runs if not.
+ *
+ * <p>Before novelty is dropped, {@link #sweep} extends the entries that it touches. Untouched ones
+ * are not visited, so they have to be known complete some other way. An entry is <em>followed</em>
+ * in an era if, at a moment after it entered the cache, it covered that era's {@code indexedT}.
+ * Every sweep that goes further starts after that moment, and replaces the entry if it has anything
+ * to add. So a reader who reads the tiers, and then finds a followed entry still in the cache,
+ * knows that it covers {@code sweptT} too. A fetch that lands late fails the test, and counts only
+ * for the t that it names.
+ */
+final class HistoryCache {
+  /** What the cache's nodes, a key and an entry take, besides a looked-up value. */
+  private static final int ENTRY_BYTES = 272;
+
+  private static final int NO_ERA = -1;
+
+  private final Supplier<Tiers> tiers;
+  private final NewestRuns runs;
+  private final DbConfig config;
+  private final Cache<Long, Entry> entries;
+  private final Map<Key, CompletableFuture<Entry>> inFlight = new ConcurrentHashMap<>();
+  private final LongAdder fetches;
+  private final LongAdder fetchedKeys;
+  private final LongAdder fetchedGaps;
+
+  private static final class Entry {
+    private static final AtomicLongFieldUpdater<Entry> COVERS_T =
+        AtomicLongFieldUpdater.newUpdater(Entry.class, "coversT");
+
+    final Key key;
+    final History history;
+    volatile long coversT;
+    volatile int followedEra = NO_ERA;
+
+    Entry(Key key, History history, long coversT) {
+      this.key = key;
+      this.history = history;
+      this.coversT = history.isGiant() ? Long.MAX_VALUE : coversT;
+    }
+
+    int heapBytes() {
+      Object value = key.value();
+      return ENTRY_BYTES + history.heapBytes() + (value == null ? 0 : Views.heapBytes(value));
+    }
+  }
+
+  /** A stretch that is missing between an entry and novelty. */
+  private record Gap(Entry entry, long afterT, CompletableFuture<Entry> filled) {}
+
+  HistoryCache(Supplier<Tiers> tiers, NewestRuns runs, DbConfig config, Metrics metrics) {
+    this.tiers = tiers;
+    this.runs = runs;
+    this.config = config;
+    this.entries =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(config.cacheBytes())
+            .<Long, Entry>weigher((_, entry) -> entry.heapBytes())
+            .build();
+    fetches = metrics.counter("db_fetches", "Batches of short reads asked of the runs");
+    fetchedKeys = metrics.counter("db_fetched_keys", "Families and lookups asked of the runs");
+    fetchedGaps =
+        metrics.counter("db_fetched_gaps", "Of those, the ones that were cached but short");
+    Policy.Eviction<Long, Entry> eviction = entries.policy().eviction().orElseThrow();
+    metrics.gauge(
+        "db_cache_bytes",
+        "Heap taken by cached families and lookups",
+        () -> (double) eviction.weightedSize().orElseThrow());
+    metrics.gauge(
+        "db_cache_entries", "Cached families and lookups", () -> (double) entries.estimatedSize());
+  }
+
+  /** Returns a key's history up to t at least, or null if that takes a fetch. */
+  @Nullable History peek(Key key, long t) {
+    Tiers now = tiers.get();
+    Entry entry = cached(key);
+    return entry == null
+        ? reach(origin(key), 0, t, now)
+        : reach(entry, coverage(entry, now), t, now);
+  }
+
+  /** Returns the histories of distinct keys up to t at least, fetching together what is missing. */
+  CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t) {
+    return round(keys.stream().map(HistoryCache::origin).toList(), t, new HashMap<>());
+  }
+
+  /** Extends what is cached from the novelty up to {@code indexedT}, so that it can be dropped. */
+  void sweep(Tiers now) {
+    Policy<Long, Entry> policy = entries.policy();
+    for (Chunk chunk : now.novelty().chunks()) {
+      chunk.forEachHash(
+          now.sweptT(),
+          now.indexedT(),
+          hash -> {
+            Entry entry = policy.getIfPresentQuietly(hash);
+            if (entry != null) {
+              reach(entry, coverage(entry, now), now.indexedT(), now);
+            }
+          });
+    }
+  }
+
+  /**
+   * Goes on from entries that the caller holds, so it ends even if the cache keeps nothing. A fetch
+   * can fall short of t only by having started before t was indexed.
+   */
+  private CompletableFuture<Map<Key, History>> round(
+      List<Entry> held, long t, Map<Key, History> found) {
+    Tiers now = tiers.get();
+    List<Gap> gaps = new ArrayList<>();
+    List<CompletableFuture<Entry>> awaited = new ArrayList<>();
+    try {
+      for (Entry own : held) {
+        Entry cached = cached(own.key);
+        boolean better = cached != null && coverage(cached, now) >= own.coversT;
+        Entry entry = cached != null && better ? cached : own;
+        long coversT = better ? coverage(entry, now) : entry.coversT;
+        History history = reach(entry, coversT, t, now);
+        if (history != null) {
+          found.put(entry.key, history);
+          continue;
+        }
+        CompletableFuture<Entry> filled = new CompletableFuture<>();
+        CompletableFuture<Entry> started = inFlight.putIfAbsent(entry.key, filled);
+        awaited.add(started == null ? filled : started);
+        if (started == null) {
+          gaps.add(new Gap(entry, coversT, filled));
+        }
+      }
+    } finally {
+      fetch(gaps, now.indexedT(), false);
+      fetch(gaps, now.indexedT(), true);
+    }
+    if (awaited.isEmpty()) {
+      return CompletableFuture.completedFuture(found);
+    }
+    return CompletableFuture.allOf(awaited.toArray(new CompletableFuture<?>[0]))
+        .thenCompose(
+            _ -> round(awaited.stream().map(CompletableFuture::resultNow).toList(), t, found));
+  }
+
+  private void fetch(List<Gap> all, long upToT, boolean lookups) {
+    List<Gap> gaps = new ArrayList<>();
+    List<Runs.Read> reads = new ArrayList<>();
+    for (Gap gap : all) {
+      if (gap.entry.key.isLookup() == lookups) {
+        gaps.add(gap);
+        reads.add(new Runs.Read(gap.entry.key.scan(), gap.afterT, upToT, false));
+        fetchedGaps.add(gap.afterT > 0 ? 1 : 0);
+      }
+    }
+    if (gaps.isEmpty()) {
+      return;
+    }
+    fetches.increment();
+    fetchedKeys.add(gaps.size());
+    runs.read(newest -> newest.fetch(reads, maxDatoms(lookups)))
+        .thenApply(results -> {
+          List<Entry> landed = new ArrayList<>(gaps.size());
+          for (Gap gap : gaps) {
+            Runs.Fetched result = results.get(landed.size());
+            landed.add(
+                result.complete()
+                    ? extend(gap.entry, result.datoms(), upToT)
+                    : store(new Entry(gap.entry.key, History.GIANT, upToT)));
+          }
+          return landed;
+        })
+        .whenComplete((landed, failure) -> {
+          gaps.forEach(gap -> inFlight.remove(gap.entry.key));
+          for (int i = 0; i < gaps.size(); i++) {
+            if (failure == null) {
+              gaps.get(i).filled.complete(landed.get(i));
+            } else {
+              gaps.get(i).filled.completeExceptionally(failure);
+            }
+          }
+        });
+  }
+
+  /** Brings an entry up to t from memory, or returns null if there is a gap before novelty. */
+  private @Nullable History reach(Entry entry, long coversT, long t, Tiers now) {
+    if (coversT >= t) {
+      return entry.history;
+    }
+    if (coversT < now.sweptT() && runsMayHold(entry.key, coversT, now.sweptT())) {
+      return null;
+    }
+    List<Datom> later = now.novelty().read(entry.key, Math.max(coversT, now.sweptT()), now.t());
+    if (!later.isEmpty()) {
+      return extend(entry, later, now.t()).history;
+    }
+    Entry.COVERS_T.accumulateAndGet(entry, now.t(), Math::max);
+    if (entry.followedEra != now.era()) {
+      follow(entry);
+    }
+    return entry.history;
+  }
+
+  private boolean runsMayHold(Key key, long afterT, long upToT) {
+    return key.kind() != Key.Kind.FAMILY || runs.get().mayHoldFamily(key.id(), afterT, upToT);
+  }
+
+  private Entry extend(Entry entry, List<Datom> later, long coversT) {
+    boolean giant = entry.history.datoms() + later.size() > maxDatoms(entry.key.isLookup());
+    return store(new Entry(entry.key, giant ? History.GIANT : entry.history.plus(later), coversT));
+  }
+
+  /** Offers a new entry to the cache. No entry is ever put in twice. */
+  private Entry store(Entry entry) {
+    entries
+        .asMap()
+        .merge(
+            entry.key.hash(),
+            entry,
+            (old, _) -> old.coversT > entry.coversT && old.key.equals(entry.key) ? old : entry);
+    follow(entry);
+    return entry;
+  }
+
+  private void follow(Entry entry) {
+    Tiers now = tiers.get();
+    if (entry.coversT >= now.indexedT() && entry.key.link() == entry.key.hash()) {
+      entry.followedEra = now.era();
+    }
+  }
+
+  /** Returns the t covered by an entry that was found in the cache after these tiers were read. */
+  private static long coverage(Entry entry, Tiers now) {
+    return entry.followedEra == now.era() ? Math.max(entry.coversT, now.sweptT()) : entry.coversT;
+  }
+
+  private @Nullable Entry cached(Key key) {
+    Entry entry = entries.getIfPresent(key.hash());
+    return entry != null && entry.key.equals(key) ? entry : null;
+  }
+
+  /** Returns a key's history at t = 0. */
+  private static Entry origin(Key key) {
+    List<Datom> builtIn =
+        key.mayHoldBuiltIns()
+            ? Datoms.select(BuiltIns.DATOMS, key.scan(), Schema.BUILT_IN)
+            : List.of();
+    return new Entry(key, History.EMPTY.plus(builtIn), 0);
+  }
+
+  private int maxDatoms(boolean lookup) {
+    return lookup ? config.maxLookupDatoms() : config.maxFamilyDatoms();
+  }
+}

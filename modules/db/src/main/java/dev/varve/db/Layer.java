@@ -1,0 +1,275 @@
+package dev.varve.db;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import dev.varve.model.Datom;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.ValueCodec;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Datoms in EAVT history order, packed into three arrays. Immutable, and never stored.
+ *
+ * <pre>
+ * entity = group*
+ * group  = a:varint count:varint entriesLength:varint mark:i32* entry*
+ * entry  = (t * 2 + added):varint value
+ * </pre>
+ *
+ * <p>A mark is the offset of every eighth entry after the first, so a value as of t is found by
+ * binary search however many revisions there were.
+ */
+final class Layer {
+  private static final int STRIDE = 8;
+
+  final long[] entities;
+  final int datoms;
+  final long lastT;
+
+  /** Where each entity starts in {@link #bytes}, and where the last one ends. */
+  private final int[] starts;
+
+  private final byte[] bytes;
+
+  private Layer(Builder built, int datoms, long lastT) {
+    built.starts.add(built.out.size());
+    this.entities = built.entities.toArray();
+    this.starts = built.starts.toArray();
+    this.bytes = built.out.toArray();
+    this.datoms = datoms;
+    this.lastT = lastT;
+  }
+
+  /** Packs datoms that are in EAVT history order. */
+  static Layer of(List<Datom> datoms) {
+    Builder builder = new Builder(24 * datoms.size());
+    long lastT = 0;
+    Datom previous = null;
+    for (Datom datom : datoms) {
+      if (previous != null && (previous.e() != datom.e() || previous.a() != datom.a())) {
+        builder.endGroup(previous.a());
+      }
+      if (previous == null || previous.e() != datom.e()) {
+        builder.startEntity(datom.e());
+      }
+      ValueCodec.write(
+          builder.entry().writeVarLong(datom.t() * 2 + (datom.added() ? 1 : 0)), datom.v());
+      lastT = Math.max(lastT, datom.t());
+      previous = datom;
+    }
+    if (previous != null) {
+      builder.endGroup(previous.a());
+    }
+    return new Layer(builder, datoms.size(), lastT);
+  }
+
+  /** Joins this layer and one of later transactions. What only one of them has is copied whole. */
+  Layer merge(Layer later) {
+    Builder builder = new Builder(bytes.length + later.bytes.length + 16);
+    int i = 0;
+    int j = 0;
+    while (i < entities.length || j < later.entities.length) {
+      int order = Long.compare(entityAt(i), later.entityAt(j));
+      builder.startEntity(Math.min(entityAt(i), later.entityAt(j)));
+      if (order < 0) {
+        copyEntity(i++, builder.out);
+      } else if (order > 0) {
+        later.copyEntity(j++, builder.out);
+      } else {
+        builder.mergeGroups(groups(i++, null), later.groups(j++, null));
+      }
+    }
+    return new Layer(builder, datoms + later.datoms, later.lastT);
+  }
+
+  /** Returns the entity at a place, or one above all if that is past the end. */
+  long entityAt(int place) {
+    return place < entities.length ? entities[place] : Long.MAX_VALUE;
+  }
+
+  /** Returns the place of the first entity that is at least this one. */
+  int ceiling(long e) {
+    int found = Arrays.binarySearch(entities, e);
+    return found < 0 ? -found - 1 : found;
+  }
+
+  /** Opens the entity at a place, in front of the same entity in older layers. */
+  Groups groups(int place, @Nullable Groups older) {
+    return new Groups(
+        entities[place], new ByteReader(bytes, starts[place], starts[place + 1]), older);
+  }
+
+  int heapBytes() {
+    return 104 + 12 * entities.length + bytes.length;
+  }
+
+  private void copyEntity(int place, ByteWriter out) {
+    out.writeRaw(bytes, starts[place], starts[place + 1] - starts[place]);
+  }
+
+  /** Walks one entity's attributes. */
+  static final class Groups {
+    /** The attribute after the last. */
+    static final int END = Integer.MAX_VALUE;
+
+    final @Nullable Groups older;
+    int a;
+
+    private final long e;
+    private final ByteReader in;
+    private int start;
+    private int count;
+    private int marksStart;
+    private int entriesStart;
+
+    private Groups(long e, ByteReader in, @Nullable Groups older) {
+      this.e = e;
+      this.in = in;
+      this.older = older;
+      next();
+    }
+
+    void next() {
+      if (in.remaining() == 0) {
+        a = END;
+        return;
+      }
+      start = in.position();
+      a = in.readVarInt();
+      count = in.readVarInt();
+      int entriesLength = in.readVarInt();
+      marksStart = in.skip(Integer.BYTES * ((count - 1) / STRIDE));
+      entriesStart = in.skip(entriesLength);
+    }
+
+    /** Returns this attribute's last datom up to t, or null. */
+    @Nullable Datom last(long t) {
+      int mark = count <= STRIDE ? 0 : markUpTo(t);
+      ByteReader entries = entriesFrom(mark);
+      long stamp = entries.readVarLong();
+      if (stamp >>> 1 > t) {
+        return null;
+      }
+      if (count == 1) {
+        return datom(stamp, entries);
+      }
+      int valueStart = entries.position();
+      for (int left = count - mark * STRIDE - 1; left > 0; left--) {
+        ValueCodec.skip(entries);
+        long next = entries.readVarLong();
+        if (next >>> 1 > t) {
+          break;
+        }
+        stamp = next;
+        valueStart = entries.position();
+      }
+      return datom(stamp, new ByteReader(in.buffer(), valueStart, in.position()));
+    }
+
+    /** Adds this attribute's datoms in ({@code afterT}, {@code upToT}]. */
+    void changes(long afterT, long upToT, List<Datom> out) {
+      ByteReader entries = entriesFrom(afterT < 0 ? 0 : markUpTo(afterT));
+      while (entries.remaining() > 0) {
+        long stamp = entries.readVarLong();
+        if (stamp >>> 1 > upToT) {
+          return;
+        } else if (stamp >>> 1 > afterT) {
+          out.add(datom(stamp, entries));
+        } else {
+          ValueCodec.skip(entries);
+        }
+      }
+    }
+
+    /** Returns the last mark whose entry is up to t, counting the first entry as mark 0. */
+    private int markUpTo(long t) {
+      int low = 0;
+      int high = (count - 1) / STRIDE;
+      while (low < high) {
+        int middle = (low + high + 1) >>> 1;
+        if (entriesFrom(middle).readVarLong() >>> 1 <= t) {
+          low = middle;
+        } else {
+          high = middle - 1;
+        }
+      }
+      return low;
+    }
+
+    private ByteReader entriesFrom(int mark) {
+      int offset =
+          mark == 0
+              ? 0
+              : new ByteReader(in.buffer(), marksStart + Integer.BYTES * (mark - 1), entriesStart)
+                  .readInt();
+      return new ByteReader(in.buffer(), entriesStart + offset, in.position());
+    }
+
+    private Datom datom(long stamp, ByteReader value) {
+      return new Datom(e, a, ValueCodec.read(value), stamp >>> 1, (stamp & 1) != 0);
+    }
+  }
+
+  private static final class Builder {
+    final LongArrayList entities = new LongArrayList();
+    final IntArrayList starts = new IntArrayList();
+    final ByteWriter out;
+    private final ByteWriter marks = new ByteWriter(0);
+    private final ByteWriter entries = new ByteWriter(64);
+    private int count;
+
+    Builder(int capacity) {
+      out = new ByteWriter(capacity);
+    }
+
+    void startEntity(long e) {
+      entities.add(e);
+      starts.add(out.size());
+    }
+
+    /** Starts an entry, and returns where to write it. */
+    ByteWriter entry() {
+      if (count > 0 && count % STRIDE == 0) {
+        marks.writeInt(entries.size());
+      }
+      count++;
+      return entries;
+    }
+
+    void endGroup(int a) {
+      out.writeVarLong(a).writeVarLong(count).writeVarLong(entries.size());
+      out.writeRaw(marks.buffer(), 0, marks.size()).writeRaw(entries.buffer(), 0, entries.size());
+      marks.truncate(0);
+      entries.truncate(0);
+      count = 0;
+    }
+
+    void mergeGroups(Groups earlier, Groups later) {
+      while (earlier.a != Groups.END || later.a != Groups.END) {
+        int a = earlier.a;
+        if (a == later.a) {
+          takeEntries(earlier);
+          takeEntries(later);
+          endGroup(a);
+        } else {
+          Groups first = a < later.a ? earlier : later;
+          out.writeRaw(first.in.buffer(), first.start, first.in.position() - first.start);
+          first.next();
+        }
+      }
+    }
+
+    private void takeEntries(Groups group) {
+      for (ByteReader in = group.entriesFrom(0); in.remaining() > 0; ) {
+        int start = in.position();
+        in.readVarLong();
+        ValueCodec.skip(in);
+        entry().writeRaw(in.buffer(), start, in.position() - start);
+      }
+      group.next();
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.varve.db;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the entities and values that a caller wrote, against one database value. */
+final class Names {
+  private Names() {}
+
+  /** Finds an attribute in a schema by name or id, or returns null. */
+  static @Nullable Attribute attribute(Schema schema, Object name) {
+    return switch (name) {
+      case Keyword keyword -> schema.attribute(keyword);
+      case String text ->
+          schema.attribute(new Keyword(text.startsWith(":") ? text.substring(1) : text));
+      case Number id -> schema.attribute((Long) Coercion.to(ValueType.REF, id));
+      default ->
+          throw VarveException.invalid(
+              Coercion.describe(name) + " is not an attribute: give its name or id");
+    };
+  }
+
+  static long resolve(Db db, Object entity) {
+    return switch (entity) {
+      case Number number -> id(number);
+      case Keyword ident -> db.schema().entity(ident);
+      case String text when text.startsWith(":") -> db.schema().entity(Keyword.of(text));
+      case List<?> ref when ref.size() == 2 && ref.get(0) != null && ref.get(1) != null ->
+          lookup(db, ref.get(0), ref.get(1));
+      default ->
+          throw VarveException.invalid(
+              Coercion.describe(entity)
+                  + " is not an entity: give an id, an ident with its colon, or a lookup ref of a unique attribute and a value");
+    };
+  }
+
+  static @Nullable Object coerce(Db db, Attribute attribute, Object given) {
+    try {
+      return attribute.type() == ValueType.TUPLE
+          ? tuple(db, attribute, given)
+          : scalar(db, attribute.type(), given);
+    } catch (VarveException e) {
+      throw e.code() == ErrorCode.INVALID
+          ? new VarveException(ErrorCode.INVALID, attribute.ident() + ": " + e.getMessage(), e)
+          : e;
+    }
+  }
+
+  private static long id(Number number) {
+    long id = (Long) Coercion.to(ValueType.REF, number);
+    if (id < 0 || id >= Ids.LIMIT) {
+      throw VarveException.invalid(id + " is not an entity id, which is from 0 and below 2^53");
+    }
+    return id;
+  }
+
+  private static long lookup(Db db, Object name, Object given) {
+    Attribute attribute = db.attribute(name);
+    if (attribute == null) {
+      return Ids.NONE;
+    }
+    if (!attribute.isUnique()) {
+      throw VarveException.invalid(
+          "a lookup ref needs a unique attribute, and "
+              + attribute.ident()
+              + " is not unique at t = "
+              + db.t());
+    }
+    Object value = db.coerce(attribute, given);
+    return value == null ? Ids.NONE : db.lookup(attribute.id(), value);
+  }
+
+  private static @Nullable Object scalar(Db db, ValueType type, Object given) {
+    if (type != ValueType.REF) {
+      return Coercion.to(type, given);
+    }
+    long e = db.resolve(given);
+    return e == Ids.NONE ? null : e;
+  }
+
+  private static @Nullable Object tuple(Db db, Attribute attribute, Object given) {
+    List<?> slots = (List<?>) Coercion.to(ValueType.TUPLE, given);
+    List<ValueType> types = attribute.tupleTypes();
+    if (types.size() != 1 && types.size() != slots.size()) {
+      throw VarveException.invalid(
+          Coercion.describe(given) + " is not a tuple of " + types.size() + " values");
+    }
+    List<@Nullable Object> values = new ArrayList<>(slots.size());
+    boolean found = true;
+    for (Object slot : slots) {
+      Object value =
+          slot == null ? null : scalar(db, types.get(types.size() == 1 ? 0 : values.size()), slot);
+      found &= slot == null || value != null;
+      values.add(value);
+    }
+    return found ? Collections.<@Nullable Object>unmodifiableList(values) : null;
+  }
+}

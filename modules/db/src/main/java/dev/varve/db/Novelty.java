@@ -1,0 +1,154 @@
+package dev.varve.db;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * The frames that follow the runs, oldest first. Only the last chunk grows, so a reader that names
+ * a stretch of time sees an immutable value.
+ *
+ * @param linked the attributes whose values have links in every chunk: refs, and whatever has been
+ *     indexed. It only grows, and is replaced, never changed
+ */
+record Novelty(Chunk[] chunks, BitSet linked) {
+  static Novelty empty(Schema schema) {
+    return new Novelty(new Chunk[0], linkedIn(schema, new BitSet()));
+  }
+
+  /** Adds a frame whose links have been read. */
+  Novelty append(Frame frame, Links links, int chunkLinks) {
+    if (chunks.length > 0 && chunks[chunks.length - 1].hasRoom(links)) {
+      chunks[chunks.length - 1].append(frame, links);
+      return this;
+    }
+    Chunk[] more = Arrays.copyOf(chunks, chunks.length + 1);
+    more[chunks.length] = new Chunk(frame.t(), Math.max(chunkLinks, links.size));
+    more[chunks.length].append(frame, links);
+    return new Novelty(more, linked);
+  }
+
+  /** Follows a new schema, linking every frame again if an attribute in use gains an index. */
+  Novelty under(Schema schema, int chunkLinks) {
+    BitSet wanted = linkedIn(schema, linked);
+    if (wanted.stream().noneMatch(a -> !linked.get(a) && datomsOf(a) > 0)) {
+      return new Novelty(chunks, wanted);
+    }
+    Novelty relinked = new Novelty(new Chunk[0], wanted);
+    Links links = new Links();
+    for (Chunk chunk : chunks) {
+      for (Frame frame : chunk.frames(0, chunk.lastT())) {
+        links.read(frame, schema, wanted);
+        relinked = relinked.append(frame, links, chunkLinks);
+      }
+    }
+    return relinked;
+  }
+
+  /** Drops the chunks that hold nothing after t. */
+  Novelty after(long t) {
+    return new Novelty(
+        Arrays.stream(chunks).filter(chunk -> chunk.lastT() > t).toArray(Chunk[]::new), linked);
+  }
+
+  /** Returns a key's datoms in ({@code afterT}, {@code upToT}], in any order. */
+  List<Datom> read(Key key, long afterT, long upToT) {
+    return read(key.link(), key::scan, afterT, upToT, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Follows a hash's links from newest to oldest, and returns the datoms that a scan contains.
+   *
+   * @param enough the walk stops after the frame that brings this many
+   */
+  List<Datom> read(long hash, Supplier<Scan> wanted, long afterT, long upToT, int enough) {
+    List<Datom> out = List.of();
+    Scan scan = null;
+    for (int i = chunks.length - 1; i >= 0; i--) {
+      Chunk chunk = chunks[i];
+      int link = chunk.firstT > upToT ? -1 : chunk.head(hash);
+      for (;
+          link >= 0 && chunk.t(link) > afterT && out.size() < enough;
+          link = chunk.previous(link)) {
+        if (chunk.t(link) <= upToT) {
+          if (scan == null) {
+            scan = wanted.get();
+            out = new ArrayList<>();
+          }
+          chunk.decode(link, scan, out);
+        }
+      }
+      if (chunk.firstT <= afterT + 1) {
+        break;
+      }
+    }
+    return out;
+  }
+
+  /** Finds the last frame up to t that is at or before an instant, or returns -1. */
+  long tAt(long instantMicros, long upToT) {
+    for (int i = chunks.length - 1; i >= 0; i--) {
+      List<Frame> frames = chunks[i].frames(0, upToT);
+      int earlier =
+          Search.first(frames.size(), place -> frames.get(place).instantMicros() > instantMicros);
+      if (earlier > 0) {
+        return frames.get(earlier - 1).t();
+      }
+    }
+    return -1;
+  }
+
+  /** Counts a hash's links after t, stopping at a limit. */
+  int links(long hash, long afterT, int limit) {
+    int links = 0;
+    for (Chunk chunk : chunks) {
+      for (int link = chunk.head(hash);
+          link >= 0 && chunk.t(link) > afterT && links < limit;
+          link = chunk.previous(link)) {
+        links++;
+      }
+    }
+    return links;
+  }
+
+  long datoms(long afterT, long upToT) {
+    return sum(chunk -> chunk.datoms(afterT, upToT));
+  }
+
+  long datomsOf(int a) {
+    return sum(chunk -> chunk.datomsOf(a));
+  }
+
+  long heapBytes() {
+    return sum(Chunk::heapBytes);
+  }
+
+  private long sum(ToLongFunction<Chunk> figure) {
+    long sum = 0;
+    for (Chunk chunk : chunks) {
+      sum += figure.applyAsLong(chunk);
+    }
+    return sum;
+  }
+
+  /** Instants are left out: they are asked for by range, and frames are already in their order. */
+  private static BitSet linkedIn(Schema schema, BitSet before) {
+    BitSet linked = new BitSet();
+    linked.or(before);
+    for (Attribute attribute : schema.attributes()) {
+      if ((attribute.indexed() || attribute.isRef()) && attribute.id() != BuiltIns.TX_INSTANT) {
+        linked.set(attribute.id());
+      }
+    }
+    return linked;
+  }
+}

@@ -1,0 +1,190 @@
+package dev.varve.db;
+
+import dev.varve.index.run.Runs;
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what the cache does not hold, by streaming the runs and novelty. Thread-safe. */
+final class Scanner {
+  /** Wildcard reads of a giant entity fetch this much of each attribute in their first round. */
+  private static final int SHORT_ATTRIBUTE_DATOMS = 256;
+
+  private final Host host;
+  private final Supplier<Tiers> tiers;
+  private final NewestRuns runs;
+  private final Views views;
+
+  Scanner(Host host, Supplier<Tiers> tiers, NewestRuns runs, Views views) {
+    this.host = host;
+    this.tiers = tiers;
+    this.runs = runs;
+    this.views = views;
+  }
+
+  /**
+   * Streams the datoms that hold.
+   *
+   * @param imagined datoms of transactions after t that are to count too, in history order
+   */
+  Iterator<Datom> facts(Scan scan, long t, List<Datom> imagined) {
+    return resuming(
+        scan,
+        Datoms.factOrder(scan.index()),
+        (rest, from) ->
+            Datoms.holding(open(new Runs.Read(rest, -1, t, true), from, imagined), scan.index()));
+  }
+
+  Iterator<Datom> history(Scan scan, long afterT, long t, List<Datom> imagined) {
+    return resuming(
+        scan,
+        scan.index().historyOrder(),
+        (rest, from) -> open(new Runs.Read(rest, afterT, t, false), from, imagined));
+  }
+
+  /** Reads an entity with too long a history to cache, with one seek for a single value. */
+  List<Datom> giantEntity(long e, List<Attribute> attributes, long t, List<Datom> imagined) {
+    Tiers now = tiers.get();
+    List<Attribute> used =
+        attributes.size() > 1 && imagined.isEmpty() ? maybeUsed(e, attributes, t, now) : attributes;
+    List<Supplier<Iterator<Datom>>> parts = new ArrayList<>();
+    for (Attribute attribute : used) {
+      Scan scan = Scan.entity(e, attribute.id());
+      List<Datom> own = Datoms.select(imagined, scan, now.schema());
+      if (attribute.everMany() || !own.isEmpty() || e < Ids.FIRST_USER_MEMBER) {
+        parts.add(() -> facts(scan, t, own));
+      } else {
+        CompletableFuture<List<Datom>> last = last(scan, t, now);
+        parts.add(() -> host.await(last).stream().filter(Datom::added).iterator());
+      }
+    }
+    List<Datom> facts = new ArrayList<>();
+    parts.forEach(part -> part.get().forEachRemaining(facts::add));
+    return facts;
+  }
+
+  /** Rules out, in one round trip, the attributes that an entity has never had. */
+  private List<Attribute> maybeUsed(long e, List<Attribute> attributes, long t, Tiers now) {
+    long indexedT = Math.min(t, now.indexedT());
+    if (indexedT == 0 || e < Ids.FIRST_USER_MEMBER) {
+      return attributes;
+    }
+    List<Runs.Read> reads =
+        attributes.stream()
+            .map(attribute -> new Runs.Read(Scan.entity(e, attribute.id()), 0, indexedT, false))
+            .toList();
+    Iterator<Runs.Fetched> results =
+        host.await(runs.read(newest -> newest.fetch(reads, SHORT_ATTRIBUTE_DATOMS))).iterator();
+    Set<Integer> recent = new HashSet<>();
+    now.novelty().read(Key.entity(e), indexedT, t).forEach(datom -> recent.add(datom.a()));
+    List<Attribute> used = new ArrayList<>();
+    for (Attribute attribute : attributes) {
+      Runs.Fetched result = results.next();
+      if (!result.complete() || !result.datoms().isEmpty() || recent.contains(attribute.id())) {
+        used.add(attribute);
+      }
+    }
+    return used;
+  }
+
+  private CompletableFuture<List<Datom>> last(Scan scan, long t, Tiers now) {
+    long e = scan.firstE();
+    long sweptT = Math.min(t, now.sweptT());
+    List<Datom> recent = now.novelty().read(Key.entity(e).link(), () -> scan, sweptT, t, 1);
+    if (!recent.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of(recent.getLast()));
+    }
+    return sweptT == 0
+        ? CompletableFuture.completedFuture(List.of())
+        : runs.read(newest -> newest.last(e, scan.a(), sweptT));
+  }
+
+  private Iterator<Datom> open(Runs.Read read, Runs from, List<Datom> imagined) {
+    Tiers now = tiers.get();
+    Scan scan = read.scan();
+    long afterT = Math.max(0, read.afterT());
+    long boundary = Math.min(read.upToT(), now.sweptT());
+    List<Iterator<Datom>> streams = new ArrayList<>();
+    if (afterT < boundary) {
+      Runs reaching = from.indexedT() >= boundary ? from : runs.get();
+      streams.add(reaching.scan(new Runs.Read(scan, afterT, boundary, read.netOnly())));
+    }
+    if (read.afterT() < 0) {
+      streams.add(Datoms.select(BuiltIns.DATOMS, scan, Schema.BUILT_IN).iterator());
+    }
+    views.open(now, scan, Math.max(afterT, boundary), read.upToT(), streams);
+    streams.add(imagined.stream().filter(scan::contains).iterator());
+    return Datoms.merge(streams, scan.index().historyOrder());
+  }
+
+  /**
+   * Opens a stream again, after the last datom that it gave, when its runs are collected. This
+   * wraps the finished stream, not that of the runs: other runs may leave out other assertions
+   * together with their retractions, so a stream of net history cannot be spliced.
+   */
+  private Iterator<Datom> resuming(
+      Scan scan, Comparator<Datom> order, BiFunction<Scan, Runs, Iterator<Datom>> open) {
+    return new Datoms.Source() {
+      private Runs from = runs.get();
+      private @Nullable Iterator<Datom> stream;
+      private @Nullable Datom last;
+
+      @Override
+      @Nullable Datom advance() {
+        for (int attempt = 0; ; attempt++) {
+          try {
+            last = stream == null ? reopen() : Datoms.poll(stream);
+            return last;
+          } catch (VarveException failure) {
+            stream = null;
+            host.await(runs.recover(from, failure, attempt));
+          }
+        }
+      }
+
+      private @Nullable Datom reopen() {
+        from = runs.get();
+        stream = open.apply(last == null ? scan : startingAt(last, scan), from);
+        Datom next = Datoms.poll(stream);
+        while (next != null && last != null && order.compare(next, last) <= 0) {
+          next = Datoms.poll(stream);
+        }
+        return next;
+      }
+    };
+  }
+
+  /** Narrows a scan as far as it can be without losing a datom or anything after it. */
+  private static Scan startingAt(Datom datom, Scan scan) {
+    if (scan.index() == Index.EAVT
+        || scan.index() == Index.AEVT
+        || (scan.a() != Scan.ANY && scan.soleValue() != null)) {
+      return scan.entities(datom.e(), scan.lastE());
+    }
+    return scan.index() == Index.AVET
+        ? new Scan(
+            Index.AVET,
+            scan.a(),
+            scan.firstE(),
+            scan.lastE(),
+            new Scan.Bound(datom.v(), true),
+            scan.to())
+        : scan;
+  }
+}

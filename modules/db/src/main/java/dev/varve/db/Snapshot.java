@@ -1,0 +1,419 @@
+package dev.varve.db;
+
+import dev.varve.index.run.Runs;
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Coercion;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Instants;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A value of a {@link TieredDb}: it sends each read to the cache or to the scanner. */
+final class Snapshot implements Db {
+  private static final int MAX_COUNTED_LINKS = 256;
+
+  private final TieredDb source;
+  private final long t;
+  private final Schema schema;
+  private final long lastFamily;
+
+  /** The last real transaction. Those after it were given to {@link #with}. */
+  private final long baseT;
+
+  private final List<Datom> imagined;
+  private final @Nullable Pins pins;
+
+  /** The histories that one thread is working through, safe from eviction. */
+  private static final class Pins {
+    Map<Key, History> loaded = Map.of();
+    long family = -1;
+    History ofFamily = History.EMPTY;
+  }
+
+  Snapshot(TieredDb source, Tiers now) {
+    this(source, now.t(), now.schema(), now.lastFamily(), List.of(), now.t(), null);
+  }
+
+  private Snapshot(
+      TieredDb source,
+      long t,
+      Schema schema,
+      long lastFamily,
+      List<Datom> imagined,
+      long baseT,
+      @Nullable Pins pins) {
+    this.source = source;
+    this.t = t;
+    this.schema = schema;
+    this.lastFamily = lastFamily;
+    this.imagined = imagined;
+    this.baseT = baseT;
+    this.pins = pins;
+  }
+
+  @Override
+  public long t() {
+    return t;
+  }
+
+  @Override
+  public Schema schema() {
+    return schema;
+  }
+
+  @Override
+  public Db asOf(long earlierT) {
+    if (earlierT < 0 || earlierT > t) {
+      throw VarveException.invalid(
+          "t = " + earlierT + " is outside this database value, which runs from 0 to " + t);
+    }
+    List<Datom> kept =
+        earlierT <= baseT
+            ? List.of()
+            : imagined.stream().filter(datom -> datom.t() <= earlierT).toList();
+    return new Snapshot(
+        source, earlierT, schema.asOf(earlierT), lastFamily, kept, Math.min(baseT, earlierT), null);
+  }
+
+  @Override
+  public Db with(Frame frame) {
+    TieredDb.requireNext(frame, t);
+    List<Datom> datoms = frame.datoms();
+    long family = lastFamily;
+    for (Datom datom : datoms) {
+      family = Ids.isTransaction(datom.e()) ? family : Math.max(family, Ids.family(datom.e()));
+    }
+    List<Datom> all = new ArrayList<>(imagined);
+    all.addAll(datoms);
+    return new Snapshot(source, t + 1, schema.with(datoms), family, all, baseT, null);
+  }
+
+  @Override
+  public @Nullable Attribute attribute(Object name) {
+    Attribute attribute = Names.attribute(schema, name);
+    if (attribute != null) {
+      return attribute;
+    }
+    Attribute today = Names.attribute(source.tiers().schema(), name);
+    if (today == null) {
+      throw VarveException.invalid("unknown attribute " + Coercion.describe(name));
+    }
+    return schema.asOf(baseT).attribute(today.id()) == null ? null : schema.attribute(today.id());
+  }
+
+  @Override
+  public long resolve(Object entity) {
+    return Names.resolve(this, entity);
+  }
+
+  @Override
+  public @Nullable Object coerce(Attribute attribute, Object given) {
+    return Names.coerce(this, attribute, given);
+  }
+
+  @Override
+  public long lookup(int a, Object v) {
+    Iterator<Datom> holders = scan(Scan.value(a, v));
+    return holders.hasNext() ? holders.next().e() : Ids.NONE;
+  }
+
+  @Override
+  public List<Datom> facts(long e) {
+    return facts(e, Scan.ANY);
+  }
+
+  @Override
+  public List<Datom> facts(long e, int a) {
+    History history = Objects.requireNonNull(entityHistory(e, true));
+    if (!history.isGiant()) {
+      return history.facts(e, a, t, schema);
+    }
+    List<Attribute> attributes =
+        a == Scan.ANY ? schema.attributes() : Stream.ofNullable(schema.attribute(a)).toList();
+    return source.scanner.giantEntity(e, attributes, baseT, imagined(Scan.entity(e, a)));
+  }
+
+  @Override
+  public Iterator<Datom> scan(Scan scan) {
+    if (isOneEntity(scan)) {
+      return facts(scan.firstE(), scan.a()).iterator();
+    }
+    if (spansAttributes(scan)) {
+      return Datoms.concat(byAttribute(scan), this::scan);
+    }
+    History history = Objects.requireNonNull(historyOf(scan, true));
+    if (history.isGiant()) {
+      return source.scanner.facts(scan, baseT, imagined(scan));
+    }
+    List<Datom> facts = history.facts(scan, t, schema);
+    if (scan.index() == Index.VAET && scan.a() == Scan.ANY) {
+      facts.sort(Index.VAET.historyOrder());
+    }
+    return facts.iterator();
+  }
+
+  @Override
+  public Iterator<Datom> history(Scan scan, long afterT) {
+    if (afterT >= t) {
+      return Collections.emptyIterator();
+    }
+    if (spansAttributes(scan)) {
+      return Datoms.concat(byAttribute(scan), one -> history(one, afterT));
+    }
+    History history = Objects.requireNonNull(historyOf(scan, true));
+    if (history.isGiant()) {
+      List<Datom> later = imagined(scan).stream().filter(datom -> datom.t() > afterT).toList();
+      return source.scanner.history(scan, afterT, baseT, later);
+    }
+    List<Datom> changes = history.changes(scan, afterT, t);
+    changes.sort(scan.index().historyOrder());
+    return changes.iterator();
+  }
+
+  @Override
+  public long estimate(Scan scan) {
+    if (spansAttributes(scan)) {
+      return byAttribute(scan).stream().mapToLong(this::estimate).sum();
+    }
+    Tiers now = source.tiers();
+    long indexedT = Math.min(baseT, now.indexedT());
+    long indexed =
+        indexedT == 0 ? 0 : source.runs.get().estimate(new Runs.Read(scan, 0, indexedT, true));
+    long recent = now.novelty().datoms(indexedT, baseT);
+    if (scan.a() != Scan.ANY) {
+      recent = Math.min(recent, now.novelty().datomsOf(scan.a()));
+    }
+    Key key = keyOf(scan);
+    int links =
+        key == null
+            ? MAX_COUNTED_LINKS
+            : now.novelty().links(key.link(), indexedT, MAX_COUNTED_LINKS);
+    return indexed + (links < MAX_COUNTED_LINKS ? Math.min(recent, links) : recent);
+  }
+
+  @Override
+  public CompletableFuture<Unit> prefetch(List<Scan> scans) {
+    List<Scan> missing = new ArrayList<>();
+    for (Scan scan : scans) {
+      if (!isInMemory(scan)) {
+        missing.add(scan);
+      }
+    }
+    return missing.isEmpty()
+        ? CompletableFuture.completedFuture(Unit.UNIT)
+        : load(missing).thenApply(_ -> Unit.UNIT);
+  }
+
+  @Override
+  public CompletableFuture<Long> tAt(long instantMicros) {
+    for (Datom datom : imagined.reversed()) {
+      if (datom.a() == BuiltIns.TX_INSTANT
+          && Instants.toMicros((Instant) datom.v()) <= instantMicros) {
+        return CompletableFuture.completedFuture(datom.t());
+      }
+    }
+    Tiers now = source.tiers();
+    long recent = now.novelty().tAt(instantMicros, baseT);
+    long sweptT = Math.min(baseT, now.sweptT());
+    return recent >= 0 || sweptT == 0
+        ? CompletableFuture.completedFuture(Math.max(0, recent))
+        : source
+            .runs
+            .read(runs -> runs.tAt(instantMicros))
+            .thenApply(found -> Math.min(found, sweptT));
+  }
+
+  @Override
+  public long nextFamily() {
+    return lastFamily + 1;
+  }
+
+  @Override
+  public int nextMember(long family) {
+    Key key = Key.family(family);
+    History history = Objects.requireNonNull(historyOf(key, true));
+    long last = history.isGiant() ? lastOfGiant(key) : history.lastEntity(t);
+    return last == Ids.NONE ? 0 : Ids.member(last) + 1;
+  }
+
+  /** Returns the same value for one thread's use, which keeps what {@link #pin} loads. */
+  Snapshot pinning() {
+    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, new Pins());
+  }
+
+  /** Fetches these scans together and holds them, in place of those held before. */
+  void pin(List<Scan> scans) {
+    Objects.requireNonNull(pins).loaded = source.host.await(load(scans));
+  }
+
+  /** Tells whether there is nothing to prefetch for a scan. */
+  boolean isInMemory(Scan scan) {
+    return historyOf(scan, false) != null;
+  }
+
+  boolean isInMemory(long e) {
+    return entityHistory(e, false) != null;
+  }
+
+  /** Loads the scans' keys, and then the entities of any family that proves to be giant. */
+  private CompletableFuture<Map<Key, History>> load(List<Scan> scans) {
+    Set<Key> keys =
+        scans.stream()
+            .map(this::keyOf)
+            .filter(Objects::nonNull)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    return source
+        .cache
+        .load(keys, baseT)
+        .thenCompose(found -> {
+          Set<Key> members = new LinkedHashSet<>();
+          for (Scan scan : scans) {
+            if (isOneEntity(scan)
+                && found.getOrDefault(Key.holding(scan.firstE()), History.EMPTY).isGiant()) {
+              members.add(Key.entity(scan.firstE()));
+            }
+          }
+          return source
+              .cache
+              .load(members, baseT)
+              .thenApply(more -> {
+                found.putAll(more);
+                return found;
+              });
+        });
+  }
+
+  /** Returns the key whose history holds a scan, or null if the scan has to be streamed. */
+  private @Nullable Key keyOf(Scan scan) {
+    if (scan.index() == Index.EAVT || scan.index() == Index.AEVT) {
+      boolean narrow = scan.firstE() == scan.lastE() || Views.isWithinFamily(scan);
+      return narrow && isId(scan.firstE()) ? Key.holding(scan.firstE()) : null;
+    }
+    Object value = scan.soleValue();
+    if (value == null) {
+      return null;
+    }
+    if (scan.a() == Scan.ANY) {
+      return scan.index() == Index.VAET && value instanceof Long target ? Key.refs(target) : null;
+    }
+    return source.tiers().novelty().linked().get(scan.a())
+            && (imagined.isEmpty() || schema.asOf(baseT).attribute(scan.a()) != null)
+        ? Key.value(scan.a(), value)
+        : null;
+  }
+
+  /** Returns a history that holds a scan, a giant one if none does, or null if it may not fetch. */
+  private @Nullable History historyOf(Scan scan, boolean fetch) {
+    if (isOneEntity(scan)) {
+      return entityHistory(scan.firstE(), fetch);
+    }
+    if (scan.firstE() > scan.lastE()
+        || (scan.a() != Scan.ANY
+            && (scan.index() == Index.VAET
+                ? !Datoms.isRef(scan.a(), schema)
+                : schema.attribute(scan.a()) == null))) {
+      return History.EMPTY;
+    }
+    Key key = keyOf(scan);
+    return key == null ? History.GIANT : historyOf(key, fetch);
+  }
+
+  private @Nullable History entityHistory(long e, boolean fetch) {
+    if (pins != null && pins.family == Ids.family(e)) {
+      return pins.ofFamily;
+    }
+    if (!isId(e)) {
+      return History.EMPTY;
+    }
+    History history = historyOf(Key.holding(e), fetch);
+    if (history == null || Ids.isTransaction(e)) {
+      return history;
+    }
+    if (history.isGiant()) {
+      return historyOf(Key.entity(e), fetch);
+    }
+    if (pins != null) {
+      pins.family = Ids.family(e);
+      pins.ofFamily = history;
+    }
+    return history;
+  }
+
+  private @Nullable History historyOf(Key key, boolean fetch) {
+    History history = pins == null || pins.loaded.isEmpty() ? null : pins.loaded.get(key);
+    if (history == null) {
+      history = source.cache.peek(key, baseT);
+    }
+    if (history == null && fetch) {
+      history = source.host.await(source.cache.load(List.of(key), baseT)).get(key);
+    }
+    return history == null || t == baseT || history.isGiant()
+        ? history
+        : history.upTo(baseT).plus(imagined(key.scan()));
+  }
+
+  /** Reads on from the last answer, so that a growing family is streamed only once. */
+  private long lastOfGiant(Key key) {
+    TieredDb.LastEntity known = source.lastEntities.getIfPresent(key.id());
+    if (known == null || known.t() > baseT) {
+      known = new TieredDb.LastEntity(-1, Ids.NONE);
+    }
+    Scan family = key.scan();
+    long last = known.e();
+    Iterator<Datom> later =
+        history(family.entities(Math.max(family.firstE(), last + 1), family.lastE()), known.t());
+    while (later.hasNext()) {
+      last = later.next().e();
+    }
+    if (t == baseT) {
+      source.lastEntities.put(key.id(), new TieredDb.LastEntity(t, last));
+    }
+    return last;
+  }
+
+  private List<Datom> imagined(Scan scan) {
+    return Datoms.select(imagined, scan, schema);
+  }
+
+  /** Splits a scan of a whole index. Which attributes AVET has is decided as of t. */
+  private List<Scan> byAttribute(Scan scan) {
+    return schema.attributes().stream()
+        .filter(attribute -> scan.index() == Index.AEVT || attribute.indexed())
+        .map(attribute ->
+            new Scan(
+                scan.index(), attribute.id(), scan.firstE(), scan.lastE(), scan.from(), scan.to()))
+        .toList();
+  }
+
+  private static boolean spansAttributes(Scan scan) {
+    return scan.a() == Scan.ANY && (scan.index() == Index.AEVT || scan.index() == Index.AVET);
+  }
+
+  private static boolean isOneEntity(Scan scan) {
+    return scan.firstE() == scan.lastE()
+        && (scan.index() == Index.EAVT || scan.index() == Index.AEVT);
+  }
+
+  private static boolean isId(long e) {
+    return e >= 0 && e < Ids.LIMIT;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.varve.db;
+
+import dev.varve.index.run.Runs;
+import dev.varve.model.Schema;
+
+/**
+ * What a {@link TieredDb} holds at one moment: runs for (0, {@code indexedT}] and novelty for
+ * ({@code sweptT}, t], where {@code sweptT <= indexedT <= t}.
+ *
+ * @param era rises at each jump, since the frames that were jumped over never reached the cache
+ * @param sweptT the cache has been extended from the frames of this era up to here
+ */
+record Tiers(
+    int era, long sweptT, long indexedT, long t, Schema schema, long lastFamily, Novelty novelty) {
+  Tiers appended(Schema nextSchema, long family, Novelty nextNovelty) {
+    return new Tiers(
+        era, sweptT, indexedT, t + 1, nextSchema, Math.max(lastFamily, family), nextNovelty);
+  }
+
+  Tiers indexed(long upToT) {
+    return new Tiers(era, sweptT, upToT, t, schema, lastFamily, novelty);
+  }
+
+  Tiers swept(long upToT) {
+    return new Tiers(era, upToT, indexedT, t, schema, lastFamily, novelty.after(upToT));
+  }
+
+  Tiers jumped(Runs runs) {
+    long end = runs.indexedT();
+    Novelty none = novelty.after(end).under(runs.schema(), 0);
+    return new Tiers(era + 1, end, end, end, runs.schema(), runs.lastFamily(), none);
+  }
+}

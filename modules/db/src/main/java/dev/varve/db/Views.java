@@ -1,0 +1,169 @@
+package dev.varve.db;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.varve.model.Bytes;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.Values;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Novelty in the order of a scan. A chunk's datoms of one attribute are sorted when a scan first
+ * needs them, and kept while there is room. Thread-safe.
+ */
+final class Views {
+  private static final int DATOM_BYTES = 44;
+
+  /** Names a chunk without holding on to it. */
+  private record Name(long firstT, Index index, int a) {
+    @Override
+    public int hashCode() {
+      return Objects.hash(firstT, index.name(), a);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Name that
+          && firstT == that.firstT
+          && index == that.index
+          && a == that.a;
+    }
+  }
+
+  private record View(long lastT, List<Datom> datoms, long heapBytes) {}
+
+  private final Cache<Name, View> views;
+
+  Views(long maxBytes) {
+    views =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxBytes)
+            .<Name, View>weigher((_, view) -> Math.clamp(view.heapBytes(), 0, Integer.MAX_VALUE))
+            .build();
+  }
+
+  /** Estimates the heap that a decoded value takes. */
+  static int heapBytes(@Nullable Object value) {
+    return switch (value) {
+      case null -> 0;
+      case String text -> 48 + 2 * text.length();
+      case Keyword keyword -> 64 + keyword.text().length();
+      case Bytes bytes -> 40 + bytes.length();
+      case List<?> tuple -> 96 + tuple.stream().mapToInt(Views::heapBytes).sum();
+      default -> 40;
+    };
+  }
+
+  /** Forgets the views of dropped chunks. */
+  void keepOnly(Novelty novelty) {
+    long firstT = novelty.chunks().length == 0 ? Long.MAX_VALUE : novelty.chunks()[0].firstT;
+    views.asMap().keySet().removeIf(name -> name.firstT() < firstT);
+  }
+
+  /** Adds streams, each in history order, that together hold a scan's novelty in a stretch. */
+  void open(Tiers now, Scan scan, long afterT, long upToT, List<Iterator<Datom>> out) {
+    boolean byEntity = scan.index() == Index.EAVT;
+    if (byEntity && (scan.firstE() == scan.lastE() || isWithinFamily(scan))) {
+      Key key =
+          scan.firstE() == scan.lastE() ? Key.entity(scan.firstE()) : Key.holding(scan.firstE());
+      List<Datom> linked =
+          now.novelty().read(key.link(), () -> scan, afterT, upToT, Integer.MAX_VALUE);
+      out.add(Datoms.select(linked, scan, now.schema()).iterator());
+      return;
+    }
+    for (Chunk chunk : now.novelty().chunks()) {
+      List<Frame> frames = chunk.frames(afterT, upToT);
+      if (frames.isEmpty() || (scan.a() != Scan.ANY && chunk.datomsOf(scan.a()) == 0)) {
+        continue;
+      }
+      if (byEntity) {
+        frames.forEach(frame -> out.add(within(frame, scan)));
+      } else {
+        long lastT = frames.getLast().t();
+        out.add(within(view(chunk, scan, lastT, now.schema()), scan, afterT, lastT));
+      }
+    }
+  }
+
+  static boolean isWithinFamily(Scan scan) {
+    return !Ids.isTransaction(scan.firstE())
+        && Ids.family(scan.firstE()) == Ids.family(scan.lastE());
+  }
+
+  private List<Datom> view(Chunk chunk, Scan scan, long upToT, Schema schema) {
+    Name name = new Name(chunk.firstT, scan.index(), scan.a());
+    View known = Objects.requireNonNullElse(views.getIfPresent(name), new View(0, List.of(), 128));
+    if (known.lastT() >= upToT) {
+      return known.datoms();
+    }
+    List<Datom> datoms = new ArrayList<>(known.datoms());
+    long heapBytes = known.heapBytes();
+    for (Frame frame : chunk.frames(known.lastT(), upToT)) {
+      for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+        if ((scan.a() == Scan.ANY || at.a() == scan.a())
+            && (scan.index() != Index.VAET || Datoms.isRef(at.a(), schema))) {
+          datoms.add(at.datom());
+          heapBytes += DATOM_BYTES + heapBytes(datoms.getLast().v());
+        }
+      }
+    }
+    datoms.sort(scan.index().historyOrder());
+    views.put(name, new View(upToT, datoms, heapBytes));
+    return datoms;
+  }
+
+  private static Iterator<Datom> within(List<Datom> view, Scan scan, long afterT, long upToT) {
+    int start = Search.first(view.size(), place -> side(view.get(place), scan) >= 0);
+    int end = Search.first(view.size(), place -> side(view.get(place), scan) > 0);
+    Iterator<Datom> stretch = view.subList(start, Math.max(start, end)).iterator();
+    return new Datoms.Source() {
+      @Override
+      @Nullable Datom advance() {
+        Datom datom = Datoms.poll(stretch);
+        while (datom != null
+            && !(datom.t() > afterT && datom.t() <= upToT && scan.contains(datom))) {
+          datom = Datoms.poll(stretch);
+        }
+        return datom;
+      }
+    };
+  }
+
+  /** Tells whether a datom of a view sorts before a scan, among its datoms or after it. */
+  private static int side(Datom datom, Scan scan) {
+    if (scan.index() == Index.AEVT) {
+      return datom.e() < scan.firstE() ? -1 : datom.e() > scan.lastE() ? 1 : 0;
+    }
+    if (scan.from() != null && Values.compare(datom.v(), scan.from().value()) < 0) {
+      return -1;
+    }
+    return scan.to() != null && Values.compare(datom.v(), scan.to().value()) > 0 ? 1 : 0;
+  }
+
+  /** A frame is in EAVT order already. */
+  private static Iterator<Datom> within(Frame frame, Scan scan) {
+    Frame.Cursor at = frame.cursor();
+    return new Datoms.Source() {
+      @Override
+      @Nullable Datom advance() {
+        while (at.next() && at.e() <= scan.lastE()) {
+          if (at.e() >= scan.firstE() && (scan.a() == Scan.ANY || at.a() == scan.a())) {
+            return at.datom();
+          }
+        }
+        return null;
+      }
+    };
+  }
+}
