@@ -1,0 +1,56 @@
+package dev.varve.db;
+
+import dev.varve.model.Scan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** Lets one thread read many entities of a database value, fetching a batch at a time. */
+final class Batches {
+  /** The most entities that are fetched, and held, at once. */
+  static final int SIZE = 256;
+
+  /** The value to read from. */
+  final Db db;
+
+  Batches(Db db) {
+    this.db = db instanceof Snapshot snapshot ? snapshot.pinning() : db;
+  }
+
+  /** Tells whether an entity is known to need no fetch. */
+  boolean has(long e) {
+    return db instanceof Snapshot snapshot && snapshot.isInMemory(e);
+  }
+
+  boolean has(Scan scan) {
+    return db instanceof Snapshot snapshot && snapshot.isInMemory(scan);
+  }
+
+  /** Fetches the next batch. A view that wraps a value can only be asked to prefetch. */
+  void load(List<Scan> scans) {
+    if (db instanceof Snapshot snapshot) {
+      snapshot.pin(scans);
+    } else {
+      db.prefetch(scans);
+    }
+  }
+
+  /** Visits each entity of a list, which the visitor may add to. */
+  void forEach(List<Long> entities, LongConsumer visitor) {
+    for (int next = 0; next < entities.size(); ) {
+      int end = Math.min(entities.size(), next + SIZE);
+      List<Scan> missing = new ArrayList<>();
+      for (long e : entities.subList(next, end)) {
+        if (!has(e)) {
+          missing.add(Scan.entity(e, Scan.ANY));
+        }
+      }
+      if (!missing.isEmpty()) {
+        load(missing);
+      }
+      while (next < end) {
+        visitor.accept(entities.get(next++));
+      }
+    }
+  }
+}

@@ -1,0 +1,243 @@
+package dev.varve.db;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.Values;
+import dev.varve.model.VarveException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What changed in an entity and its components, when, and by whom. */
+public final class Changes {
+  /** The most rows in a page or a diff, and the most entities that one call visits. */
+  public static final int MAX_ROWS = 500_000;
+
+  /** Oldest first; then by entity and attribute, retractions before assertions, and by value. */
+  public static final Comparator<Datom> ORDER =
+      Comparator.comparingLong(Datom::t).thenComparing(Index.EAVT.historyOrder());
+
+  /** Where a page starts: at transaction t, after so many of its rows. */
+  public record Start(long t, int skipped) {
+    public static Start at(long t) {
+      return new Start(t, 0);
+    }
+  }
+
+  /**
+   * Some of a history.
+   *
+   * @param next where the next page of the same database value starts, or null on the last
+   */
+  public record Page(List<Datom> datoms, @Nullable Start next) {}
+
+  /** What a transaction recorded about itself. At t = 0 that is 1970 and an empty author. */
+  public record Stamp(
+      Instant instant, String author, @Nullable String user, @Nullable String reason) {}
+
+  private Changes() {}
+
+  /**
+   * Lists the assertions and retractions about an entity up to the value's t, in {@link #ORDER}.
+   *
+   * @param a the only attribute wanted, or {@link Scan#ANY}
+   * @param components whether to include everything that has been a component, at any depth
+   * @throws VarveException too large, if the page would pass {@link #MAX_ROWS}
+   */
+  public static Page history(Db db, long e, int a, boolean components, Start start, int limit) {
+    if (limit < 1 || start.t() < 0 || start.skipped() < 0) {
+      throw VarveException.invalid(
+          "a page of history needs a limit of at least 1 and a start of at least 0");
+    }
+    long wanted = start.skipped() + Math.min(limit, MAX_ROWS) + 1L;
+    List<Datom> oldest = new ArrayList<>();
+    Batches batches = new Batches(db);
+    Tree tree = new Tree(e);
+    batches.forEach(
+        tree.entities,
+        member -> {
+          Scan scan = Scan.entity(member, components ? Scan.ANY : a);
+          Iterator<Datom> datoms = batches.db.history(scan, components ? -1 : start.t() - 1);
+          while (datoms.hasNext()) {
+            Datom datom = datoms.next();
+            if (components && hasBeenComponent(datom, db.schema())) {
+              tree.add((Long) datom.v());
+            }
+            if (datom.t() >= start.t() && (a == Scan.ANY || a == datom.a())) {
+              oldest.add(datom);
+              if (oldest.size() > 2 * wanted) {
+                keepOldest(oldest, wanted);
+              }
+            }
+          }
+        });
+    keepOldest(oldest, wanted);
+    int from = Math.min(start.skipped(), oldest.size());
+    int to = from + Math.min(limit, oldest.size() - from);
+    requireFew(to - from);
+    if (to == oldest.size()) {
+      return new Page(List.copyOf(oldest.subList(from, to)), null);
+    }
+    long nextT = oldest.get(to).t();
+    int firstOfNextT = Search.first(to, place -> oldest.get(place).t() >= nextT);
+    return new Page(List.copyOf(oldest.subList(from, to)), new Start(nextT, to - firstOfNextT));
+  }
+
+  /**
+   * Returns the net change between two values, in {@link #ORDER}, in an entity and whatever is its
+   * component in either. Each row is the last datom about a fact that holds in only one of them.
+   */
+  public static List<Datom> diff(Db earlier, Db later, long e) {
+    if (earlier.t() > later.t()) {
+      throw VarveException.invalid(
+          "a diff goes forward in time, not from t = " + earlier.t() + " to " + later.t());
+    }
+    Tree both = Tree.of(new Batches(earlier), e);
+    Batches batches = new Batches(later);
+    Tree.of(batches, e).entities.forEach(both::add);
+    List<Datom> net = new ArrayList<>();
+    batches.forEach(
+        both.entities,
+        member -> {
+          // A fact's datoms alternate, so an even number of them cancels out.
+          Map<List<Object>, Datom> odd = new HashMap<>();
+          batches
+              .db
+              .history(Scan.entity(member, Scan.ANY), earlier.t())
+              .forEachRemaining(datom ->
+                  odd.compute(
+                      List.of(datom.a(), Values.key(datom.v())),
+                      (_, before) -> before == null ? datom : null));
+          net.addAll(odd.values());
+          requireFew(net.size());
+        });
+    net.sort(ORDER);
+    return Collections.unmodifiableList(net);
+  }
+
+  /**
+   * Returns the last transaction after t that changed an entity or its components, or -1 if none
+   * did. Losing a component is a change to its parent, so today's components are enough.
+   */
+  public static long lastChangeAfter(Db db, long e, long t) {
+    Batches batches = new Batches(db);
+    long[] last = {-1};
+    batches.forEach(
+        Tree.of(batches, e).entities,
+        member ->
+            batches
+                .db
+                .history(Scan.entity(member, Scan.ANY), t)
+                .forEachRemaining(datom -> last[0] = Math.max(last[0], datom.t())));
+    return last[0];
+  }
+
+  /** Tells whether an entity or its components changed after t. */
+  public static boolean changedAfter(Db db, long e, long t) {
+    return lastChangeAfter(db, e, t) >= 0;
+  }
+
+  /** Reads what transactions up to the value's t recorded, by t, fetching them together. */
+  public static Map<Long, Stamp> stamps(Db db, Collection<Long> transactions) {
+    Batches batches = new Batches(db);
+    Map<Long, Stamp> stamps = new HashMap<>();
+    batches.forEach(
+        transactions.stream().distinct().map(Ids::transaction).toList(),
+        e -> stamps.put(Ids.t(e), stamp(batches.db, e)));
+    return Collections.unmodifiableMap(stamps);
+  }
+
+  /** Takes only what the transaction itself wrote, so that a later one cannot alter the record. */
+  private static Stamp stamp(Db db, long e) {
+    long t = Ids.t(e);
+    if (t < 0 || t > db.t()) {
+      throw VarveException.invalid("there is no transaction " + t + " as of t = " + db.t());
+    }
+    Map<Integer, Object> own = new HashMap<>();
+    db.history(Scan.entity(e, Scan.ANY), t - 1)
+        .forEachRemaining(datom -> {
+          if (datom.t() == t) {
+            own.put(datom.a(), datom.v());
+          }
+        });
+    if (t > 0 && !own.containsKey(BuiltIns.TX_INSTANT)) {
+      throw VarveException.corrupt("transaction " + t + " has no instant");
+    }
+    return new Stamp(
+        (Instant) own.getOrDefault(BuiltIns.TX_INSTANT, Instant.EPOCH),
+        (String) own.getOrDefault(BuiltIns.TX_AUTHOR, ""),
+        (String) own.get(BuiltIns.TX_USER),
+        (String) own.get(BuiltIns.TX_REASON));
+  }
+
+  /** A ref counts if its attribute is a component now, or was one when the ref came or went. */
+  private static boolean hasBeenComponent(Datom datom, Schema schema) {
+    Attribute now = schema.attributeOf(datom.a());
+    return now.isRef()
+        && (now.component() || schema.asOf(datom.t()).attributeOf(datom.a()).component());
+  }
+
+  private static void keepOldest(List<Datom> datoms, long count) {
+    datoms.sort(ORDER);
+    datoms.subList((int) Math.min(count, datoms.size()), datoms.size()).clear();
+  }
+
+  private static void requireFew(int rows) {
+    if (rows > MAX_ROWS) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the changes asked for span more than "
+              + MAX_ROWS
+              + " rows or entities: ask for fewer at a time");
+    }
+  }
+
+  /** An entity and the components found so far, breadth first, each once. */
+  private static final class Tree {
+    final List<Long> entities = new ArrayList<>();
+    private final Set<Long> seen = new HashSet<>();
+
+    Tree(long root) {
+      add(root);
+    }
+
+    /** Finds the components that hold. */
+    static Tree of(Batches batches, long root) {
+      Tree tree = new Tree(root);
+      Schema schema = batches.db.schema();
+      batches.forEach(
+          tree.entities,
+          e -> {
+            for (Datom fact : batches.db.facts(e)) {
+              Attribute attribute = schema.attributeOf(fact.a());
+              if (attribute.component() && attribute.isRef()) {
+                tree.add((Long) fact.v());
+              }
+            }
+          });
+      return tree;
+    }
+
+    void add(long e) {
+      if (seen.add(e)) {
+        entities.add(e);
+        requireFew(entities.size());
+      }
+    }
+  }
+}

@@ -1,0 +1,362 @@
+package dev.varve.db;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads entities as immutable trees of maps and lists, with Datomic's meaning and no default limit.
+ *
+ * <p>The order is canonical. A map has the wildcard's {@code db/id} and attributes first, by
+ * attribute id, and then the pattern's selections as written. A list is in the order of its values,
+ * which for refs is by entity id. A nested entity that matches nothing is left out, and so is an
+ * attribute with nothing left.
+ *
+ * <p>The walk goes as deep as memory allows, and leaves a hole for each entity that would take a
+ * fetch. The holes are then fetched together, so all the shared entities of a claim cost one round
+ * trip, at whatever depths they hang.
+ */
+public final class Pull {
+  /** The most heap that the results of one call may take, by estimate. */
+  public static final long MAX_RESULT_BYTES = 64L << 20;
+
+  /** The deepest that entities may nest. */
+  public static final int MAX_DEPTH = 200;
+
+  private static final int ROW_BYTES = 64;
+
+  /** An entity to pull, and the way down to it. */
+  private record Path(
+      long e, PullPlan plan, PullPlan.@Nullable Step via, @Nullable Path parent, int depth) {}
+
+  /** Stands in the tree for an entity that has not been fetched yet. */
+  private static final class Hole {
+    final Path path;
+    @Nullable Row row;
+
+    Hole(Path path) {
+      this.path = path;
+    }
+  }
+
+  /** A selection's value with holes in it, whose default and transform have to wait. */
+  private record Unfinished(@Nullable Object value, PullPattern.Options options) {}
+
+  private final Batches batches;
+  private final Db db;
+  private final Schema schema;
+  private final List<Hole> holes = new ArrayList<>();
+  private long resultBytes;
+
+  /** The keys and values of the rows being built, innermost last. */
+  private Object[] stack = new Object[64];
+
+  private int top;
+
+  private Pull(Db db) {
+    this.batches = new Batches(db);
+    this.db = batches.db;
+    this.schema = db.schema();
+  }
+
+  /**
+   * Pulls one entity.
+   *
+   * @return null if it has no facts, or is {@link Ids#NONE}
+   * @throws VarveException invalid, for an unknown attribute; too large, past either limit
+   */
+  public static @Nullable Map<Keyword, Object> pull(Db db, PullPattern pattern, long e) {
+    return pullMany(db, pattern, e).get(0);
+  }
+
+  /** Pulls several entities, fetching them together. The results are in the same order. */
+  public static List<@Nullable Map<Keyword, Object>> pullMany(
+      Db db, PullPattern pattern, long... entities) {
+    PullPlan plan = PullPlan.of(db, pattern);
+    Pull pull = new Pull(db);
+    @Nullable Object[] trees = new Object[entities.length];
+    for (int i = 0; i < trees.length; i++) {
+      trees[i] =
+          entities[i] == Ids.NONE ? null : pull.entity(new Path(entities[i], plan, null, null, 0));
+    }
+    pull.fillHoles();
+    List<@Nullable Map<Keyword, Object>> results = new ArrayList<>(trees.length);
+    for (Object tree : trees) {
+      results.add((Row) (pull.holes.isEmpty() ? tree : finishRow(tree)));
+    }
+    return Collections.<@Nullable Map<Keyword, Object>>unmodifiableList(results);
+  }
+
+  private void fillHoles() {
+    for (int next = 0; next < holes.size(); ) {
+      int end = Math.min(holes.size(), next + Batches.SIZE);
+      List<Scan> scans = new ArrayList<>();
+      for (Hole hole : holes.subList(next, end)) {
+        if (readsFacts(hole.path)) {
+          scans.add(Scan.entity(hole.path.e(), Scan.ANY));
+        }
+        scans.addAll(refScans(hole.path));
+      }
+      batches.load(scans);
+      while (next < end) {
+        Hole hole = holes.get(next++);
+        hole.row = row(hole.path);
+      }
+    }
+  }
+
+  /** Returns a row or a hole, or null for a root that has no facts. */
+  private @Nullable Object entity(Path path) {
+    if (path.depth() > MAX_DEPTH) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the result nests entities more than "
+              + MAX_DEPTH
+              + " deep, at entity "
+              + path.e()
+              + ": limit the recursion");
+    }
+    charge(ROW_BYTES);
+    if ((!readsFacts(path) || batches.has(path.e()))
+        && (!path.plan().readsRefs || refScans(path).stream().allMatch(batches::has))) {
+      return row(path);
+    }
+    holes.add(new Hole(path));
+    return holes.getLast();
+  }
+
+  private static boolean readsFacts(Path path) {
+    return path.plan().readsFacts || path.parent() == null;
+  }
+
+  private static List<Scan> refScans(Path path) {
+    List<Scan> scans = new ArrayList<>();
+    for (PullPlan.Step step : path.plan().steps) {
+      if (step.reverse() && step.attribute() != null && !isExhausted(step, path)) {
+        scans.add(Scan.refsTo(path.e(), step.attribute().id()));
+      }
+    }
+    return scans;
+  }
+
+  private @Nullable Row row(Path path) {
+    PullPlan plan = path.plan();
+    int base = top;
+    boolean exists = plan.wildcard && pushEverything(path);
+    for (PullPlan.Step step : plan.steps) {
+      if (isExhausted(step, path)) {
+        continue;
+      }
+      PullPattern.Options options = step.selection().options();
+      Attribute attribute = step.attribute();
+      int holesBefore = holes.size();
+      Object value = null;
+      if (attribute != null && step.reverse()) {
+        value = values(referrers(path.e(), attribute, options), attribute, step, path);
+      } else if (attribute != null) {
+        List<Datom> facts = db.facts(path.e(), attribute.id());
+        exists |= !facts.isEmpty();
+        value = values(attribute.many() ? page(facts, options) : facts, attribute, step, path);
+      } else if (step.selection().name().equals(PullPattern.ID)) {
+        value = path.e();
+      }
+      value =
+          holes.size() == holesBefore ? complete(value, options) : new Unfinished(value, options);
+      if (value != null) {
+        put(base, options.key(), value);
+      }
+    }
+    Row row = new Row(Arrays.copyOfRange(stack, base, top));
+    top = base;
+    return exists || path.parent() != null || !db.facts(path.e()).isEmpty() ? row : null;
+  }
+
+  /** Returns whether the entity has any facts. */
+  private boolean pushEverything(Path path) {
+    push(PullPattern.ID, path.e());
+    List<Datom> facts = db.facts(path.e());
+    for (int start = 0, end; start < facts.size(); start = end) {
+      Datom first = facts.get(start);
+      end = start + 1;
+      while (end < facts.size() && facts.get(end).a() == first.a()) {
+        end++;
+      }
+      if (!path.plan().selects(first.a())) {
+        Attribute attribute = schema.attributeOf(first.a());
+        Object value =
+            attribute.many()
+                ? values(facts.subList(start, end), attribute, null, path)
+                : value(first, attribute, null, path);
+        push(attribute.ident(), Objects.requireNonNull(value));
+      }
+    }
+    return !facts.isEmpty();
+  }
+
+  private List<Datom> referrers(long e, Attribute attribute, PullPattern.Options options) {
+    List<Datom> refs = new ArrayList<>();
+    Iterator<Datom> all = db.scan(Scan.refsTo(e, attribute.id()));
+    for (int seen = 0; refs.size() < options.limit() && all.hasNext(); seen++) {
+      Datom ref = all.next();
+      if (seen >= options.offset()) {
+        charge(Long.BYTES);
+        refs.add(ref);
+      }
+    }
+    return refs;
+  }
+
+  private static List<Datom> page(List<Datom> facts, PullPattern.Options options) {
+    int start = Math.min(facts.size(), options.offset());
+    return facts.subList(start, start + Math.min(facts.size() - start, options.limit()));
+  }
+
+  private @Nullable Object values(
+      List<Datom> facts, Attribute attribute, PullPlan.@Nullable Step step, Path path) {
+    boolean many = step != null && step.reverse() ? !attribute.component() : attribute.many();
+    if (!many) {
+      return facts.isEmpty() ? null : value(facts.get(0), attribute, step, path);
+    }
+    List<Object> values = new ArrayList<>(facts.size());
+    for (Datom fact : facts) {
+      Object value = value(fact, attribute, step, path);
+      if (value != null) {
+        values.add(value);
+      }
+    }
+    return values.isEmpty() ? null : Collections.unmodifiableList(values);
+  }
+
+  private @Nullable Object value(
+      Datom fact, Attribute attribute, PullPlan.@Nullable Step step, Path path) {
+    if (!attribute.isRef()) {
+      charge(Views.heapBytes(fact.v()));
+      return fact.v();
+    }
+    boolean reverse = step != null && step.reverse();
+    long e = reverse ? fact.e() : (Long) fact.v();
+    PullPlan plan = step == null ? null : step.nested();
+    if (plan == null) {
+      boolean recursive = step != null && step.selection().recursion() > 0;
+      plan = recursive ? path.plan() : PullPlan.EVERYTHING;
+      if (!(recursive || (attribute.component() && !reverse)) || isCycle(e, plan, path)) {
+        charge(ROW_BYTES);
+        return new Row(PullPattern.ID, e);
+      }
+    }
+    Object nested = entity(new Path(e, plan, step, path, path.depth() + 1));
+    return nested instanceof Row row && row.isEmpty() ? null : nested;
+  }
+
+  private static boolean isCycle(long e, PullPlan plan, Path path) {
+    for (Path above = path; above != null; above = above.parent()) {
+      if (above.e() == e
+          && (above.plan().equals(plan)
+              || (above.plan().wildcard && plan.equals(PullPlan.EVERYTHING)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isExhausted(PullPlan.Step step, Path path) {
+    int left = step.selection().recursion();
+    for (Path above = path; left > 0 && above != null; above = above.parent()) {
+      if (above.via() == step && --left == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** As in Datomic, a default is not transformed, and stands in for what a transform drops. */
+  private static @Nullable Object complete(@Nullable Object value, PullPattern.Options options) {
+    Object transformed = options.transform() == null ? value : options.transform().apply(value);
+    return transformed == null ? options.fallback() : transformed;
+  }
+
+  private static @Nullable Row finishRow(@Nullable Object tree) {
+    Row row = tree instanceof Hole hole ? hole.row : (Row) tree;
+    if (row == null) {
+      return null;
+    }
+    List<Object> pairs = new ArrayList<>(row.pairs.length);
+    for (int i = 0; i < row.pairs.length; i += 2) {
+      Object value = finish(row.pairs[i + 1]);
+      if (value != null) {
+        pairs.add(row.pairs[i]);
+        pairs.add(value);
+      }
+    }
+    return new Row(pairs.toArray());
+  }
+
+  /** Replaces the holes in a value, and returns null if that leaves nothing. */
+  private static @Nullable Object finish(@Nullable Object value) {
+    if (value instanceof Unfinished unfinished) {
+      return complete(finish(unfinished.value()), unfinished.options());
+    }
+    if (isEntity(value)) {
+      Row row = finishRow(value);
+      return row == null || row.isEmpty() ? null : row;
+    }
+    if (value instanceof List<?> list && !list.isEmpty() && isEntity(list.get(0))) {
+      List<Object> rows = new ArrayList<>(list.size());
+      for (Object entity : list) {
+        Object row = finish(entity);
+        if (row != null) {
+          rows.add(row);
+        }
+      }
+      return rows.isEmpty() ? null : Collections.unmodifiableList(rows);
+    }
+    return value;
+  }
+
+  private static boolean isEntity(@Nullable Object value) {
+    return value instanceof Row || value instanceof Hole;
+  }
+
+  private void put(int base, Keyword key, Object value) {
+    for (int i = base; i < top; i += 2) {
+      if (key.equals(stack[i])) {
+        stack[i + 1] = value;
+        return;
+      }
+    }
+    push(key, value);
+  }
+
+  private void push(Keyword key, Object value) {
+    if (top == stack.length) {
+      stack = Arrays.copyOf(stack, 2 * top);
+    }
+    stack[top++] = key;
+    stack[top++] = value;
+  }
+
+  private void charge(int bytes) {
+    resultBytes += bytes;
+    if (resultBytes > MAX_RESULT_BYTES) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the result of this pull is over "
+              + (MAX_RESULT_BYTES >> 20)
+              + " MiB: narrow the pattern, or page with :limit and :offset");
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.varve.db;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Keyword;
+import dev.varve.model.VarveException;
+import org.jspecify.annotations.Nullable;
+
+/** A pull pattern whose names have been resolved against one database value. */
+final class PullPlan {
+  /** What a component gets when the pattern says nothing about it. */
+  static final PullPlan EVERYTHING = new PullPlan(true, new Step[0]);
+
+  final boolean wildcard;
+  final Step[] steps;
+  final boolean readsFacts;
+  final boolean readsRefs;
+
+  /**
+   * One selection.
+   *
+   * @param attribute null for {@code db/id}, and for an attribute created after the basis
+   */
+  record Step(
+      PullPattern.Selection selection,
+      @Nullable Attribute attribute,
+      boolean reverse,
+      @Nullable PullPlan nested) {}
+
+  private PullPlan(boolean wildcard, Step[] steps) {
+    this.wildcard = wildcard;
+    this.steps = steps;
+    boolean forward = wildcard;
+    boolean backward = false;
+    for (Step step : steps) {
+      forward |= step.attribute() != null && !step.reverse();
+      backward |= step.attribute() != null && step.reverse();
+    }
+    readsFacts = forward;
+    readsRefs = backward;
+  }
+
+  /** Resolves every name, so that an unknown one is an error whatever the data. */
+  static PullPlan of(Db db, PullPattern pattern) {
+    Step[] steps = new Step[pattern.selections.size()];
+    for (int i = 0; i < steps.length; i++) {
+      steps[i] = step(db, pattern.selections.get(i));
+    }
+    return new PullPlan(pattern.wildcard, steps);
+  }
+
+  /** Tells whether a step takes an attribute away from the wildcard. */
+  boolean selects(int a) {
+    for (Step step : steps) {
+      if (step.attribute() != null && step.attribute().id() == a && !step.reverse()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Step step(Db db, PullPattern.Selection selection) {
+    Keyword name = selection.name();
+    if (name.equals(PullPattern.ID)) {
+      return new Step(selection, null, false, null);
+    }
+    String text = name.text();
+    int local = text.indexOf('/') + 1;
+    boolean reverse = text.startsWith("_", local) && db.schema().attribute(name) == null;
+    Attribute attribute;
+    try {
+      attribute =
+          db.attribute(
+              reverse ? new Keyword(text.substring(0, local) + text.substring(local + 1)) : name);
+    } catch (VarveException e) {
+      throw new VarveException(e.code(), selection.place() + ": " + e.getMessage(), e);
+    }
+    PullPattern nested = selection.pattern();
+    if (attribute != null
+        && !attribute.isRef()
+        && (reverse || nested != null || selection.recursion() > 0)) {
+      throw VarveException.invalid(
+          selection.place()
+              + ": "
+              + attribute.ident()
+              + " is of type "
+              + attribute.type().label()
+              + ", and only a ref can be followed");
+    }
+    return new Step(selection, attribute, reverse, nested == null ? null : of(db, nested));
+  }
+}
