@@ -1,0 +1,106 @@
+package dev.varve.segments;
+
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.Codec;
+import dev.varve.runtime.Disk;
+import dev.varve.storage.SegmentId;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The jobs that this node was most recently told to delete. Knowing them lets one keeper tell a
+ * reader for certain that a segment is gone, and keeps late puts and repair from bringing it back.
+ * Forgetting one is safe: readers then ask every keeper, and the indexer deletes it again.
+ *
+ * <pre>
+ * file = magic:i32 version:u8 database:uuid jobs crc32c:i32
+ * </pre>
+ *
+ * <p>The file also marks the directory as one database's, so that a node started on another's
+ * directory does not repair or collect what it finds there.
+ */
+final class DeletedJobs {
+  private static final Logger LOG = LoggerFactory.getLogger(DeletedJobs.class);
+  private static final String PATH = Shelf.DIRECTORY + "/deleted";
+  private static final int MAGIC = 0x5644454C; // VDEL
+  private static final int VERSION = 1;
+  private static final int REMEMBERED = 16_384;
+  private static final Codec<Content> CONTENT = Codec.of(Content.class);
+
+  private record Content(UUID database, List<SegmentId.Job> jobs) {}
+
+  private final Disk disk;
+  private final UUID database;
+  private final LinkedHashSet<SegmentId.Job> jobs = new LinkedHashSet<>();
+
+  DeletedJobs(Disk disk, UUID database) {
+    this.disk = disk;
+    this.database = database;
+  }
+
+  synchronized boolean contains(SegmentId.Job job) {
+    return jobs.contains(job);
+  }
+
+  /** Returns whether any was new. */
+  synchronized boolean addAll(List<SegmentId.Job> more) {
+    boolean changed = jobs.addAll(more);
+    while (jobs.size() > REMEMBERED) {
+      jobs.removeFirst();
+    }
+    return changed;
+  }
+
+  void load() throws IOException {
+    byte[] file;
+    try {
+      file = disk.readAll(PATH);
+    } catch (NoSuchFileException fresh) {
+      save();
+      return;
+    }
+    int end = file.length - 4;
+    if (end < 0 || new ByteReader(file, end, file.length).readInt() != crc(file, end)) {
+      LOG.warn("{} is damaged, and starts again empty", PATH);
+      save();
+      return;
+    }
+    ByteReader in = new ByteReader(file, 0, end);
+    if (in.readInt() != MAGIC || in.readByte() != VERSION) {
+      throw VarveException.invalid(PATH + " has a format that this release does not read");
+    }
+    Content content = CONTENT.read(in);
+    if (!content.database.equals(database)) {
+      throw VarveException.invalid(
+          "its segments belong to database " + content.database + ", not " + database);
+    }
+    addAll(content.jobs);
+  }
+
+  /** Writes the file if the disk allows. A full disk must not stop reads or deletions. */
+  void save() {
+    ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
+    synchronized (this) {
+      CONTENT.write(out, new Content(database, List.copyOf(jobs)));
+    }
+    try {
+      disk.replace(PATH, out.writeInt(crc(out.buffer(), out.size())).toArray());
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}: {}", PATH, e.toString());
+    }
+  }
+
+  private static int crc(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,118 @@
+package dev.varve.segments;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.storage.Refs;
+import dev.varve.storage.SegmentReader;
+import dev.varve.storage.segment.Keepers;
+import dev.varve.storage.segment.Keepers.Keeper;
+import dev.varve.storage.segment.SegmentProtocol;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Changes which nodes keep segments, while they serve. Each call blocks until the list has changed,
+ * and returns it. The keepers then move segments by themselves. Repeating a call is harmless.
+ */
+public final class KeeperAdmin {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Host host;
+  private final Cluster cluster;
+  private final Refs refs;
+
+  public KeeperAdmin(Host host, Cluster cluster, Refs refs) {
+    this.host = host;
+    this.cluster = cluster;
+    this.refs = refs;
+  }
+
+  public Keepers list() {
+    return Keepers.of(cluster, host.await(refs.read(Keepers.REF)));
+  }
+
+  /** Makes a running storage node a keeper. For a listed one, sets its address and ends a drain. */
+  public Keepers add(String name, Address address) {
+    if (!answers(address)) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "no storage node answers at " + address + ": start it first");
+    }
+    return change(members -> {
+      for (Keeper other : members.values()) {
+        if (other.address().equals(address) && !other.name().equals(name)) {
+          throw VarveException.invalid(address + " is the address of " + other.name());
+        }
+      }
+      members.put(name, new Keeper(name, address, false));
+    });
+  }
+
+  /**
+   * Has a keeper hand over its segments. It leaves the list once it is empty, and may then stop.
+   */
+  public Keepers drain(String name) {
+    listed(name);
+    return change(members ->
+        members.computeIfPresent(name, (_, old) -> new Keeper(name, old.address(), true)));
+  }
+
+  /** Strikes off a keeper that is lost. The others make up its copies from theirs. */
+  public Keepers remove(String name) {
+    if (answers(listed(name).address())) {
+      throw VarveException.invalid(name + " still answers: drain it instead, so no copy is lost");
+    }
+    return change(members -> members.remove(name));
+  }
+
+  /** Adds one node, then drains another if it answers and removes it if not. */
+  public Keepers replace(String oldName, String newName, Address address) {
+    Keeper old = listed(oldName);
+    Keepers added = add(newName, address);
+    if (oldName.equals(newName)) {
+      return added;
+    }
+    return answers(old.address()) ? drain(oldName) : remove(oldName);
+  }
+
+  private Keeper listed(String name) {
+    Keepers keepers = list();
+    return keepers
+        .named(name)
+        .orElseThrow(() ->
+            VarveException.invalid(
+                name
+                    + " is not a keeper of segments: those are "
+                    + keepers.all().stream().map(Keeper::name).toList()));
+  }
+
+  private boolean answers(Address address) {
+    var ping =
+        new SegmentProtocol.Read(Long.MAX_VALUE, SegmentReader.Priority.SHORT, false, List.of());
+    return host.await(
+        host.network()
+            .call(address, SegmentProtocol.READ, ping, PROBE_TIMEOUT)
+            .handle((_, failure) -> failure == null));
+  }
+
+  private Keepers change(Consumer<Map<String, Keeper>> edit) {
+    while (true) {
+      Keepers current = list();
+      Map<String, Keeper> members = new LinkedHashMap<>();
+      current.all().forEach(keeper -> members.put(keeper.name(), keeper));
+      edit.accept(members);
+      Keepers next = current.next(List.copyOf(members.values()));
+      if (next.all().equals(current.all())) {
+        return current;
+      }
+      if (host.await(refs.compareAndSet(Keepers.REF, current.version(), next.toRef().bytes()))) {
+        return next;
+      }
+    }
+  }
+}

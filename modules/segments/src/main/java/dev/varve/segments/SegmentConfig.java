@@ -1,0 +1,80 @@
+package dev.varve.segments;
+
+import java.time.Duration;
+
+/**
+ * A segment node's limits and paces.
+ *
+ * @param directoryCacheBytes memory for block directories
+ * @param readThreads how many reads may wait for the disk at once. Each has one file open
+ * @param queuedReads how many short reads may wait for a thread before more are refused
+ * @param replyBytes a soft limit on one reply. A scan's is a quarter of it
+ * @param hotShardRate messages a second for one shard above which readers are told to spread them
+ * @param pendingPutBytes memory for segments on their way to the disk
+ * @param keepersPoll how often the keeper list is looked at
+ * @param repairPause between checks that the other owners have this node's segments. It is a tenth
+ *     of this while something is out of place
+ * @param standInAfter how long an owner may be silent before the next keeper takes a copy for it
+ * @param scrubPause between two passes over every stored byte
+ */
+public record SegmentConfig(
+    long directoryCacheBytes,
+    int readThreads,
+    int queuedReads,
+    int replyBytes,
+    int hotShardRate,
+    long pendingPutBytes,
+    Duration keepersPoll,
+    Duration repairPause,
+    Duration standInAfter,
+    long repairBytesPerSecond,
+    Duration scrubPause,
+    long scrubBytesPerSecond) {
+  public static SegmentConfig defaults() {
+    return new SegmentConfig(
+        Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4),
+        16,
+        2048,
+        1 << 20,
+        200,
+        128L << 20,
+        Duration.ofSeconds(1),
+        Duration.ofSeconds(60),
+        Duration.ofMinutes(10),
+        40L << 20,
+        Duration.ofMinutes(10),
+        2L << 20);
+  }
+
+  public SegmentConfig withReads(long cacheBytes, int threads, int queued, int maxReplyBytes) {
+    return new SegmentConfig(
+        cacheBytes,
+        threads,
+        queued,
+        maxReplyBytes,
+        hotShardRate,
+        pendingPutBytes,
+        keepersPoll,
+        repairPause,
+        standInAfter,
+        repairBytesPerSecond,
+        scrubPause,
+        scrubBytesPerSecond);
+  }
+
+  public SegmentConfig withUpkeep(Duration repairEvery, Duration standIn, Duration scrubEvery) {
+    return new SegmentConfig(
+        directoryCacheBytes,
+        readThreads,
+        queuedReads,
+        replyBytes,
+        hotShardRate,
+        pendingPutBytes,
+        keepersPoll,
+        repairEvery,
+        standIn,
+        repairBytesPerSecond,
+        scrubEvery,
+        scrubBytesPerSecond);
+  }
+}

@@ -1,0 +1,272 @@
+package dev.varve.segments;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.Refs;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.segment.Keepers;
+import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.segment.SegmentFile;
+import dev.varve.storage.segment.SegmentProtocol;
+import dev.varve.storage.segment.SegmentProtocol.Answers;
+import dev.varve.storage.segment.SegmentProtocol.Holding;
+import dev.varve.storage.segment.SegmentProtocol.Holdings;
+import dev.varve.storage.segment.SegmentProtocol.Jobs;
+import dev.varve.storage.segment.SegmentProtocol.Put;
+import dev.varve.storage.segment.SegmentProtocol.Read;
+import dev.varve.storage.segment.SegmentProtocol.Receipt;
+import dev.varve.storage.segment.SegmentProtocol.Survey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A storage node's segment service. It serves reads as soon as it has listed its disk, with no
+ * quorum. It takes segments once a quorum has confirmed a keeper list that names it, so it can run
+ * idle on any storage node until {@link KeeperAdmin} adds that node.
+ */
+public final class SegmentNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentNode.class);
+  private static final int PUT_OVERHEAD_BYTES = 16 << 10;
+
+  private final Host host;
+  private final Cluster cluster;
+  private final Refs refs;
+  private final SegmentConfig config;
+  private final Shelf shelf;
+  private final Mender mender;
+  private final BlockServer server;
+  private final Balancer balancer;
+  private final Scrubber scrubber;
+  private final Loop loop;
+  private final AtomicLong pendingPutBytes = new AtomicLong();
+  private final AtomicBoolean polling = new AtomicBoolean();
+  private final AtomicBoolean announced = new AtomicBoolean();
+  private final AtomicReference<@Nullable String> refusal = new AtomicReference<>("it is starting");
+  private final CompletableFuture<Unit> firstLoad = new CompletableFuture<>();
+  private final LongAdder putCount;
+  private final LongAdder putBytes;
+  private volatile boolean closed;
+
+  private SegmentNode(Host host, Cluster cluster, Refs refs, SegmentConfig config) {
+    this.host = host;
+    this.cluster = cluster;
+    this.refs = refs;
+    this.config = config;
+    UUID database = cluster.database();
+    SegmentClient client = new SegmentClient(host, cluster, refs);
+    shelf = new Shelf(host, database);
+    mender = new Mender(host, database, config, shelf, client);
+    server = new BlockServer(host, database, config, shelf, mender::damaged);
+    balancer = new Balancer(host, config, refs, shelf, mender, client);
+    scrubber = new Scrubber(host, database, config, shelf, mender);
+    loop = host.newLoop("segment-node");
+    putCount = host.metrics().counter("segment_puts", "Segments received and synced");
+    putBytes = host.metrics().counter("segment_put_bytes", "Bytes of segments received and synced");
+    host.metrics()
+        .gauge("segment_keepers_version", "Version of the keeper list", shelf::keepersVersion);
+  }
+
+  public static SegmentNode start(Host host, Cluster cluster, Refs refs, SegmentConfig config) {
+    SegmentNode node = new SegmentNode(host, cluster, refs, config);
+    node.serve(SegmentProtocol.READ, node::read);
+    node.serve(SegmentProtocol.PUT, node::put);
+    node.serve(SegmentProtocol.SURVEY, node::survey);
+    node.serve(SegmentProtocol.JOBS, _ -> host.spawn(node::jobs));
+    node.serve(SegmentProtocol.DELETE, request -> node.shelf.delete(request.jobs()));
+    node.serve(
+        SegmentProtocol.STARTED,
+        _ -> {
+          node.balancer.hurry();
+          return Unit.done();
+        });
+    node.loop.execute(node::load);
+    return node;
+  }
+
+  /** Calls wait for the first attempt to list the disk: an unlisted node would look empty. */
+  private <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, CompletableFuture<R>> handler) {
+    host.network()
+        .serve(
+            rpc,
+            (_, request) ->
+                firstLoad.thenCompose(_ -> {
+                  String why = closed ? "it has stopped" : refusal.get();
+                  if (why != null) {
+                    throw new VarveException(
+                        ErrorCode.UNAVAILABLE, host.name() + " serves no segments: " + why);
+                  }
+                  return handler.apply(request);
+                }));
+  }
+
+  private void load() {
+    try {
+      host.await(shelf.load());
+      refusal.set(null);
+      poll();
+      loop.every(config.keepersPoll(), this::poll);
+    } catch (VarveException e) {
+      if (!e.getMessage().equals(refusal.getAndSet(e.getMessage()))) {
+        LOG.error("{} cannot open its segments, and keeps trying: {}", host.name(), e.getMessage());
+      }
+      loop.schedule(config.keepersPoll(), this::load);
+    }
+    firstLoad.complete(Unit.UNIT);
+  }
+
+  /** The first list must come from a quorum, so that a restart never takes this node backwards. */
+  private void poll() {
+    if (polling.compareAndSet(false, true)) {
+      (shelf.keepers() == null ? refs.read(Keepers.REF) : refs.peek(Keepers.REF))
+          .thenCompose(this::adopt)
+          .whenComplete((_, _) -> polling.set(false));
+    }
+  }
+
+  private CompletableFuture<Unit> confirmKeepers() {
+    return refs.read(Keepers.REF).thenCompose(this::adopt);
+  }
+
+  private CompletableFuture<Unit> adopt(RefReader.Ref ref) {
+    if (ref.version() <= shelf.keepersVersion()) {
+      return Unit.done();
+    }
+    Keepers keepers = Keepers.of(cluster, ref);
+    return shelf
+        .adopt(keepers)
+        .thenApply(newer -> {
+          if (newer) {
+            mender.forget();
+            balancer.hurry();
+          }
+          if (announced.compareAndSet(false, true) && shelf.takesSegments()) {
+            for (Keepers.Keeper other : keepers.all()) {
+              host.network()
+                  .call(other.address(), SegmentProtocol.STARTED, Unit.UNIT, config.keepersPoll());
+            }
+          }
+          return Unit.UNIT;
+        });
+  }
+
+  /** Catches up first with a caller that has seen a newer list. */
+  private CompletableFuture<Unit> reach(long keepersVersion) {
+    return keepersVersion > shelf.keepersVersion() ? confirmKeepers() : Unit.done();
+  }
+
+  private RefReader.Ref keepersFor(long callersVersion) {
+    Keepers keepers = shelf.keepers();
+    if (keepers == null) {
+      return new RefReader.Ref(SegmentProtocol.UNKNOWN_VERSION, new byte[0]);
+    }
+    return keepers.version() > callersVersion
+        ? keepers.toRef()
+        : new RefReader.Ref(keepers.version(), new byte[0]);
+  }
+
+  private CompletableFuture<Answers> read(Read read) {
+    return (read.confirm() ? confirmKeepers() : Unit.done())
+        .thenCompose(_ -> server.read(read.ranges(), read.priority()))
+        .thenApply(answers -> new Answers(keepersFor(read.keepersVersion()), answers));
+  }
+
+  private CompletableFuture<Receipt> put(Put put) {
+    long cost = (long) put.file().length + PUT_OVERHEAD_BYTES;
+    long before = pendingPutBytes.getAndAdd(cost);
+    CompletableFuture<Unit> stored =
+        before > 0 && before + cost > config.pendingPutBytes()
+            ? CompletableFuture.failedFuture(
+                new VarveException(ErrorCode.OVERLOADED, "too many segments wait for its disk"))
+            : reach(put.keepersVersion()).thenCompose(_ -> store(put));
+    return stored.handle((_, thrown) -> {
+      pendingPutBytes.addAndGet(-cost);
+      if (thrown == null) {
+        putCount.increment();
+        putBytes.add(put.file().length);
+        return new Receipt(keepersFor(put.keepersVersion()), null);
+      }
+      VarveException failure = VarveException.from(thrown);
+      if (failure.code() != ErrorCode.UNAVAILABLE && failure.code() != ErrorCode.OVERLOADED) {
+        throw failure;
+      }
+      return new Receipt(keepersFor(put.keepersVersion()), failure.getMessage());
+    });
+  }
+
+  private CompletableFuture<Unit> store(Put put) {
+    if (put.keepersVersion() != shelf.keepersVersion() || !shelf.takesSegments()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "its keeper list is another, or does not name it");
+    }
+    return shelf.store(put.id(), put.file(), () -> isNews(put));
+  }
+
+  /** Checks a received file, and tells whether this node lacks it. */
+  private boolean isNews(Put put) {
+    SegmentId id = put.id();
+    SegmentFile.Head head = new SegmentFile(cluster.database(), id).verify(put.file());
+    if (shelf.holding(id) != Holding.SOUND) {
+      return true;
+    }
+    SegmentFile.Head stored;
+    try {
+      stored = server.head(id);
+    } catch (IOException | VarveException damage) {
+      return true;
+    }
+    if (stored.content() != head.content()) {
+      throw VarveException.invalid(id + " is already stored with other blocks");
+    }
+    return false;
+  }
+
+  private CompletableFuture<Holdings> survey(Survey survey) {
+    return reach(survey.keepersVersion()).thenCompose(_ -> host.spawn(() -> holdings(survey)));
+  }
+
+  private Holdings holdings(Survey survey) {
+    RefReader.Ref keepers = keepersFor(survey.keepersVersion());
+    boolean fetch = survey.offer() && keepers.version() == survey.keepersVersion();
+    List<Holding> holdings = new ArrayList<>(survey.ids().size());
+    for (SegmentId id : survey.ids()) {
+      holdings.add(shelf.holding(id));
+      if (fetch && holdings.getLast() == Holding.LACKING) {
+        mender.want(id);
+      }
+    }
+    return new Holdings(keepers, holdings);
+  }
+
+  private Jobs jobs() {
+    return new Jobs(shelf.segments().stream().map(SegmentId::job).distinct().toList());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    firstLoad.complete(Unit.UNIT);
+    loop.close();
+    scrubber.close();
+    balancer.close();
+    mender.close();
+    server.close();
+    shelf.close();
+  }
+}

@@ -1,0 +1,176 @@
+package dev.varve.storage.segment;
+
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.Block;
+import dev.varve.storage.BlockRequest;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentStore;
+import dev.varve.storage.segment.Keepers.Keeper;
+import dev.varve.storage.segment.SegmentProtocol.Range;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Segments on a cluster's keepers. Thread-safe. It has no threads or standing timers, so it needs
+ * no closing. One client a process is best, since it learns which keepers are slow.
+ */
+public final class SegmentClient implements SegmentStore {
+  private static final int SURVEY_PAGE = 2048;
+
+  private final Host host;
+  private final UUID database;
+  private final SegmentClientConfig config;
+  private final Roster roster;
+  private final Fetcher fetcher;
+
+  public SegmentClient(Host host, Cluster cluster, RefReader refs) {
+    this(host, cluster, refs, SegmentClientConfig.defaults());
+  }
+
+  public SegmentClient(Host host, Cluster cluster, RefReader refs, SegmentClientConfig config) {
+    this.host = host;
+    this.database = cluster.database();
+    this.config = config;
+    this.roster = new Roster(host, cluster, refs, config.callTimeout());
+    this.fetcher = new Fetcher(host, database, roster, config);
+    roster.refresh();
+  }
+
+  @Override
+  public CompletableFuture<List<BlockRequest.Reply>> read(
+      List<BlockRequest> requests, Priority priority) {
+    List<Range> ranges = new ArrayList<>(requests.size());
+    for (BlockRequest r : requests) {
+      ranges.add(new Range(r.segment(), r.fromKey(), r.toKey(), r.firstBlock(), r.maxBytes()));
+    }
+    return collect(fetcher.fetch(ranges, priority));
+  }
+
+  /** Reads every block of a segment as a scan, each from any copy in which it is sound. */
+  public CompletableFuture<List<Block>> readAll(SegmentId id) {
+    Range all = new Range(id, new byte[0], null, 0, Integer.MAX_VALUE);
+    return fetcher.fetch(List.of(all), Priority.SCAN).getFirst().thenApply(reply -> reply.blocks());
+  }
+
+  @Override
+  public CompletableFuture<Unit> put(SegmentId id, List<Block> blocks) {
+    host.metrics().counter("segment_client_puts", "Segments given to be stored").increment();
+    byte[] file = new SegmentFile(database, id).encode(blocks);
+    return new Upload(host, roster, config, id).start(file);
+  }
+
+  /** A stand-in's copy counts, so that one keeper's long absence holds nothing up. */
+  @Override
+  public CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids) {
+    Keepers keepers = roster.keepers();
+    Map<Keeper, List<SegmentId>> asks = new LinkedHashMap<>();
+    Map<SegmentId, Integer> lacking = new HashMap<>();
+    for (SegmentId id : new LinkedHashSet<>(ids)) {
+      lacking.put(id, keepers.copies());
+      keepers
+          .takers(id.shard())
+          .forEach(keeper -> asks.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(id));
+    }
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    List<CompletableFuture<?>> surveys = new ArrayList<>();
+    asks.forEach((keeper, wanted) ->
+        surveys.add(
+            survey(keeper, keepers.version(), false, wanted)
+                .thenAccept(holdings -> {
+                  if (countCopies(holdings, lacking)) {
+                    result.complete(true);
+                  }
+                })));
+    Unit.all(surveys).whenComplete((_, _) -> result.complete(ids.isEmpty()));
+    return result;
+  }
+
+  private static boolean countCopies(
+      Map<SegmentId, SegmentProtocol.Holding> holdings, Map<SegmentId, Integer> lacking) {
+    synchronized (lacking) {
+      holdings.forEach((id, holding) -> {
+        if (holding == SegmentProtocol.Holding.SOUND) {
+          lacking.computeIfPresent(id, (_, copies) -> copies == 1 ? null : copies - 1);
+        }
+      });
+      return lacking.isEmpty();
+    }
+  }
+
+  /**
+   * Asks one keeper what it has of some segments, a page at a time. What it says under another
+   * version of the keeper list is left out.
+   *
+   * @param offer whether it should fetch those that it lacks
+   */
+  public CompletableFuture<Map<SegmentId, SegmentProtocol.Holding>> survey(
+      Keeper keeper, long keepersVersion, boolean offer, List<SegmentId> ids) {
+    Map<SegmentId, SegmentProtocol.Holding> found = new LinkedHashMap<>();
+    CompletableFuture<?> pages = Unit.done();
+    for (int from = 0; from < ids.size(); from += SURVEY_PAGE) {
+      List<SegmentId> page = ids.subList(from, Math.min(ids.size(), from + SURVEY_PAGE));
+      var survey = new SegmentProtocol.Survey(keepersVersion, offer, page);
+      pages =
+          pages
+              .thenCompose(
+                  _ -> roster.call(keeper, SegmentProtocol.SURVEY, survey, config.callTimeout()))
+              .thenAccept(reply -> {
+                roster.learn(reply.keepers());
+                if (reply.keepers().version() == keepersVersion) {
+                  for (int i = 0; i < page.size(); i++) {
+                    found.put(page.get(i), reply.holdings().get(i));
+                  }
+                }
+              });
+    }
+    return pages.thenApply(_ -> found);
+  }
+
+  @Override
+  public CompletableFuture<List<SegmentId.Job>> jobs() {
+    return askAll(SegmentProtocol.JOBS, Unit.UNIT)
+        .thenApply(replies ->
+            replies.stream().flatMap(reply -> reply.jobs().stream()).distinct().toList());
+  }
+
+  @Override
+  public CompletableFuture<Unit> delete(List<SegmentId.Job> jobs) {
+    return askAll(SegmentProtocol.DELETE, new SegmentProtocol.Jobs(jobs)).thenApply(_ -> Unit.UNIT);
+  }
+
+  /** Returns the replies of the keepers that answer, and fails if none does. */
+  private <Q, R> CompletableFuture<List<R>> askAll(Rpc<Q, R> rpc, Q request) {
+    roster.refresh();
+    List<CompletableFuture<R>> calls =
+        roster.keepers().all().stream()
+            .map(keeper -> roster.call(keeper, rpc, request, config.callTimeout()))
+            .toList();
+    return Unit.all(calls)
+        .handle((_, failure) -> {
+          List<R> replies =
+              calls.stream()
+                  .filter(call -> !call.isCompletedExceptionally())
+                  .map(CompletableFuture::join)
+                  .toList();
+          if (replies.isEmpty()) {
+            throw VarveException.from(failure);
+          }
+          return replies;
+        });
+  }
+
+  private static <T> CompletableFuture<List<T>> collect(List<CompletableFuture<T>> futures) {
+    return Unit.all(futures).thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+}
