@@ -1,0 +1,129 @@
+package dev.varve.index.log;
+
+import dev.varve.model.Frame;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Frontier;
+import dev.varve.model.merkle.Hash;
+import dev.varve.model.merkle.Subtree;
+import dev.varve.runtime.Host;
+import dev.varve.storage.Block;
+import dev.varve.storage.BlockRequest;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Reads the sealed log. Thread-safe. Its methods block, and fail with {@code GONE} if a stretch has
+ * been merged away and collected: go on from a newer catalog.
+ */
+public final class SealedReader {
+  private static final int REPLAY_BYTES = 2 << 20;
+
+  private final Host host;
+  private final SegmentReader segments;
+
+  public SealedReader(Host host, SegmentReader segments) {
+    this.host = host;
+    this.segments = segments;
+  }
+
+  /**
+   * Returns some transactions after t.
+   *
+   * @param maxBytes a soft limit: one transaction is returned whatever its size
+   */
+  public List<Frame> frames(SealedLog log, long afterT, int maxBytes) {
+    List<Frame> frames = new ArrayList<>();
+    long bytes = 0;
+    // Frames shrink to about half, so this fetches about as much as is wanted.
+    for (Block block : fetch(log.holding(afterT + 1), afterT + 1, maxBytes / 2)) {
+      for (Frame frame : decode(block, afterT + 1 + frames.size()).frames()) {
+        if (frame.t() > afterT) {
+          bytes += frame.bytes().length;
+          if (bytes > maxBytes && !frames.isEmpty()) {
+            return frames;
+          }
+          frames.add(frame);
+        }
+      }
+    }
+    return frames;
+  }
+
+  /** Returns the tree of every transaction before a stretch, as the stretch records it. */
+  public Frontier treeBefore(Stretch stretch) {
+    long t = stretch.afterT() + 1;
+    return decode(fetch(stretch, t, 1).getFirst(), t).before();
+  }
+
+  /**
+   * Hands over every frame of some neighbouring stretches, checking that each block continues the
+   * tree.
+   *
+   * @return the tree after the last frame. Only by comparing it is the last block checked
+   */
+  public Frontier replay(List<Stretch> stretches, Frontier before, Consumer<Frame> each) {
+    Frontier tree = before;
+    for (Stretch stretch : stretches) {
+      while (tree.size() < stretch.lastT()) {
+        for (Block stored : fetch(stretch, tree.size() + 1, REPLAY_BYTES)) {
+          LogBlock block = decode(stored, tree.size() + 1);
+          if (!block.before().equals(tree)) {
+            throw VarveException.corrupt(
+                "the sealed transactions up to " + tree.size() + " do not match their Merkle tree");
+          }
+          block.frames().forEach(each);
+          tree = tree.plus(block.frames());
+        }
+      }
+    }
+    return tree;
+  }
+
+  /** Returns the hashes of subtrees, fetching one block for each, all at once. */
+  public List<Hash> hashes(SealedLog log, List<Subtree> subtrees) {
+    List<CompletableFuture<Hash>> hashes =
+        subtrees.stream().map(subtree -> host.spawn(() -> hash(log, subtree))).toList();
+    return hashes.stream().map(host::await).toList();
+  }
+
+  private Hash hash(SealedLog log, Subtree subtree) {
+    long t = subtree.to();
+    LogBlock block = decode(fetch(log.holding(t), t, 1).getFirst(), t);
+    int last = Math.toIntExact(t - 1 - block.before().size());
+    return block
+        .before()
+        .plus(block.frames().subList(0, last))
+        .hash(subtree, Hash.leaf(block.frames().get(last).bytes()));
+  }
+
+  /** Returns the block that holds t, and perhaps some that follow it. */
+  private List<Block> fetch(Stretch stretch, long t, int maxBytes) {
+    int part = stretch.parts() == 1 ? 0 : fetch(stretch.directory(), t, 1).getFirst().number();
+    return fetch(Stretch.part(stretch.job(), part), t, maxBytes);
+  }
+
+  private List<Block> fetch(SegmentId segment, long t, int maxBytes) {
+    BlockRequest request =
+        new BlockRequest(segment, LogBlock.key(t), LogBlock.key(Long.MAX_VALUE), 0, maxBytes);
+    List<Block> blocks =
+        host.await(segments.read(List.of(request), SegmentReader.Priority.SCAN))
+            .getFirst()
+            .blocks();
+    if (blocks.isEmpty()) {
+      throw VarveException.corrupt(segment + " ends before transaction " + t);
+    }
+    return blocks;
+  }
+
+  private static LogBlock decode(Block stored, long expectedT) {
+    LogBlock block = LogBlock.decode(stored);
+    if (expectedT <= block.before().size() || expectedT > block.lastT()) {
+      throw VarveException.corrupt("the sealed log lacks transaction " + expectedT);
+    }
+    return block;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.varve.index.root;
+
+import dev.varve.index.log.SealedReader;
+import dev.varve.index.run.RunConfig;
+import dev.varve.index.run.RunOpener;
+import dev.varve.model.Batch;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Hash;
+import dev.varve.model.merkle.Subtree;
+import dev.varve.runtime.Host;
+import dev.varve.storage.LogTail;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.SegmentReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a database through the catalog, the segments and the log tail.
+ *
+ * <p>Whatever an old catalog lists may be trimmed or collected at any moment, and the copy of the
+ * catalog that answers may lag. So a read that meets {@code GONE} starts again on a newer one.
+ */
+public final class StoredReader implements StoredDatabase {
+  private record Seen(long version, Catalog catalog) {}
+
+  /** How often to ask again for a catalog that is no newer than the one that failed. */
+  private static final int PATIENCE = 50;
+
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private final Host host;
+  private final LogTail tail;
+  private final RefReader refs;
+  private final SealedReader sealed;
+  private final RunOpener opener;
+  private @Nullable Seen seen;
+  private @Nullable Opened opened;
+
+  public StoredReader(
+      Host host, LogTail tail, RefReader refs, SegmentReader segments, RunConfig config) {
+    this.host = host;
+    this.tail = tail;
+    this.refs = refs;
+    sealed = new SealedReader(host, segments);
+    opener = new RunOpener(host, segments, config);
+  }
+
+  /** Returns the newest catalog that can be found, never one older than before. */
+  public CompletableFuture<Catalog> catalog() {
+    return refs.peek(Catalog.REF).thenApply(this::note);
+  }
+
+  @Override
+  public CompletableFuture<Opened> newest() {
+    return host.spawn(() -> outlastCollection(host.await(catalog()), this::open));
+  }
+
+  @Override
+  public CompletableFuture<Batch> log(long afterT, int maxBytes) {
+    return host.spawn(() -> outlastCollection(known(), catalog -> log(catalog, afterT, maxBytes)));
+  }
+
+  /**
+   * Returns hashes from the Merkle tree, such as those of a path from {@link Proofs}, or the root
+   * of the first n transactions, which is {@code new Subtree(0, n)}. Fails with {@code NOT_READY}
+   * if a leaf has not been sealed yet.
+   */
+  public CompletableFuture<List<Hash>> hashes(List<Subtree> subtrees) {
+    return host.spawn(() ->
+        outlastCollection(
+            host.await(catalog()), catalog -> sealed.hashes(catalog.log(), subtrees)));
+  }
+
+  private Opened open(Catalog catalog) {
+    Root root = catalog.root();
+    Opened before = lastOpened();
+    if (before != null && before.root().version() >= root.version()) {
+      return before;
+    }
+    boolean sameRuns = before != null && before.root().runs().equals(root.runs());
+    return keep(
+        new Opened(
+            root,
+            sameRuns
+                ? Objects.requireNonNull(before).runs()
+                : host.await(opener.open(root.runs()))));
+  }
+
+  private Batch log(Catalog catalog, long afterT, int maxBytes) {
+    if (afterT < catalog.log().lastT()) {
+      List<Frame> frames = sealed.frames(catalog.log(), afterT, maxBytes);
+      return new Batch(frames, catalog.positionAt(frames.getLast()));
+    }
+    // The root ends at or before afterT, so it can add to the position but cannot skip a frame.
+    Batch batch = host.await(tail.read(afterT, maxBytes));
+    return new Batch(batch.frames(), catalog.root().indexed().max(batch.end()));
+  }
+
+  private <T> T outlastCollection(Catalog first, Function<Catalog, T> read) {
+    Catalog catalog = first;
+    int stale = 0;
+    while (true) {
+      try {
+        return read.apply(catalog);
+      } catch (VarveException e) {
+        if (e.code() != ErrorCode.GONE) {
+          throw e;
+        }
+        if (stale++ == PATIENCE) {
+          throw new VarveException(
+              ErrorCode.UNAVAILABLE,
+              "no catalog could be found that is new enough: " + e.getMessage(),
+              e);
+        }
+        if (stale > 1) {
+          host.await(host.delay(PAUSE));
+        }
+        catalog = host.await(catalog());
+      }
+    }
+  }
+
+  private Catalog known() {
+    Seen last = lastSeen();
+    return last == null ? host.await(catalog()) : last.catalog();
+  }
+
+  private synchronized Catalog note(RefReader.Ref ref) {
+    if (seen == null || ref.version() > seen.version()) {
+      seen = new Seen(ref.version(), Catalog.decode(ref));
+    }
+    return seen.catalog();
+  }
+
+  private synchronized Opened keep(Opened candidate) {
+    if (opened == null || candidate.root().version() > opened.root().version()) {
+      opened = candidate;
+    }
+    return opened;
+  }
+
+  private synchronized @Nullable Seen lastSeen() {
+    return seen;
+  }
+
+  private synchronized @Nullable Opened lastOpened() {
+    return opened;
+  }
+}
