@@ -1,0 +1,93 @@
+package dev.varve.indexer;
+
+import dev.varve.index.log.SealedLog;
+import dev.varve.index.log.Stretch;
+import dev.varve.index.root.Catalog;
+import dev.varve.runtime.Host;
+import dev.varve.storage.LogStore;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Trims the log tail and deletes dead jobs. For one thread.
+ *
+ * <p>Neither step drops a copy of a transaction until the stretch that now holds it has all its
+ * copies. The grace period is only a kindness to readers, who can also go on from a newer root, so
+ * it is kept in memory and starts again in a new term.
+ */
+final class Collector {
+  /** When a job was first seen dead, and where the sealed log then ended. */
+  private record Death(long atNs, long sealedT) {}
+
+  private final Host host;
+  private final Term term;
+  private final LogStore log;
+  private final SegmentStore store;
+  private final Duration grace;
+  private final LongAdder collected;
+  private final Set<Stretch> copied = new HashSet<>();
+  private final Map<SegmentId.Job, Death> deaths = new LinkedHashMap<>();
+  private long trimmedT;
+  private long sweptNs;
+
+  Collector(Host host, Term term, LogStore log, SegmentStore store, Duration grace) {
+    this.host = host;
+    this.term = term;
+    this.log = log;
+    this.store = store;
+    this.grace = grace;
+    collected = host.metrics().counter("indexer_collected_jobs", "Dead jobs deleted");
+    sweptNs = host.nowNs();
+  }
+
+  void step() {
+    Catalog catalog = term.catalog();
+    long copiedT = copiedT(catalog.log());
+    if (host.nowNs() - sweptNs >= grace.toNanos() / 8) {
+      sweptNs = host.nowNs();
+      sweep(catalog, copiedT);
+    }
+    if (copiedT > trimmedT) {
+      host.await(log.trim(copiedT));
+      trimmedT = copiedT;
+    }
+  }
+
+  /** Returns the t up to which every stretch has all its copies. */
+  private long copiedT(SealedLog sealed) {
+    copied.retainAll(new HashSet<>(sealed.stretches()));
+    for (Stretch stretch : sealed.stretches()) {
+      if (!copied.contains(stretch) && !host.await(store.fullyCopied(stretch.segments()))) {
+        return stretch.afterT();
+      }
+      copied.add(stretch);
+    }
+    return sealed.lastT();
+  }
+
+  private void sweep(Catalog catalog, long copiedT) {
+    List<SegmentId.Job> dead = catalog.dead(host.await(store.jobs()));
+    long nowNs = host.nowNs();
+    deaths.keySet().retainAll(new HashSet<>(dead));
+    List<SegmentId.Job> due = new ArrayList<>();
+    for (SegmentId.Job job : dead) {
+      Death death = deaths.computeIfAbsent(job, _ -> new Death(nowNs, catalog.log().lastT()));
+      if (nowNs - death.atNs() >= grace.toNanos()
+          && (Term.Kind.of(job) == Term.Kind.RUN || copiedT >= death.sealedT())) {
+        due.add(job);
+      }
+    }
+    if (!due.isEmpty()) {
+      host.await(store.delete(due));
+      collected.add(due.size());
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package dev.varve.indexer;
+
+import dev.varve.index.log.Stretch;
+import dev.varve.index.root.Catalog;
+import dev.varve.index.run.RunRef;
+import dev.varve.model.Batch;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Frame;
+import dev.varve.model.Position;
+import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Frontier;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.LogTail;
+import dev.varve.storage.SegmentId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the log, and publishes each piece of it as a run and a sealed stretch.
+ *
+ * <p>While it keeps up, one small flush is under way at a time. While it is behind, or that flush
+ * is slow, frames gather into pieces of the largest size, which are written side by side and
+ * published in order. It stops reading when all those places are taken, which bounds its memory.
+ */
+final class Flusher {
+  private record Piece(
+      List<Frame> frames, Schema schema, Frontier before, Frontier after, Position end) {}
+
+  private final Host host;
+  private final Term term;
+  private final LogTail tail;
+  private final Workshop workshop;
+  private final IndexerConfig config;
+  private final LongAdder flushedFacts;
+  private final LongAdder flushedBytes;
+  private final LongConsumer flushTime;
+  private final AtomicLong unindexedFacts = new AtomicLong();
+  private final ArrayDeque<CompletableFuture<Unit>> flushes = new ArrayDeque<>();
+  private List<Frame> waiting = new ArrayList<>();
+  private long waitingFacts;
+  private long waitingBytes;
+  private long waitingSinceNs;
+  private long publishedNs;
+  private volatile long progressNs;
+  private Position position;
+  private @Nullable Schema schema;
+  private Frontier tree;
+
+  Flusher(Host host, Term term, LogTail tail, Workshop workshop, IndexerConfig config) {
+    this.host = host;
+    this.term = term;
+    this.tail = tail;
+    this.workshop = workshop;
+    this.config = config;
+    Catalog catalog = term.catalog();
+    position = catalog.root().indexed();
+    tree = catalog.log().tree();
+    publishedNs = host.nowNs();
+    progressNs = publishedNs;
+    Metrics metrics = host.metrics();
+    flushedFacts = metrics.counter("indexer_flushed_facts", "Facts indexed from the log");
+    flushedBytes = metrics.counter("indexer_flushed_bytes", "Bytes of runs written by flushes");
+    flushTime = metrics.timer("indexer_flush", "Time to write, check and publish a flush");
+    metrics.gauge(
+        "indexer_unindexed_facts",
+        "Facts read from the log and not yet in the root",
+        () -> term.ended().isDone() ? 0 : unindexedFacts.doubleValue());
+  }
+
+  /** Returns how long ago it last published a flush, or found none under way. Thread-safe. */
+  Duration stalledFor() {
+    return Duration.ofNanos(host.nowNs() - progressNs);
+  }
+
+  /** Reads once from the log, starts whatever is due, and returns how long to rest. */
+  Duration step() {
+    while (!flushes.isEmpty()
+        && (flushes.element().isDone() || flushes.size() >= config.limits().parallelFlushes())) {
+      host.await(flushes.element());
+      flushes.remove();
+    }
+    Batch batch = host.await(tail.read(position.t(), config.limits().readBytes()));
+    take(batch);
+    if (flushes.isEmpty()) {
+      progressNs = host.nowNs();
+    }
+    boolean caughtUp = batch.size() < config.limits().readBytes() / 2;
+    if (waitingBytes >= config.limits().flushBytes()) {
+      flush();
+    } else if (caughtUp && flushes.isEmpty()) {
+      if (waiting.isEmpty()) {
+        carryWatermark();
+      } else if (waitingFacts >= config.flushAfterFacts()
+          || host.nowNs() - waitingSinceNs >= config.timing().flush().toNanos()) {
+        flush();
+      }
+    }
+    return caughtUp ? config.timing().poll() : Duration.ZERO;
+  }
+
+  private void take(Batch batch) {
+    if (batch.afterT() != position.t()) {
+      if (!batch.frames().isEmpty()) {
+        throw VarveException.corrupt(
+            "asked for the log after " + position.t() + ", and got it after " + batch.afterT());
+      }
+      // A watermark counts only at the very transaction that it follows.
+      return;
+    }
+    Schema after = schema();
+    long facts = 0;
+    for (Frame frame : batch.frames()) {
+      after = shapesSchema(frame) ? after.with(frame.datoms()) : after;
+      facts += frame.datomCount();
+    }
+    if (waiting.isEmpty()) {
+      waitingSinceNs = host.nowNs();
+    }
+    schema = after;
+    waiting.addAll(batch.frames());
+    waitingFacts += facts;
+    waitingBytes += batch.size();
+    unindexedFacts.addAndGet(facts);
+    position = position.max(batch.end());
+  }
+
+  /** Returns the schema after the frames taken so far. Before any, it is read from the root. */
+  private Schema schema() {
+    return schema != null ? schema : workshop.schema(term.catalog().root());
+  }
+
+  private static boolean shapesSchema(Frame frame) {
+    for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+      if (BuiltIns.shapesSchema(at.a())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void carryWatermark() {
+    Position indexed = term.catalog().root().indexed();
+    boolean due = host.nowNs() - publishedNs >= config.timing().idle().toNanos();
+    if (position.isAfter(indexed) && (due || position.live() != indexed.live())) {
+      term.update(catalog -> catalog.settled(position));
+      publishedNs = host.nowNs();
+    }
+  }
+
+  private void flush() {
+    Piece piece = new Piece(waiting, schema(), tree, tree.plus(waiting), position);
+    CompletableFuture<Unit> previous = flushes.isEmpty() ? Unit.done() : flushes.getLast();
+    flushes.add(
+        host.spawnHeavy("flush", () -> term.retry("a flush", () -> publish(piece, previous))));
+    term.watch(flushes.getLast());
+    tree = piece.after();
+    waiting = new ArrayList<>();
+    waitingFacts = 0;
+    waitingBytes = 0;
+    publishedNs = host.nowNs();
+  }
+
+  /** Makes one attempt, under new names: a failed one may have left anything under the old. */
+  private Unit publish(Piece piece, CompletableFuture<Unit> previous) {
+    long startNs = host.nowNs();
+    SegmentId.Job runJob = term.begin(Term.Kind.RUN);
+    SegmentId.Job logJob = term.begin(Term.Kind.STRETCH);
+    try {
+      CompletableFuture<Stretch> sealing =
+          host.spawnHeavy(
+              "seal", () -> workshop.seal(logJob, piece.frames(), piece.before(), piece.after()));
+      RunRef run = workshop.index(runJob, piece.frames(), piece.schema());
+      Stretch stretch = host.await(sealing);
+      host.await(previous);
+      term.update(catalog -> catalog.flushed(run, stretch, piece.after(), piece.end()));
+      progressNs = host.nowNs();
+      unindexedFacts.addAndGet(-run.datoms());
+      flushedFacts.add(run.datoms());
+      flushedBytes.add(run.bytes());
+      flushTime.accept(host.nowNs() - startNs);
+      return Unit.UNIT;
+    } finally {
+      term.finish(runJob);
+      term.finish(logJob);
+    }
+  }
+}

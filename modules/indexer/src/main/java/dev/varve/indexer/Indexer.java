@@ -1,0 +1,178 @@
+package dev.varve.indexer;
+
+import dev.varve.index.log.Stretch;
+import dev.varve.index.root.Catalog;
+import dev.varve.index.run.RunRef;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.LogStore;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.Refs;
+import dev.varve.storage.SegmentStore;
+import java.time.Duration;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An indexer node: active while it holds the catalog's epoch, and otherwise standing by.
+ *
+ * <p>The active one changes the catalog several times a lease, if only to show that it lives. A
+ * standby that sees one version for a whole lease takes over. A wrong guess costs only repeated
+ * work.
+ */
+public final class Indexer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
+
+  /** An indexer that cannot flush for so many leases stops renewing, in case a standby can. */
+  private static final int STALL_LEASES = 10;
+
+  private final Host host;
+  private final LogStore log;
+  private final Refs refs;
+  private final SegmentStore store;
+  private final IndexerConfig config;
+  private final Workshop workshop;
+  private final Duration beat;
+  private volatile boolean closed;
+  private volatile @Nullable Term term;
+  private volatile boolean elected;
+
+  private Indexer(Host host, LogStore log, Refs refs, SegmentStore store, IndexerConfig config) {
+    this.host = host;
+    this.log = log;
+    this.refs = refs;
+    this.store = store;
+    this.config = config;
+    workshop = new Workshop(host, store, config);
+    beat = config.timing().lease().dividedBy(4);
+    host.metrics().gauge("indexer_active", "1 if this indexer is active", () -> active() ? 1 : 0);
+    gauge("indexer_epoch", "The epoch of the active indexer", c -> c.lease().epoch());
+    gauge("indexer_indexed_t", "The last indexed transaction", c -> c.root().indexed().t());
+    gauge("indexer_runs", "Runs in the root", c -> c.root().runs().size());
+    gauge("indexer_stretches", "Stretches in the sealed log", c -> c.log().stretches().size());
+  }
+
+  public static Indexer start(
+      Host host, LogStore log, Refs refs, SegmentStore store, IndexerConfig config) {
+    Indexer indexer = new Indexer(host, log, refs, store, config);
+    host.spawn(indexer::run);
+    return indexer;
+  }
+
+  /** Tells whether this indexer holds the epoch, as far as it knows. */
+  public boolean active() {
+    Term current = term;
+    return elected && current != null && !current.ended().isDone();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    Term current = term;
+    if (current != null) {
+      current.end();
+    }
+  }
+
+  private void gauge(String name, String help, ToLongFunction<Catalog> figure) {
+    host.metrics()
+        .gauge(
+            name,
+            help + ", or 0 on a standby",
+            () -> {
+              Term current = term;
+              return current != null && active()
+                  ? (double) figure.applyAsLong(current.catalog())
+                  : 0;
+            });
+  }
+
+  private Unit run() {
+    long seenVersion = 0;
+    long seenNs = 0;
+    String lastProblem = "";
+    while (!closed) {
+      Duration rest = seenVersion == 0 ? config.timing().poll() : beat;
+      try {
+        RefReader.Ref ref = host.await(refs.read(Catalog.REF));
+        Catalog.Lease lease = Catalog.decode(ref).lease();
+        // A lease in this node's own name, found at start, is left from its last life.
+        boolean vacant =
+            lease.epoch() == 0 || (seenVersion == 0 && lease.holder().equals(host.name()));
+        if (ref.version() != seenVersion) {
+          seenVersion = ref.version();
+          seenNs = host.nowNs();
+        }
+        if (vacant || host.nowNs() - seenNs >= config.timing().lease().toNanos()) {
+          serve(ref);
+        }
+        lastProblem = "";
+      } catch (RuntimeException e) {
+        VarveException problem = VarveException.from(e);
+        if (!closed && !problem.code().label().equals(lastProblem)) {
+          LOG.info("{} stands by: {}", host.name(), problem.getMessage());
+        }
+        lastProblem = problem.code().label();
+        // While storage is out of reach, the active indexer cannot show progress either.
+        seenNs = host.nowNs();
+      }
+      host.await(host.delay(rest));
+    }
+    return Unit.UNIT;
+  }
+
+  /** Tries to take the epoch and, if that works, returns when the term has ended. */
+  private void serve(RefReader.Ref seen) {
+    Term next = new Term(host, refs, seen, config.timing().poll());
+    elected = false;
+    term = next;
+    try {
+      if (closed) {
+        return;
+      }
+      next.update(catalog -> catalog);
+      elected = true;
+      LOG.info("{} indexes in epoch {}", host.name(), next.catalog().lease().epoch());
+      startDuties(next);
+      host.await(next.ended());
+      LOG.info("{} no longer indexes", host.name());
+    } finally {
+      next.end();
+    }
+  }
+
+  private void startDuties(Term current) {
+    Flusher flusher = new Flusher(host, current, log, workshop, config);
+    Duration stallLimit = config.timing().lease().multipliedBy(STALL_LEASES);
+    current.repeat(
+        "renewing the lease",
+        () -> {
+          if (flusher.stalledFor().compareTo(stallLimit) < 0) {
+            current.update(catalog -> catalog);
+          }
+          return beat;
+        });
+    current.repeat("reading the log", flusher::step);
+    Pacer pacer = new Pacer(host, config.limits().mergeBytesPerSecond());
+    Compactor<RunRef> runs = Compactor.ofRuns(host, current, pacer, workshop, config.runTiers());
+    Compactor<Stretch> stretches =
+        Compactor.ofStretches(host, current, pacer, workshop, config.logTiers());
+    current.repeat(
+        "planning merges",
+        () -> {
+          runs.step();
+          stretches.step();
+          return config.timing().poll();
+        });
+    Collector collector = new Collector(host, current, log, store, config.timing().grace());
+    current.repeat(
+        "collecting",
+        () -> {
+          collector.step();
+          return beat;
+        });
+  }
+}

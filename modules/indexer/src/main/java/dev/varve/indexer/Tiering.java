@@ -1,0 +1,84 @@
+package dev.varve.indexer;
+
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Chooses which neighbours in time to merge, from their sizes alone.
+ *
+ * <p>Tier 0 holds everything below {@code smallSize}, and each tier above it is {@code fanIn} times
+ * larger. A piece counts in the highest tier of itself and all newer pieces, so one that a burst
+ * has left behind is swept up with its larger successors. The oldest pieces of a tier are merged
+ * once there are {@code fanIn} of them, or enough to make a final piece.
+ *
+ * @param finalSize a piece this large is never merged again, so none reaches twice this size
+ */
+public record Tiering(int fanIn, long smallSize, long finalSize) {
+  /** Pieces from one index, included, to another, excluded. */
+  record Merge(int from, int to, int tier) {}
+
+  /** Stands for the size of a piece that is already being merged. */
+  static final long BUSY = -1;
+
+  private static final int IMPORT_FAN_IN = 64;
+
+  public Tiering {
+    if (fanIn < 2 || smallSize < 1) {
+      throw VarveException.invalid("tiers need a fan-in of 2 or more and a positive size");
+    }
+  }
+
+  /** Returns the policy for a bulk import, which takes large flushes to final size in one merge. */
+  Tiering forImport() {
+    return new Tiering(Math.min(IMPORT_FAN_IN, fanIn * fanIn * fanIn), smallSize, finalSize);
+  }
+
+  /** Returns the merges that are due, oldest first, given sizes oldest first. None overlap. */
+  List<Merge> due(long[] sizes) {
+    int[] tiers = new int[sizes.length];
+    int highest = 0;
+    for (int i = sizes.length - 1; i >= 0; i--) {
+      highest = sizes[i] == BUSY ? 0 : Math.max(highest, tier(sizes[i]));
+      tiers[i] = highest;
+    }
+    List<Merge> merges = new ArrayList<>();
+    int from = 0;
+    while (from < sizes.length) {
+      int to = from;
+      long total = 0;
+      while (to < sizes.length
+          && isOpen(sizes[to])
+          && tiers[to] == tiers[from]
+          && to - from < fanIn
+          && total < finalSize) {
+        total += sizes[to++];
+      }
+      boolean walledIn = to < sizes.length && sizes[to] >= finalSize;
+      if (to - from > 1 && (to - from == fanIn || total >= finalSize || walledIn)) {
+        merges.add(new Merge(from, to, tier(total)));
+      }
+      from = Math.max(to, from + 1);
+    }
+    return merges;
+  }
+
+  /** Tells whether more pieces wait than there would be if every merge kept up. */
+  boolean isBehind(long[] sizes) {
+    return Arrays.stream(sizes).filter(size -> size < finalSize).count()
+        > 2L * fanIn * tier(finalSize);
+  }
+
+  private boolean isOpen(long size) {
+    return size != BUSY && size < finalSize;
+  }
+
+  private int tier(long size) {
+    int tier = size >= finalSize ? 1 : 0;
+    for (long limit = smallSize; limit <= Math.min(size, finalSize); limit *= fanIn) {
+      tier++;
+    }
+    return tier;
+  }
+}
