@@ -15,6 +15,10 @@
       <artifactId>varve-db</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.varve</groupId>
       <artifactId>varve-simhost</artifactId>
       <scope>test</scope>

@@ -20,7 +20,16 @@ public final class TxProtocol {
    *
    * @param onBehalfOf the client that the calling peer authenticated, if it serves HTTP
    */
-  public record Submit(TxRequest request, @Nullable String onBehalfOf) {}
+  public record Submit(EncodedRequest encoded, @Nullable String onBehalfOf) {
+    /** Encodes a request, or throws the invalid or too-large error that says why it cannot be. */
+    public Submit(TxRequest request, @Nullable String onBehalfOf) {
+      this(EncodedRequest.of(request), onBehalfOf);
+    }
+
+    public TxRequest request() {
+      return encoded.decode();
+    }
+  }
 
   /** Commits a transaction, or returns the first reply to its key. */
   public static final Rpc<Submit, TxResult> TRANSACT =

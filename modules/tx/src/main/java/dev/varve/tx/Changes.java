@@ -1,0 +1,308 @@
+package dev.varve.tx;
+
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
+import dev.varve.model.ConflictException;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.model.Values;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Works out the net facts of a plan: it checks swaps, expands retractions, refuses contradictions,
+ * drops what is redundant, retracts replaced values, derives composites and checks uniqueness.
+ */
+final class Changes {
+  private static final Comparator<Change> VALUE_ORDER = (x, y) -> Values.compare(x.v(), y.v());
+
+  private final Db db;
+  private final Plan plan;
+  private final Resolver resolver;
+  private final Allocator allocator;
+  private final List<Change> asked;
+  private final List<Change> net;
+
+  private Changes(Db db, Plan plan, Resolver resolver) {
+    this.db = db;
+    this.plan = plan;
+    this.resolver = resolver;
+    this.allocator = new Allocator(db, plan, resolver);
+    this.asked = new ArrayList<>(plan.size());
+    this.net = new ArrayList<>(plan.size() + 8);
+  }
+
+  /** Allocates the new entities, and returns the changes by entity. */
+  static List<Change> of(Db db, Plan plan, Resolver resolver, Composites composites) {
+    Changes changes = new Changes(db, plan, resolver);
+    plan.expects.forEach(changes::compare);
+    plan.unchanged.forEach(changes::checkUnchanged);
+    changes.expand();
+    changes.reduce(composites);
+    changes.checkUniqueness();
+    return changes.net;
+  }
+
+  private boolean existed(Ref entity) {
+    return resolver.id(entity) != Ids.NONE
+        && !(entity instanceof Ref.Tx)
+        && !allocator.isNew(entity);
+  }
+
+  private List<Datom> held(Ref entity, Attribute attribute) {
+    return existed(entity) ? db.facts(resolver.id(entity), attribute.id()) : List.of();
+  }
+
+  private void compare(Plan.Expect swap) {
+    List<Datom> held = held(swap.entity(), swap.attribute());
+    Object actual = held.isEmpty() ? null : held.getFirst().v();
+    Object expected = swap.value() == null ? null : resolver.value(swap.value());
+    if (Values.compare(expected, actual) != 0) {
+      throw swap.place()
+          .conflict(
+              ConflictException.Reason.CAS,
+              "%s of entity %s is %s, not %s"
+                  .formatted(
+                      swap.attribute().ident(),
+                      resolver.id(swap.entity()),
+                      actual == null ? "absent" : Coercion.describe(actual),
+                      expected == null ? "absent" : Coercion.describe(expected)),
+              expected,
+              actual);
+    }
+  }
+
+  private void checkUnchanged(Plan.UnchangedSince check) {
+    if (check.t() > db.t()) {
+      throw check.place().invalid("there is no transaction " + check.t() + " yet");
+    }
+    if (!existed(check.entity())) {
+      return;
+    }
+    Datom last = null;
+    for (long e : withComponents(resolver.id(check.entity()), new HashSet<>())) {
+      for (Iterator<Datom> since = db.history(Scan.entity(e, Scan.ANY), check.t());
+          since.hasNext(); ) {
+        Datom datom = since.next();
+        last = last == null || datom.t() > last.t() ? datom : last;
+      }
+    }
+    if (last != null) {
+      throw check
+          .place()
+          .conflict(
+              ConflictException.Reason.CHANGED,
+              "transaction %s changed %s of entity %s after t = %s"
+                  .formatted(
+                      last.t(), db.schema().attributeOf(last.a()).ident(), last.e(), check.t()),
+              check.t(),
+              last.t());
+    }
+  }
+
+  /** Returns an entity and its components at any depth, leaving out those already seen. */
+  private List<Long> withComponents(long top, Set<Long> seen) {
+    List<Long> entities = new ArrayList<>();
+    if (seen.add(top)) {
+      entities.add(top);
+    }
+    for (int i = 0; i < entities.size(); i++) {
+      for (Datom fact : db.facts(entities.get(i))) {
+        if (db.schema().attributeOf(fact.a()).component() && seen.add((Long) fact.v())) {
+          entities.add((Long) fact.v());
+        }
+      }
+      Limits.check("the number of components", entities.size(), Limits.FACTS);
+    }
+    return entities;
+  }
+
+  private void expand() {
+    for (Plan.Assert add : plan.asserts) {
+      Ref entity = add.entity();
+      asked.add(
+          new Change(
+              resolver.id(entity),
+              add.attribute(),
+              resolver.value(add.value()),
+              true,
+              entity instanceof Ref.Tx || allocator.isNew(entity),
+              Resolver.upserts(add),
+              add.place()));
+    }
+    for (Plan.Retract retract : plan.retracts) {
+      long e = resolver.id(retract.entity());
+      Attribute attribute = retract.attribute();
+      if (!attribute.tupleAttributes().isEmpty()) {
+        throw retract.place().invalid(attribute.ident() + " is derived: retract its sources");
+      } else if (retract.value() == null) {
+        held(retract.entity(), attribute).forEach(fact -> retract(fact, retract.place()));
+      } else if (e != Ids.NONE) {
+        Object v = resolver.value(retract.value());
+        asked.add(
+            new Change(e, attribute, v, false, !existed(retract.entity()), false, retract.place()));
+      }
+    }
+    Set<Long> seen = new HashSet<>();
+    for (Plan.RetractEntity retract : plan.retractEntities) {
+      if (existed(retract.entity())) {
+        retractEntities(withComponents(resolver.id(retract.entity()), seen), retract.place());
+      } else if (retract.entity() instanceof Ref.Tx) {
+        throw retract.place().invalid("a transaction cannot be retracted");
+      }
+    }
+  }
+
+  private void retractEntities(List<Long> entities, Place place) {
+    // Starts all the fetches at once. The scans below wait for them.
+    db.prefetch(entities.stream().map(e -> Scan.refsTo(e, Scan.ANY)).toList());
+    for (long e : entities) {
+      if (Ids.isTransaction(e)) {
+        throw place.invalid("entity " + e + " is a transaction, which cannot be retracted");
+      }
+      db.facts(e).forEach(fact -> retract(fact, place));
+      db.scan(Scan.refsTo(e, Scan.ANY)).forEachRemaining(fact -> retract(fact, place));
+    }
+  }
+
+  private void retract(Datom fact, Place place) {
+    asked.add(Change.retraction(fact.e(), db.schema().attributeOf(fact.a()), fact.v(), place));
+    // A component's link is reached from both of its ends, so it may be here twice.
+    Limits.check("the number of facts to change", asked.size() / 2, Limits.FACTS);
+  }
+
+  private void reduce(Composites composites) {
+    asked.sort(Change.FIELD_ORDER);
+    for (int start = 0, end = 0; start < asked.size(); start = end) {
+      int netStart = net.size();
+      long e = asked.get(start).e();
+      while (end < asked.size() && asked.get(end).e() == e) {
+        Change first = asked.get(end);
+        int from = end++;
+        while (end < asked.size() && Change.FIELD_ORDER.compare(first, asked.get(end)) == 0) {
+          end++;
+        }
+        if (!first.attribute().tupleAttributes().isEmpty()) {
+          continue;
+        }
+        if (end - from == 1 && first.newEntity() && first.added()) {
+          net.add(first);
+        } else {
+          reduceField(asked.subList(from, end));
+        }
+      }
+      if (!composites.isEmpty()) {
+        net.addAll(
+            composites.derive(db, asked.subList(start, end), net.subList(netStart, net.size())));
+      }
+    }
+    Limits.check("the number of facts to change", net.size(), Limits.FACTS);
+  }
+
+  /** Reduces what is asked of one attribute of one entity. */
+  private void reduceField(List<Change> field) {
+    field.sort(VALUE_ORDER);
+    Change first = field.getFirst();
+    boolean single = !first.attribute().many();
+    List<Datom> held = first.newEntity() ? List.of() : db.facts(first.e(), first.a());
+    Change previous = null;
+    Change asserted = null;
+    boolean retracted = false;
+    for (Change change : field) {
+      if (previous != null && VALUE_ORDER.compare(previous, change) == 0) {
+        if (previous.added() != change.added()) {
+          throw contradiction(previous, change, " is both asserted and retracted");
+        }
+        continue;
+      }
+      previous = change;
+      Datom probe = new Datom(change.e(), change.a(), change.v(), 0, true);
+      int found = Collections.binarySearch(held, probe, (x, y) -> Values.compare(x.v(), y.v()));
+      if (change.added()) {
+        if (single && asserted != null) {
+          throw contradiction(asserted, change, " is a second value for a single-valued attribute");
+        }
+        asserted = change;
+        if (found < 0) {
+          net.add(change);
+        }
+      } else if (found >= 0) {
+        retracted = true;
+        net.add(
+            Change.retraction(change.e(), change.attribute(), held.get(found).v(), change.place()));
+      }
+    }
+    if (single && asserted != null && !retracted && !held.isEmpty()) {
+      Object old = held.getFirst().v();
+      if (Values.compare(old, asserted.v()) != 0) {
+        net.add(Change.retraction(first.e(), first.attribute(), old, asserted.place()));
+      }
+    }
+  }
+
+  private static ConflictException contradiction(Change one, Change other, String how) {
+    boolean inOrder = one.place().operation() <= other.place().operation();
+    Change earlier = inOrder ? one : other;
+    Change later = inOrder ? other : one;
+    return later
+        .place()
+        .conflict(
+            ConflictException.Reason.CONTRADICTION,
+            later.describe() + how + ": see " + earlier.place(),
+            earlier.v(),
+            later.v());
+  }
+
+  /** Judges the state after, so a value may move from one entity to another. */
+  private void checkUniqueness() {
+    List<Change> taken = new ArrayList<>();
+    Set<UniqueValue> released = new HashSet<>();
+    boolean allUnheld = true;
+    for (Change change : net) {
+      if (change.attribute().isUnique()) {
+        if (change.added()) {
+          taken.add(change);
+          allUnheld &= change.unheld();
+        } else {
+          released.add(new UniqueValue(change.a(), change.v()));
+        }
+      }
+    }
+    if (allUnheld) {
+      return; // Upsert has merged the tempids that share a value, and looked each value up.
+    }
+    Map<UniqueValue, Long> holders = HashMap.newHashMap(taken.size());
+    for (Change change : taken) {
+      UniqueValue value = new UniqueValue(change.a(), change.v());
+      Long rival = holders.put(value, change.e());
+      long holder =
+          rival != null
+              ? rival
+              : change.unheld() || released.contains(value)
+                  ? Ids.NONE
+                  : db.lookup(change.a(), change.v());
+      if (holder != Ids.NONE) {
+        throw change
+            .place()
+            .conflict(
+                ConflictException.Reason.UNIQUE,
+                change.describe()
+                    + " is unique, and "
+                    + (rival == null
+                        ? "entity " + holder + " has it"
+                        : "this transaction gives it to two entities"),
+                change.v(),
+                holder);
+      }
+    }
+  }
+}

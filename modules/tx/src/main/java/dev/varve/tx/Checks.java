@@ -1,0 +1,109 @@
+package dev.varve.tx;
+
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Coercion;
+import dev.varve.model.ConflictException;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
+import dev.varve.model.Symbol;
+import dev.varve.model.Values;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+
+/** Checks on the database as a transaction would leave it. */
+final class Checks {
+  private Checks() {}
+
+  /** Checks a newly asserted value against its attribute's predicates. */
+  static void value(Extensions extensions, List<Symbol> predicates, Change change) {
+    for (Symbol name : predicates) {
+      AttributePredicate predicate = extensions.attributePredicate(name, change.place());
+      if (!Extensions.guarded(name.text(), change.place(), () -> predicate.test(change.v()))) {
+        throw change
+            .place()
+            .conflict(
+                ConflictException.Reason.CHECK,
+                change.describe() + " fails " + name,
+                name,
+                change.v());
+      }
+    }
+  }
+
+  /** Checks an entity against a spec. Either may be {@link Ids#NONE}: a tempid with no facts. */
+  static void entity(Extensions extensions, Db after, long e, long spec, Place place) {
+    List<Datom> rules = spec == Ids.NONE ? List.of() : after.facts(spec);
+    if (rules.stream()
+        .noneMatch(
+            rule -> rule.a() == BuiltIns.ENTITY_ATTRS || rule.a() == BuiltIns.ENTITY_PREDS)) {
+      throw place.invalid("db/ensure needs an entity with db.entity/attrs or db.entity/preds");
+    }
+    if (e == Ids.NONE) {
+      throw place.invalid("db/ensure is asked of a new entity that has no facts");
+    }
+    Object specName = Objects.requireNonNullElse(after.schema().ident(spec), "spec " + spec);
+    for (Datom rule : rules) {
+      if (rule.a() == BuiltIns.ENTITY_ATTRS) {
+        Attribute required = after.schema().attribute((Keyword) rule.v());
+        if (required == null || after.facts(e, required.id()).isEmpty()) {
+          throw failed(place, "lacks", rule.v(), specName);
+        }
+      } else if (rule.a() == BuiltIns.ENTITY_PREDS) {
+        EntityPredicate predicate = extensions.entityPredicate((Symbol) rule.v(), place);
+        if (!Extensions.guarded(predicate.name(), place, () -> predicate.test(after, e))) {
+          throw failed(place, "fails", rule.v(), specName);
+        }
+      }
+    }
+  }
+
+  static void singleValued(Db after, Attribute attribute, Place place) {
+    Datom previous = null;
+    for (Iterator<Datom> facts = after.scan(Scan.attribute(attribute.id())); facts.hasNext(); ) {
+      Datom fact = facts.next();
+      if (previous != null && previous.e() == fact.e()) {
+        throw place.conflict(
+            ConflictException.Reason.CONTRADICTION,
+            "%s cannot become single-valued: entity %s has both %s and %s"
+                .formatted(
+                    attribute.ident(),
+                    fact.e(),
+                    Coercion.describe(previous.v()),
+                    Coercion.describe(fact.v())),
+            previous.v(),
+            fact.v());
+      }
+      previous = fact;
+    }
+  }
+
+  static void unique(Db after, Attribute attribute, Place place) {
+    Datom previous = null;
+    for (Iterator<Datom> facts = after.scan(Scan.range(attribute.id(), null, null));
+        facts.hasNext(); ) {
+      Datom fact = facts.next();
+      if (previous != null && Values.compare(previous.v(), fact.v()) == 0) {
+        throw place.conflict(
+            ConflictException.Reason.UNIQUE,
+            "%s cannot become unique: entities %s and %s both have %s"
+                .formatted(attribute.ident(), previous.e(), fact.e(), Coercion.describe(fact.v())),
+            fact.v(),
+            previous.e());
+      }
+      previous = fact;
+    }
+  }
+
+  private static ConflictException failed(Place place, String how, Object rule, Object spec) {
+    return place.conflict(
+        ConflictException.Reason.CHECK,
+        "the entity " + how + " " + rule + ", which " + spec + " requires",
+        rule,
+        null);
+  }
+}

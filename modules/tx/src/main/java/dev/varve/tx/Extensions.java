@@ -1,0 +1,93 @@
+package dev.varve.tx;
+
+import dev.varve.db.Db;
+import dev.varve.model.Coercion;
+import dev.varve.model.ConflictException;
+import dev.varve.model.Symbol;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The functions and predicates on the class path. A request can name no other code. */
+final class Extensions {
+  private final Map<String, TxFunction> functions = load(TxFunction.class, TxFunction::name);
+  private final Map<String, EntityPredicate> entityPredicates =
+      load(EntityPredicate.class, EntityPredicate::name);
+  private final Map<String, AttributePredicate> attributePredicates =
+      load(AttributePredicate.class, AttributePredicate::name);
+
+  /** Returns what a call expands to, in the form in which requests arrive. */
+  List<Object> call(Db db, List<?> call, Place place) {
+    String name = ValueReader.name(call.getFirst());
+    TxFunction function = functions.get(name);
+    if (function == null) {
+      throw place.invalid(
+          "unknown operation "
+              + Coercion.describe(call.getFirst())
+              + ": use db/add, db/retract, db/retractEntity, db/cas, db/unchangedSince, or a"
+              + " transaction function on the class path");
+    }
+    return guarded(
+        name,
+        place,
+        () -> {
+          List<?> result = function.apply(db, call.subList(1, call.size()));
+          return EncodedRequest.of(TxRequest.of(result)).decode().data();
+        });
+  }
+
+  EntityPredicate entityPredicate(Symbol name, Place place) {
+    return find(entityPredicates, "EntityPredicate", name, place);
+  }
+
+  AttributePredicate attributePredicate(Symbol name, Place place) {
+    return find(attributePredicates, "AttributePredicate", name, place);
+  }
+
+  /** Runs an extension's code, so that whatever it throws refuses only this transaction. */
+  static <T> T guarded(String name, Place place, Supplier<T> code) {
+    try {
+      return code.get();
+    } catch (ConflictException e) {
+      ConflictException.Detail detail = e.detail();
+      throw place.conflict(
+          detail.reason(),
+          name + " refused: " + e.getMessage(),
+          detail.expected(),
+          detail.actual());
+    } catch (VarveException e) {
+      throw place.at(name).locate(e);
+    } catch (Exception | StackOverflowError | LinkageError | AssertionError e) {
+      throw place.conflict(ConflictException.Reason.CHECK, name + " refused: " + e, null, null);
+    }
+  }
+
+  private static <T> T find(Map<String, T> found, String kind, Symbol name, Place place) {
+    T extension = found.get(name.text());
+    if (extension == null) {
+      throw place.invalid("no " + kind + " named " + name + " is on the class path");
+    }
+    return extension;
+  }
+
+  private static <T> Map<String, T> load(Class<T> kind, Function<T, String> name) {
+    Map<String, T> found = new HashMap<>();
+    for (T extension : ServiceLoader.load(kind)) {
+      T other = found.put(name.apply(extension), extension);
+      if (other != null) {
+        throw VarveException.invalid(
+            "%s and %s are both named %s"
+                .formatted(
+                    other.getClass().getName(),
+                    extension.getClass().getName(),
+                    name.apply(extension)));
+      }
+    }
+    return found;
+  }
+}

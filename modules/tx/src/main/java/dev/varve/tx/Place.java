@@ -1,0 +1,65 @@
+package dev.varve.tx;
+
+import dev.varve.model.ConflictException;
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A place in a request: a chain of list positions and map keys. Errors are made here. */
+final class Place {
+  static final Place DATA = new Place(null, "data");
+
+  private final @Nullable Place parent;
+  private final Object step;
+
+  private Place(@Nullable Place parent, Object step) {
+    this.parent = parent;
+    this.step = step;
+  }
+
+  Place at(Object next) {
+    return new Place(this, next);
+  }
+
+  VarveException invalid(String cause) {
+    return VarveException.invalid(this + ": " + cause);
+  }
+
+  ConflictException conflict(
+      ConflictException.Reason reason,
+      String cause,
+      @Nullable Object expected,
+      @Nullable Object actual) {
+    return new ConflictException(
+        this + ": " + cause, new ConflictException.Detail(reason, path(), expected, actual));
+  }
+
+  /** Adds this place to an error that names only its cause. */
+  VarveException locate(VarveException e) {
+    return new VarveException(e.code(), this + ": " + e.getMessage(), e);
+  }
+
+  /** Returns the position in the request of the operation that holds this place. */
+  long operation() {
+    return (Long) path().get(1);
+  }
+
+  private List<Object> path() {
+    List<Object> path = new ArrayList<>();
+    for (Place place = this; place != null; place = place.parent) {
+      path.add(place.step instanceof Integer position ? (Object) position.longValue() : place.step);
+    }
+    return List.copyOf(path.reversed());
+  }
+
+  /** Returns the place as, for example, {@code data[0].claim/notes[2].note/body}. */
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder();
+    for (Object part : path()) {
+      text.append(part instanceof Long ? "[" + part + "]" : text.isEmpty() ? part : "." + part);
+    }
+    return text.toString();
+  }
+}

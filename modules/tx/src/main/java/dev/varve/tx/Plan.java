@@ -1,0 +1,89 @@
+package dev.varve.tx;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Symbol;
+import dev.varve.model.TxRequest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request read against a schema: flat operations with typed values, whose entities are not
+ * resolved yet. It does not change once it is made, and can be applied to a later database.
+ */
+public final class Plan {
+  record Assert(Ref entity, Attribute attribute, Object value, Place place) {}
+
+  /** Without a value, it retracts every value. */
+  record Retract(Ref entity, Attribute attribute, @Nullable Object value, Place place) {}
+
+  record RetractEntity(Ref entity, Place place) {}
+
+  /** The comparing half of a swap. */
+  record Expect(Ref entity, Attribute attribute, @Nullable Object value, Place place) {}
+
+  record UnchangedSince(Ref entity, long t, Place place) {}
+
+  record Ensure(Ref entity, Ref spec, Place place) {}
+
+  record ExplicitInstant(long micros, Place place) {}
+
+  final long basisT;
+  final long digest;
+  final @Nullable String key;
+  final @Nullable String user;
+  final @Nullable String reason;
+
+  final List<Ref> refs = new ArrayList<>();
+  final Map<String, Ref> tempids = new HashMap<>();
+  final List<Assert> asserts = new ArrayList<>();
+  final List<Retract> retracts = new ArrayList<>();
+  final List<RetractEntity> retractEntities = new ArrayList<>();
+  final List<Expect> expects = new ArrayList<>();
+  final List<UnchangedSince> unchanged = new ArrayList<>();
+  final List<Ensure> ensures = new ArrayList<>();
+
+  /** The assertions of unique attributes. */
+  final List<Assert> uniques = new ArrayList<>();
+
+  /** The assertions that may have a tempid in their value. */
+  final List<Assert> links = new ArrayList<>();
+
+  /** The slots of the entities that something is asserted of. */
+  final BitSet subjects = new BitSet();
+
+  /** The names of the predicates of each asserted attribute that has any. */
+  final Map<Integer, List<Symbol>> predicates = new HashMap<>();
+
+  @Nullable ExplicitInstant instant;
+  boolean calledFunctions;
+
+  Plan(long basisT, TxRequest request, long digest) {
+    this.basisT = basisT;
+    this.digest = digest;
+    this.key = request.key();
+    this.user = request.user();
+    this.reason = request.reason();
+  }
+
+  /**
+   * Tells whether this plan still says what its request means.
+   *
+   * @param t the transaction that it would follow
+   * @param rulesT the last transaction that {@link TxRules.Outcome#changedRules changed the rules}
+   */
+  public boolean holdsAt(long t, long rulesT) {
+    return basisT >= (calledFunctions ? t : rulesT);
+  }
+
+  int size() {
+    return asserts.size()
+        + retracts.size()
+        + retractEntities.size()
+        + unchanged.size()
+        + ensures.size();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.varve.tx;
+
+import dev.varve.model.Instants;
+import dev.varve.model.Position;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the writer adds to a transaction: who sent it, and what decides its instant.
+ *
+ * @param after the position that the transaction follows
+ * @param wallMicros the writer's clock
+ */
+public record Stamp(String author, Position after, long wallMicros) {
+  /** Where an import starts if its first transaction gives no instant: before any real date. */
+  private static final long FIRST_MICROS = Instants.toMicros(Instant.parse("0001-01-01T00:00:00Z"));
+
+  long instantMicros(Plan.@Nullable ExplicitInstant given) {
+    long earliest = after.settledMicros() + 1;
+    if (given == null) {
+      return Math.max(earliest, after.live() ? wallMicros : FIRST_MICROS);
+    }
+    String instant = "db/txInstant " + Instants.format(Instants.ofMicros(given.micros()));
+    if (after.live()) {
+      throw given.place().invalid(instant + " can be given only while a database is importing");
+    }
+    if (given.micros() < earliest) {
+      throw given
+          .place()
+          .invalid(
+              instant
+                  + " must be later than the instant before it, "
+                  + Instants.format(Instants.ofMicros(after.settledMicros())));
+    }
+    if (given.micros() > wallMicros) {
+      throw given.place().invalid(instant + " is in the future");
+    }
+    return given.micros();
+  }
+}

@@ -1,0 +1,215 @@
+package dev.varve.tx;
+
+import dev.varve.db.Db;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Bytes;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Instants;
+import dev.varve.model.Position;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.runtime.Host;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a request into the frame of the next transaction, or throws the error that refuses it.
+ * Thread-safe. Methods block while the database fetches what is not cached.
+ *
+ * <p>{@link #speculate} does it all at once. A writer calls {@link #plan} and {@link #warm} on any
+ * thread against a recent database, and then {@link #apply} against the newest. Retry keys are the
+ * writer's business: it must not apply a key that the database holds.
+ */
+public final class TxRules {
+  /**
+   * A transaction that passed the rules.
+   *
+   * @param changedRules whether plans that were made before it must be made again
+   */
+  public record Outcome(Frame frame, TxResult result, boolean changedRules) {}
+
+  private final Extensions extensions = new Extensions();
+  private volatile Composites recentComposites = new Composites(Schema.BUILT_IN);
+
+  /** Finds the transaction functions and predicates on the class path. */
+  public TxRules() {}
+
+  /**
+   * Returns the frame that a request would become after a database, for {@link Db#with}. Its
+   * instant is the one given, or the first that is free. Its key is not recorded.
+   */
+  public Frame speculate(Db db, TxRequest request, String author, long instantMicros) {
+    Plan plan = plan(db, EncodedRequest.of(request.withKey(null)));
+    List<Datom> last =
+        db.t() == 0 ? List.of() : db.facts(Ids.transaction(db.t()), BuiltIns.TX_INSTANT);
+    long settled =
+        last.isEmpty() ? Position.NEVER : Instants.toMicros((Instant) last.getFirst().v());
+    Position after = new Position(db.t(), settled, plan.instant == null);
+    return apply(db, plan, new Stamp(author, after, instantMicros)).frame();
+  }
+
+  /** Decodes a request, reads it against the schema and calls its functions. */
+  public Plan plan(Db db, EncodedRequest encoded) {
+    TxRequest request = encoded.decode();
+    Plan plan = new Plan(db.t(), request, encoded.digest());
+    new Parser(db, extensions, plan).operations(request.data(), Place.DATA);
+    return plan;
+  }
+
+  /** Returns what a plan is known to read before any entity is resolved, to be fetched together. */
+  public static List<Scan> firstReads(Plan plan) {
+    List<Scan> scans = new ArrayList<>();
+    for (Ref ref : plan.refs) {
+      if (ref instanceof Ref.Lookup lookup && Ref.within(lookup.value()).isEmpty()) {
+        scans.add(Scan.value(lookup.attribute().id(), lookup.value()));
+      } else if (ref instanceof Ref.Id id
+          && Ids.family(id.e()) != Ids.SCHEMA_FAMILY
+          && !Ids.isTransaction(id.e())
+          && (Ids.member(id.e()) != 0 || plan.subjects.get(id.slot()))) {
+        scans.add(Scan.entity(id.e(), Scan.ANY));
+      }
+    }
+    for (Plan.Assert unique : plan.uniques) {
+      if (Ref.within(unique.value()).isEmpty()) {
+        scans.add(Scan.value(unique.attribute().id(), unique.value()));
+      }
+    }
+    return scans;
+  }
+
+  /**
+   * Reads ahead whatever else applying a plan will read, once its {@link #firstReads} are cached.
+   *
+   * @throws VarveException a refusal, which a later database may not repeat, or a failure to read
+   */
+  public void warm(Host host, Db db, Plan plan) {
+    Resolver resolver = new Resolver(db, plan);
+    BitSet read = (BitSet) plan.subjects.clone();
+    plan.retracts.forEach(retract -> read.set(retract.entity().slot()));
+    plan.ensures.forEach(ensure -> read.set(ensure.entity().slot()));
+    List<Scan> scans = new ArrayList<>();
+    for (int slot = 0; (slot = read.nextSetBit(slot)) >= 0; slot++) {
+      Ref ref = plan.refs.get(slot);
+      if (resolver.id(ref) != Ids.NONE && !(ref instanceof Ref.Tx)) {
+        scans.add(Scan.entity(resolver.id(ref), Scan.ANY));
+      }
+    }
+    if (!scans.isEmpty()) {
+      host.await(db.prefetch(scans));
+    }
+    Composites composites = composites(db.schema());
+    if (readsFurther(plan, composites)) {
+      Changes.of(db, plan, resolver, composites);
+    }
+  }
+
+  /** Applies a plan that {@link Plan#holdsAt holds} for this database. */
+  public Outcome apply(Db db, Plan plan, Stamp stamp) {
+    long t = db.t() + 1;
+    long instant = stamp.instantMicros(plan.instant);
+    Resolver resolver = new Resolver(db, plan);
+    List<Change> changes = Changes.of(db, plan, resolver, composites(db.schema()));
+    List<Datom> datoms = new ArrayList<>(changes.size() + 5);
+    List<Change> toSchema = new ArrayList<>();
+    for (Change change : changes) {
+      datoms.add(new Datom(change.e(), change.a(), change.v(), t, change.added()));
+      if (SchemaRules.covers(change)) {
+        toSchema.add(change);
+      }
+      if (change.added() && !plan.predicates.isEmpty()) {
+        Checks.value(extensions, plan.predicates.getOrDefault(change.a(), List.of()), change);
+      }
+    }
+    Limits.check("the length of the author", stamp.author().length(), Limits.NAME_LENGTH);
+    describe(datoms, t, BuiltIns.TX_INSTANT, Instants.ofMicros(instant));
+    describe(datoms, t, BuiltIns.TX_AUTHOR, stamp.author());
+    describe(datoms, t, BuiltIns.TX_KEY, plan.key);
+    describe(datoms, t, BuiltIns.TX_USER, plan.user);
+    describe(datoms, t, BuiltIns.TX_REASON, plan.reason);
+    Map<String, Long> tempids = tempids(plan, resolver);
+    Frame frame = encode(t, instant, datoms, tempids, plan.digest);
+    if (!toSchema.isEmpty()) {
+      SchemaRules rules = new SchemaRules(db, extensions);
+      rules.check(toSchema);
+      // Every node will fold these facts into its schema. If that can fail, it must fail here.
+      db.schema().with(datoms);
+      rules.checkData(() -> db.with(frame));
+    }
+    if (!plan.ensures.isEmpty()) {
+      Db after = db.with(frame);
+      for (Plan.Ensure ensure : plan.ensures) {
+        long e = resolver.id(ensure.entity());
+        Checks.entity(extensions, after, e, resolver.id(ensure.spec()), ensure.place());
+      }
+    }
+    return new Outcome(frame, new TxResult(t, instant, tempids), !toSchema.isEmpty());
+  }
+
+  /** Tells whether a plan's reads depend on what it finds, so that only a rehearsal can tell. */
+  private static boolean readsFurther(Plan plan, Composites composites) {
+    return !plan.retractEntities.isEmpty()
+        || !plan.unchanged.isEmpty()
+        || plan.uniques.stream().anyMatch(unique -> !Ref.within(unique.value()).isEmpty())
+        || (!composites.isEmpty()
+            && plan.asserts.stream().anyMatch(add -> composites.involves(add.attribute().id())));
+  }
+
+  private static Frame encode(
+      long t, long instant, List<Datom> datoms, Map<String, Long> tempids, long digest) {
+    // A short request can retract more long values than fit in memory, so count before encoding.
+    long atLeast = 0;
+    for (Datom datom : datoms) {
+      atLeast += length(datom.v());
+    }
+    Limits.check("the size of the transaction in bytes", atLeast, Limits.TRANSACTION_BYTES);
+    Frame frame = Frame.of(t, instant, datoms, tempids, digest);
+    Limits.check(
+        "the size of the transaction in bytes", frame.bytes().length, Limits.TRANSACTION_BYTES);
+    return frame;
+  }
+
+  private static long length(@Nullable Object value) {
+    if (value instanceof String text) {
+      return text.length();
+    } else if (value instanceof Bytes bytes) {
+      return bytes.length();
+    }
+    return value instanceof ArrayList<?> tuple
+        ? tuple.stream().mapToLong(TxRules::length).sum()
+        : 0;
+  }
+
+  private static void describe(List<Datom> datoms, long t, int a, @Nullable Object v) {
+    if (v != null) {
+      datoms.add(new Datom(Ids.transaction(t), a, v, t, true));
+    }
+  }
+
+  private static Map<String, Long> tempids(Plan plan, Resolver resolver) {
+    Map<String, Long> tempids = new TreeMap<>();
+    plan.tempids.forEach((name, ref) -> {
+      if (resolver.id(ref) != Ids.NONE) {
+        tempids.put(name, resolver.id(ref));
+      }
+    });
+    return tempids;
+  }
+
+  private Composites composites(Schema schema) {
+    Composites composites = recentComposites;
+    if (!composites.isFor(schema)) {
+      composites = new Composites(schema);
+      recentComposites = composites;
+    }
+    return composites;
+  }
+}

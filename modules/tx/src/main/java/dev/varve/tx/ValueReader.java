@@ -1,0 +1,217 @@
+package dev.varve.tx;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Bytes;
+import dev.varve.model.Coercion;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
+import dev.varve.model.Symbol;
+import dev.varve.model.TempId;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the attributes, entities and values of a request, as the schema says they are typed. */
+final class ValueReader {
+  private final Schema schema;
+  private final Plan plan;
+
+  /** Refs by id, and by the attribute and value of a lookup ref. */
+  private final Map<Object, Ref> known = new HashMap<>();
+
+  ValueReader(Schema schema, Plan plan) {
+    this.schema = schema;
+    this.plan = plan;
+  }
+
+  /** Returns a name without its colon, or the empty string if this is not a name. */
+  static String name(@Nullable Object given) {
+    return switch (given) {
+      case String text -> text.startsWith(":") ? text.substring(1) : text;
+      case Keyword keyword -> keyword.text();
+      case Symbol symbol -> symbol.text();
+      case null, default -> "";
+    };
+  }
+
+  @Nullable Attribute findAttribute(@Nullable Object given) {
+    return given instanceof Long id
+        ? schema.attribute(id)
+        : schema.attribute(new Keyword(name(given)));
+  }
+
+  Attribute attribute(@Nullable Object given, Place place) {
+    Attribute attribute = findAttribute(given);
+    if (attribute == null) {
+      throw place.invalid(
+          "unknown attribute "
+              + Coercion.describe(given)
+              + ". An attribute can be used from the transaction after the one that defines it");
+    }
+    return attribute;
+  }
+
+  /** Tells a lookup ref from a list of two entities. */
+  boolean isLookupRef(List<?> list) {
+    if (list.size() != 2 || list.getFirst() instanceof Long) {
+      return false;
+    }
+    Attribute attribute = findAttribute(list.getFirst());
+    return attribute != null && attribute.isUnique();
+  }
+
+  Ref entity(@Nullable Object given, Place place) {
+    return switch (given) {
+      case String text when !text.startsWith(":") -> tempid(text, place);
+      case String _, Keyword _ -> ident(name(given), place);
+      case Long number -> number < 0 ? tempid(number.toString(), place) : id(number, place);
+      case TempId id when id.partition().endsWith("db.part/tx") -> add(new Ref.Tx(nextSlot()));
+      case TempId id when id.number() == 0 -> anonymous(place);
+      case TempId id ->
+          tempid(
+              (id.partition().endsWith("db.part/user") ? "" : id.partition()) + id.number(), place);
+      case List<?> list when list.size() == 2 -> lookup(list.get(0), list.get(1), place);
+      case null, default ->
+          throw place.invalid(
+              Coercion.describe(given)
+                  + " is not an entity: give an id, a lookup ref, an ident or a tempid");
+    };
+  }
+
+  Ref anonymous(Place place) {
+    return add(new Ref.Temp(nextSlot(), null, place));
+  }
+
+  /** Returns a value, in which entities stand as {@link Ref}s. */
+  Object value(Attribute attribute, @Nullable Object given, Place place) {
+    if (given == null) {
+      throw place.invalid(
+          attribute.ident() + " cannot be null: leave it out, or use db/retract to remove it");
+    }
+    Object spelled = attribute.id() <= BuiltIns.TUPLE_TYPES ? longName(attribute, given) : given;
+    return attribute.type() == ValueType.TUPLE
+        ? tuple(attribute, spelled, place)
+        : scalar(attribute, attribute.type(), spelled, place);
+  }
+
+  private Object scalar(Attribute attribute, ValueType type, Object given, Place place) {
+    if (type == ValueType.REF) {
+      return entity(given, place);
+    }
+    try {
+      Object value = Coercion.to(type, given);
+      switch (value) {
+        case String text -> checkLength(text.length(), Limits.VALUE_LENGTH);
+        case Bytes bytes -> checkLength(bytes.length(), Limits.VALUE_LENGTH);
+        case URI uri -> checkLength(uri.toString().length(), Limits.VALUE_LENGTH);
+        case Keyword keyword -> checkLength(keyword.text().length(), Limits.NAME_LENGTH);
+        case Symbol symbol -> checkLength(symbol.text().length(), Limits.NAME_LENGTH);
+        default -> {}
+      }
+      return value;
+    } catch (VarveException e) {
+      throw new VarveException(
+          e.code(), place + ": bad value for " + attribute.ident() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void checkLength(int length, int limit) {
+    Limits.check("its length", length, limit);
+  }
+
+  private Object tuple(Attribute attribute, Object given, Place place) {
+    List<ValueType> types = attribute.tupleTypes();
+    boolean uniform = types.size() == 1;
+    if (!(given instanceof List<?> items)
+        || items.size() < (uniform ? 2 : types.size())
+        || items.size() > (uniform ? Limits.TUPLE_SLOTS : types.size())) {
+      throw place.invalid(
+          "%s takes a tuple of %s values, not %s"
+              .formatted(
+                  attribute.ident(),
+                  uniform ? "2 to " + Limits.TUPLE_SLOTS : String.valueOf(types.size()),
+                  Coercion.describe(given)));
+    }
+    List<@Nullable Object> slots = new ArrayList<>(items.size());
+    for (Object item : items) {
+      int slot = slots.size();
+      ValueType type = types.get(uniform ? 0 : slot);
+      slots.add(item == null ? null : scalar(attribute, type, item, place.at(slot)));
+    }
+    return slots;
+  }
+
+  /** Spells out the names that a schema may shorten, such as "string", "one" and "identity". */
+  private static Object longName(Attribute attribute, Object given) {
+    return switch (attribute.id()) {
+      case BuiltIns.VALUE_TYPE, BuiltIns.TUPLE_TYPE, BuiltIns.TUPLE_TYPES ->
+          longName("db.type/", given);
+      case BuiltIns.CARDINALITY -> longName("db.cardinality/", given);
+      case BuiltIns.UNIQUE -> longName("db.unique/", given);
+      default -> given;
+    };
+  }
+
+  private static Object longName(String namespace, Object given) {
+    if (given instanceof List<?> names) {
+      return names.stream().map(one -> one == null ? "" : longName(namespace, one)).toList();
+    }
+    String name = name(given);
+    return name.isEmpty() ? given : new Keyword(name.contains("/") ? name : namespace + name);
+  }
+
+  private Ref tempid(String name, Place place) {
+    Ref ref = plan.tempids.get(name);
+    if (ref == null) {
+      if (name.length() > Limits.NAME_LENGTH) {
+        throw place.invalid("a tempid is longer than " + Limits.NAME_LENGTH + " characters");
+      }
+      boolean own = name.equals("db/tx") || name.equals("datomic.tx");
+      ref = add(own ? new Ref.Tx(nextSlot()) : new Ref.Temp(nextSlot(), name, place));
+      plan.tempids.put(name, ref);
+    }
+    return ref;
+  }
+
+  private Ref ident(String name, Place place) {
+    long e = schema.entity(new Keyword(name));
+    if (e == Ids.NONE) {
+      throw place.invalid("no entity has the ident " + Coercion.describe(new Keyword(name)));
+    }
+    return id(e, place);
+  }
+
+  private Ref id(Long e, Place place) {
+    return known.computeIfAbsent(e, _ -> add(new Ref.Id(nextSlot(), e, place)));
+  }
+
+  private Ref lookup(@Nullable Object name, @Nullable Object given, Place place) {
+    Attribute attribute = attribute(name, place);
+    if (!attribute.isUnique()) {
+      throw place.invalid(attribute.ident() + " is not unique, so a lookup ref cannot use it");
+    }
+    Object value = value(attribute, given, place);
+    if (Ref.within(value).stream().anyMatch(r -> r instanceof Ref.Temp || r instanceof Ref.Tx)) {
+      throw place.invalid("a lookup ref cannot hold a tempid");
+    }
+    return known.computeIfAbsent(
+        new UniqueValue(attribute.id(), Ref.replace(value, ref -> (long) ref.slot())),
+        _ -> add(new Ref.Lookup(nextSlot(), attribute, value, place)));
+  }
+
+  private int nextSlot() {
+    return plan.refs.size();
+  }
+
+  private Ref add(Ref ref) {
+    plan.refs.add(ref);
+    return ref;
+  }
+}
