@@ -183,6 +183,7 @@ final class Balancer implements AutoCloseable {
 
   /** Only the drained node knows that it is empty and will stay so, so it strikes itself off. */
   private void leave(Keepers keepers, Keeper me) {
+    host.await(shelf.syncDrops());
     Keepers next =
         keepers.next(keepers.all().stream().filter(keeper -> !keeper.equals(me)).toList());
     if (host.await(refs.compareAndSet(Keepers.REF, keepers.version(), next.toRef().bytes()))) {

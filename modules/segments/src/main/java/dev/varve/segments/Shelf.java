@@ -303,6 +303,14 @@ final class Shelf implements AutoCloseable {
     });
   }
 
+  /** Makes the drops so far last through a power loss. */
+  CompletableFuture<Unit> syncDrops() {
+    return onLoop(() -> {
+      disk.syncDirectory(DIRECTORY);
+      return Unit.UNIT;
+    });
+  }
+
   private void unlist(SegmentId id) {
     listed.remove(id);
     damaged.remove(id);
