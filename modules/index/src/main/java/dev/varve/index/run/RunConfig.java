@@ -1,32 +1,94 @@
 package dev.varve.index.run;
 
+import dev.varve.model.Ids;
+import dev.varve.model.VarveException;
+
 /**
- * The sizes of runs as they are written, and the memory of their readers.
+ * The sizes of runs as they are written, and the memory of their readers. A reader need not know
+ * the sizes with which a run was written.
  *
- * @param blockBytes the size of a block before compression
+ * @param blockBytes about the size of a block before it is encoded, which shrinks it 2 to 5 times
  * @param segmentBytes the size at which a segment is closed
+ * @param familiesPerShard how many neighbouring families keep their EAVT on the same nodes
+ * @param sortBytes the most that a merge sorts, to index an attribute's older datoms. A read of an
+ *     attribute that AVET lacks sorts a 32nd of this at a time
  * @param blockCacheBytes the most that a reader keeps of fetched blocks
  * @param filterCacheBytes the most that a reader keeps of filters of unique values
+ * @param preloadFilters whether filters are loaded with their run, and not once they are in demand
  */
 public record RunConfig(
-    int blockBytes, int segmentBytes, long blockCacheBytes, long filterCacheBytes) {
+    int blockBytes,
+    int segmentBytes,
+    int familiesPerShard,
+    int sortBytes,
+    long blockCacheBytes,
+    long filterCacheBytes,
+    boolean preloadFilters) {
+  private static final int MOST_BLOCK_BYTES = 128 << 10;
+
+  public RunConfig {
+    if (blockBytes < 1
+        || blockBytes > MOST_BLOCK_BYTES
+        || segmentBytes < 1
+        || familiesPerShard < 1) {
+      throw VarveException.invalid(
+          "a run's sizes must be positive, and its blocks at most " + MOST_BLOCK_BYTES + " bytes");
+    }
+  }
+
   /** Returns the limits of a peer. */
   public static RunConfig defaults() {
-    return new RunConfig(8 << 10, 4 << 20, 32L << 20, 40L << 20);
+    return new RunConfig(16 << 10, 4 << 20, 4096, 512 << 20, 32L << 20, 40L << 20, false);
   }
 
   /** Returns limits that let a transactor keep the filters of a billion unique values. */
   public static RunConfig forTransactor() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return defaults()
-        .withCaches(Math.min(256L << 20, heapBytes / 16), Math.min(3L << 30, heapBytes / 3));
+        .withCaches(Math.min(256L << 20, heapBytes / 16), Math.min(3L << 30, heapBytes / 3))
+        .withPreloadedFilters();
   }
 
   public RunConfig withSizes(int newBlockBytes, int newSegmentBytes) {
-    return new RunConfig(newBlockBytes, newSegmentBytes, blockCacheBytes, filterCacheBytes);
+    return new RunConfig(
+        newBlockBytes,
+        newSegmentBytes,
+        familiesPerShard,
+        sortBytes,
+        blockCacheBytes,
+        filterCacheBytes,
+        preloadFilters);
   }
 
   public RunConfig withCaches(long newBlockCacheBytes, long newFilterCacheBytes) {
-    return new RunConfig(blockBytes, segmentBytes, newBlockCacheBytes, newFilterCacheBytes);
+    return new RunConfig(
+        blockBytes,
+        segmentBytes,
+        familiesPerShard,
+        sortBytes,
+        newBlockCacheBytes,
+        newFilterCacheBytes,
+        preloadFilters);
+  }
+
+  public RunConfig withPreloadedFilters() {
+    return new RunConfig(
+        blockBytes,
+        segmentBytes,
+        familiesPerShard,
+        sortBytes,
+        blockCacheBytes,
+        filterCacheBytes,
+        true);
+  }
+
+  /** Returns the size below which an extent is not worth a file of its own. */
+  int smallSegmentBytes() {
+    return segmentBytes / 16;
+  }
+
+  /** Returns the shard on which an entity's EAVT belongs. */
+  long shard(long e) {
+    return Ids.isTransaction(e) ? RunOutput.ANYWHERE : Ids.family(e) / familiesPerShard;
   }
 }

@@ -1,32 +1,138 @@
 package dev.varve.index.run;
 
+import dev.varve.model.Schema;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
-/** Opens runs for reading. The {@link Runs} of one opener share its caches. Thread-safe. */
+/**
+ * Opens the runs of one database for reading. The {@link Runs} of one opener share its manifests
+ * and caches. Thread-safe.
+ */
 public final class RunOpener {
-  public RunOpener(Host host, SegmentReader reader, RunConfig config) {}
+  /** A run stays open until this many lists in a row have gone without it. */
+  private static final int LISTS_KEPT = 2;
 
-  /** Opens runs that tile (0, t], oldest first. Runs that are still open cost no fetch. */
+  private record Kept(CompletableFuture<OpenRun> run, long list) {}
+
+  private final Host host;
+  private final RunConfig config;
+  private final BlockFetcher fetcher;
+  private final FilterCache filters;
+  private final Map<RunRef, Kept> kept = new LinkedHashMap<>();
+  private long lists;
+  private Schema newestSchema = Schema.BUILT_IN;
+  private volatile boolean serving;
+
+  public RunOpener(Host host, SegmentReader reader, RunConfig config) {
+    this.host = host;
+    this.config = config;
+    this.fetcher = new BlockFetcher(host, reader, config.blockCacheBytes());
+    this.filters = new FilterCache(host, config.filterCacheBytes());
+    host.metrics()
+        .gauge("run_block_cache_bytes", "Memory that cached blocks take", fetcher.cache::bytes);
+    host.metrics()
+        .gauge("run_filter_bytes", "Memory that filters of unique values take", filters::bytes);
+  }
+
+  /**
+   * Opens runs that tile (0, t], oldest first. Runs that are still open cost no fetch. Where
+   * filters are preloaded, all but the first call wait for those of the new runs, so that moving to
+   * a new root never slows look-ups.
+   */
   public CompletableFuture<Runs> open(List<RunRef> runs) {
-    throw new UnsupportedOperationException();
+    RunRef.checkTiling(0, runs);
+    List<CompletableFuture<OpenRun>> opening = keep(runs);
+    return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> {
+          List<OpenRun> open = opening.stream().map(CompletableFuture::resultNow).toList();
+          serving = true;
+          return new TiledRuns(host, open, schemaOf(open), filters, config);
+        });
   }
 
   /** Lists every segment of a run. */
   public CompletableFuture<List<SegmentId>> segments(RunRef run) {
-    throw new UnsupportedOperationException();
+    return Manifest.fetch(fetcher.reader, run)
+        .thenApply(manifest ->
+            Stream.concat(
+                    manifest.extents().stream().map(extent -> extent.segment(run.job())),
+                    Stream.of(Manifest.scattered(run.job(), 0)))
+                .distinct()
+                .toList());
   }
 
   /**
-   * Reads every order of a run back, and checks it against the others and against the reference's
-   * count and digest. Blocks.
+   * Tells whether a run lacks the index of an attribute that a schema indexes, and merging it alone
+   * would add one.
+   */
+  public CompletableFuture<Boolean> needsIndexing(RunRef run, Schema schema) {
+    return Manifest.fetch(fetcher.reader, run)
+        .thenApply(manifest ->
+            manifest.attributes().stream()
+                .anyMatch(stats ->
+                    !stats.inAvet()
+                        && schema.attributeOf(stats.a()).indexed()
+                        && stats.sortBytes() <= config.sortBytes()));
+  }
+
+  /**
+   * Reads every order of a run back, and checks it against the others, the manifest, the filters
+   * and the reference's count and digest. Blocks.
    *
    * @throws VarveException corrupt, naming what differs
    */
   public void verify(RunRef run) {
-    throw new UnsupportedOperationException();
+    RunVerifier.verify(host, host.await(OpenRun.open(fetcher, run)));
+  }
+
+  private synchronized List<CompletableFuture<OpenRun>> keep(List<RunRef> runs) {
+    lists++;
+    List<CompletableFuture<OpenRun>> opening = new ArrayList<>();
+    for (RunRef run : runs) {
+      Kept known = kept.get(run);
+      opening.add(
+          known == null || known.run().isCompletedExceptionally() ? load(run) : known.run());
+      kept.put(run, new Kept(opening.getLast(), lists));
+    }
+    for (Iterator<Kept> all = kept.values().iterator(); all.hasNext(); ) {
+      Kept next = all.next();
+      if (lists - next.list() >= LISTS_KEPT) {
+        all.remove();
+        next.run().thenAccept(filters::release);
+      }
+    }
+    return opening;
+  }
+
+  private CompletableFuture<OpenRun> load(RunRef ref) {
+    boolean waitForFilters = serving;
+    return OpenRun.open(fetcher, ref)
+        .thenCompose(run -> {
+          CompletableFuture<OpenRun> opened = CompletableFuture.completedFuture(run);
+          if (!config.preloadFilters()) {
+            return opened;
+          }
+          CompletableFuture<Unit> loaded = filters.preload(run);
+          return waitForFilters ? loaded.thenApply(_ -> run) : opened;
+        });
+  }
+
+  /** Extends the newest schema, so that a new root costs only its own changes. */
+  private synchronized Schema schemaOf(List<OpenRun> runs) {
+    for (OpenRun run : runs) {
+      if (run.ref.lastT() > newestSchema.t()) {
+        newestSchema = newestSchema.with(run.schemaDatoms);
+      }
+    }
+    return newestSchema.asOf(runs.isEmpty() ? 0 : runs.getLast().ref.lastT());
   }
 }

@@ -1,6 +1,8 @@
 package dev.varve.index.run;
 
+import dev.varve.model.VarveException;
 import dev.varve.storage.SegmentId;
+import java.util.List;
 
 /**
  * A run as a root lists it. It holds every datom with t in ({@code afterT}, {@code lastT}].
@@ -10,4 +12,15 @@ import dev.varve.storage.SegmentId;
  * @param bytes its stored size, for one copy
  */
 public record RunRef(
-    SegmentId.Job job, long afterT, long lastT, long datoms, long digest, long bytes) {}
+    SegmentId.Job job, long afterT, long lastT, long datoms, long digest, long bytes) {
+  /** Throws unless each run starts where the one before it ends, and the first after a given t. */
+  static void checkTiling(long afterT, List<RunRef> runs) {
+    long t = afterT;
+    for (RunRef run : runs) {
+      if (run.afterT() != t) {
+        throw VarveException.corrupt(run + " stands where a run after t = " + t + " belongs");
+      }
+      t = run.lastT();
+    }
+  }
+}

@@ -1,14 +1,44 @@
 package dev.varve.index.run;
 
+import dev.varve.model.Attribute;
 import dev.varve.model.Frame;
+import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Writes runs, from the log or from other runs. Thread-safe. Its methods block. */
+/**
+ * Writes runs, from the log or from other runs. Thread-safe. Its methods block.
+ *
+ * <p>Before it stores a run's manifest, it checks that the blocks, decoded again, have the count
+ * and digest of the input, and that all four orders agree. A job that failed is not to be used
+ * again.
+ */
 public final class RunWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(RunWriter.class);
+
+  /** Frames are sorted in chunks of about this size, between these limits. */
+  private static final int LEAST_CHUNK_BYTES = 512 << 10;
+
+  private static final int MOST_CHUNK_BYTES = 32 << 20;
+
+  private final Host host;
+  private final SegmentStore store;
+  private final RunConfig config;
+  private final BlockFetcher fetcher;
+
   /** Paces a merge. Its workers call it concurrently. */
   public interface Throttle {
     Throttle NONE = _ -> {};
@@ -17,16 +47,132 @@ public final class RunWriter {
     void pass(long bytes);
   }
 
-  public RunWriter(Host host, SegmentStore store, RunConfig config) {}
-
-  /** Writes the run of some consecutive transactions, at least one. */
-  public RunRef write(SegmentId.Job job, List<Frame> frames, Schema schemaAfter) {
-    throw new UnsupportedOperationException();
+  public RunWriter(Host host, SegmentStore store, RunConfig config) {
+    this.host = host;
+    this.store = store;
+    this.config = config;
+    this.fetcher = new BlockFetcher(host, store, 0);
   }
 
-  /** Writes the run that holds what some neighbouring runs do, given oldest first. */
+  /**
+   * Writes the run of some consecutive transactions, at least one. Needs about 40 bytes a datom and
+   * a second copy of the frames.
+   */
+  public RunRef write(SegmentId.Job job, List<Frame> frames, Schema schemaAfter) {
+    Layout layout = Layout.of(schemaAfter, Set.of());
+    AtomicLong digest = new AtomicLong();
+    List<Supplier<SortedRows>> sorts = new ArrayList<>();
+    for (List<Frame> chunk : chunks(frames)) {
+      sorts.add(() -> {
+        digest.addAndGet(chunk.stream().mapToLong(DatomDigest::of).sum());
+        return SortedRows.of(chunk, layout);
+      });
+    }
+    List<SortedRows> sorted = Workers.run(host, host.cores(), sorts);
+    Map<Integer, Long> counts = new TreeMap<>();
+    sorted.forEach(chunk -> chunk.countInto(counts));
+    RunBuilder.Span span =
+        new RunBuilder.Span(
+            frames.getFirst().t() - 1,
+            frames.getLast().t(),
+            frames.stream().mapToLong(Frame::datomCount).sum(),
+            digest.get(),
+            frames.getFirst().instantMicros(),
+            frames.getLast().instantMicros());
+    RunOutput output = new RunOutput(host, store, config, job, span.datoms(), Throttle.NONE);
+    return new RunBuilder(output, schemaAfter, layout, sorted, counts)
+        .build(job, span, host.cores());
+  }
+
+  private List<List<Frame>> chunks(List<Frame> frames) {
+    long total = frames.stream().mapToLong(frame -> frame.bytes().length).sum();
+    long least = Math.min(LEAST_CHUNK_BYTES, config.segmentBytes());
+    long limit = Math.clamp(total / host.cores() + 1, least, MOST_CHUNK_BYTES);
+    List<List<Frame>> chunks = new ArrayList<>();
+    long bytes = limit;
+    long t = frames.getFirst().t();
+    for (Frame frame : frames) {
+      if (frame.t() != t++) {
+        throw new IllegalArgumentException(frame + " stands where t = " + (t - 1) + " belongs");
+      }
+      if (bytes >= limit) {
+        chunks.add(new ArrayList<>());
+        bytes = 0;
+      }
+      chunks.getLast().add(frame);
+      bytes += frame.bytes().length;
+    }
+    return chunks;
+  }
+
+  /**
+   * Writes the run that holds what some neighbouring runs do, given oldest first. It streams them,
+   * on half the cores. Its AVET follows the schema, which must be as new as the runs or newer, so
+   * merging a single run indexes an attribute that it was written without.
+   */
   public RunRef merge(
       SegmentId.Job job, List<RunRef> neighbours, Schema schema, Throttle throttle) {
-    throw new UnsupportedOperationException();
+    RunRef.checkTiling(neighbours.getFirst().afterT(), neighbours);
+    List<OpenRun> runs =
+        neighbours.stream().map(run -> OpenRun.open(fetcher, run)).toList().stream()
+            .map(host::await)
+            .toList();
+    Map<Integer, Long> counts = new TreeMap<>();
+    for (OpenRun run : runs) {
+      run.attributes().forEach(stats -> counts.merge(stats.a(), stats.datoms(), Long::sum));
+    }
+    List<Source> sources = new ArrayList<>(runs);
+    Layout layout = Layout.of(schema, backfill(runs, schema, sources));
+    RunBuilder.Span span =
+        new RunBuilder.Span(
+            neighbours.getFirst().afterT(),
+            neighbours.getLast().lastT(),
+            neighbours.stream().mapToLong(RunRef::datoms).sum(),
+            neighbours.stream().mapToLong(RunRef::digest).sum(),
+            runs.getFirst().firstInstantMicros,
+            runs.getLast().lastInstantMicros);
+    RunOutput output = new RunOutput(host, store, config, job, span.datoms(), throttle);
+    return new RunBuilder(output, schema, layout, sources, counts)
+        .build(job, span, Math.ceilDiv(host.cores(), 2));
+  }
+
+  /**
+   * Sorts what the runs' AVET lacks of indexed attributes, and adds it to the sources.
+   *
+   * @return the attributes that did not fit in memory, and so stay out of AVET
+   */
+  private Set<Integer> backfill(List<OpenRun> runs, Schema schema, List<Source> sources) {
+    Set<Integer> leftOut = new TreeSet<>();
+    long roomBytes = config.sortBytes();
+    for (Attribute attribute : schema.attributes()) {
+      int a = attribute.id();
+      List<OpenRun> lacking = runs.stream().filter(run -> run.lacksInAvet(a)).toList();
+      if (!attribute.indexed() || lacking.isEmpty()) {
+        continue;
+      }
+      long count = 0;
+      long valueBytes = 0;
+      for (OpenRun run : lacking) {
+        AttributeStats stats = Objects.requireNonNull(run.stats(a));
+        count += stats.datoms();
+        valueBytes += stats.valueBytes();
+      }
+      if (count * Rows.SORTED_ROW_BYTES + valueBytes > roomBytes) {
+        LOG.warn(
+            "{} has too many older datoms to sort, so these runs stay without its index: {}",
+            attribute.ident(),
+            runs);
+        leftOut.add(a);
+        continue;
+      }
+      roomBytes -= count * Rows.SORTED_ROW_BYTES + valueBytes;
+      Rows rows = new Rows((int) count, (int) valueBytes);
+      Runs.Read read = new Runs.Read(Scan.attribute(a), 0, Long.MAX_VALUE, false);
+      for (Cursor all = new ReadPlan(lacking, schema, null, config).cursor(read); all.next(); ) {
+        rows.add(all.rows, all.at);
+      }
+      sources.add(new SortedRows(rows, Map.of(Order.AVET, SortedRows.sort(Order.AVET, rows))));
+    }
+    return leftOut;
   }
 }

@@ -1,0 +1,48 @@
+package dev.varve.index.run;
+
+import dev.varve.runtime.Host;
+import dev.varve.storage.Block;
+import dev.varve.storage.BlockRequest;
+import dev.varve.storage.SegmentReader;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Storage and the cache in front of it, as the open runs of one reader share them. */
+final class BlockFetcher {
+  final Host host;
+  final SegmentReader reader;
+  final BlockCache cache;
+  private final LongAdder requests;
+  private final LongAdder blocks;
+  private final LongAdder bytes;
+
+  BlockFetcher(Host host, SegmentReader reader, long cacheBytes) {
+    this.host = host;
+    this.reader = reader;
+    this.cache = new BlockCache(cacheBytes);
+    this.requests = host.metrics().counter("run_fetches", "Batches of block requests sent");
+    this.blocks = host.metrics().counter("run_fetched_blocks", "Blocks fetched from storage");
+    this.bytes = host.metrics().counter("run_fetched_bytes", "Bytes of the blocks fetched");
+  }
+
+  /** Keeps the blocks of short reads. A scan's are not kept, so it evicts nothing. */
+  CompletableFuture<List<BlockRequest.Reply>> read(
+      List<BlockRequest> batch, SegmentReader.Priority priority) {
+    requests.increment();
+    return reader
+        .read(batch, priority)
+        .thenApply(replies -> {
+          for (int i = 0; i < batch.size(); i++) {
+            for (Block block : replies.get(i).blocks()) {
+              blocks.increment();
+              bytes.add(block.payload().length);
+              if (priority == SegmentReader.Priority.SHORT) {
+                cache.put(batch.get(i).segment(), block);
+              }
+            }
+          }
+          return replies;
+        });
+  }
+}

@@ -1,0 +1,201 @@
+package dev.varve.index.run;
+
+import dev.varve.model.VarveException;
+import dev.varve.storage.Block;
+import dev.varve.storage.BlockRequest;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The blocks of one section of a run that overlap a range of keys. Streams are {@link #start
+ * started} together, in one round trip, and a long one then reads ahead in growing steps. For one
+ * thread at a time.
+ *
+ * <p>Blocks tile their extent, so the stream checks that what it got covers what it asked for.
+ */
+final class BlockStream {
+  static final int FIRST_READ_BYTES = 32 << 10;
+  static final int LARGEST_READ_BYTES = 256 << 10;
+  private static final int UNKNOWN = -1;
+
+  private final BlockFetcher fetcher;
+  private final SegmentId.Job job;
+  private final List<Extent> extents;
+  private final byte[] from;
+  private final byte[] to;
+  private final Deque<Block> ready = new ArrayDeque<>(4);
+  private int current;
+  private int nextBlock = UNKNOWN;
+  private int readBytes = FIRST_READ_BYTES;
+  private int readAheadAt;
+  private @Nullable CompletableFuture<BlockRequest.Reply> pending;
+
+  /** Takes stored keys, and the extents that overlap them. */
+  BlockStream(
+      BlockFetcher fetcher, SegmentId.Job job, List<Extent> extents, byte[] from, byte[] to) {
+    this.fetcher = fetcher;
+    this.job = job;
+    this.extents = extents;
+    this.from = from;
+    this.to = to;
+  }
+
+  /** Takes what the cache has for each stream, and asks for the rest together. Does not block. */
+  static void start(List<BlockStream> streams, int firstReadBytes) {
+    List<BlockStream> asking = new ArrayList<>();
+    List<BlockRequest> requests = new ArrayList<>();
+    for (BlockStream stream : streams) {
+      stream.readBytes = firstReadBytes;
+      if (stream.takeCached() < firstReadBytes && !stream.isFetched()) {
+        asking.add(stream);
+        requests.add(stream.request());
+      }
+    }
+    if (!asking.isEmpty()) {
+      CompletableFuture<List<BlockRequest.Reply>> replies =
+          asking.getFirst().fetcher.read(requests, SegmentReader.Priority.SHORT);
+      for (int i = 0; i < asking.size(); i++) {
+        int index = i;
+        asking.get(i).pending = replies.thenApply(all -> all.get(index));
+      }
+    }
+  }
+
+  /** Starts a stream that will be read to its end. */
+  BlockStream bulk() {
+    readBytes = LARGEST_READ_BYTES;
+    readAhead();
+    return this;
+  }
+
+  /** Tells whether the rest of the stream is in memory, so that reading it cannot block. */
+  boolean isFetched() {
+    return current == extents.size();
+  }
+
+  /** Returns the next block, or null at the end. May block. */
+  @Nullable Block next() {
+    while (ready.isEmpty() && !isFetched()) {
+      readAhead();
+      BlockRequest.Reply reply = fetcher.host.await(Objects.requireNonNull(pending));
+      pending = null;
+      accept(reply);
+    }
+    if (ready.size() <= readAheadAt) {
+      readAhead();
+    }
+    return ready.poll();
+  }
+
+  /** Returns the rows whose keys lie in the range, without its upper end. */
+  Cursor rows(Order order) {
+    return new Cursor() {
+      private int end;
+
+      @Override
+      boolean next() {
+        at++;
+        while (at >= end) {
+          Block block = BlockStream.this.next();
+          if (block == null) {
+            return false;
+          }
+          rows = BlockDecoder.decode(block.payload());
+          at = Key.compare(block.firstKey(), from) >= 0 ? 0 : countBelow(from);
+          end = Key.compare(block.lastKey(), to) < 0 ? rows.size : countBelow(to);
+        }
+        return true;
+      }
+
+      private int countBelow(byte[] stored) {
+        return order.countBelow(Key.withoutSection(stored), rows, rows.size, i -> i);
+      }
+    };
+  }
+
+  private void readAhead() {
+    if (pending == null && !isFetched()) {
+      readBytes = Math.min(readBytes * 2, LARGEST_READ_BYTES);
+      pending =
+          fetcher.read(List.of(request()), SegmentReader.Priority.SCAN).thenApply(List::getFirst);
+    }
+  }
+
+  private BlockRequest request() {
+    Extent extent = extents.get(current);
+    return new BlockRequest(
+        extent.segment(job),
+        Key.max(from, extent.firstKey()),
+        Key.min(to, extent.lastKey()),
+        Math.max(nextBlock, extent.firstBlock()),
+        readBytes);
+  }
+
+  private int takeCached() {
+    int bytes = 0;
+    while (!isFetched() && bytes < readBytes) {
+      Extent extent = extents.get(current);
+      SegmentId segment = extent.segment(job);
+      int number = expectedBlock();
+      Block block =
+          number == UNKNOWN
+              ? fetcher.cache.find(segment, from)
+              : fetcher.cache.get(segment, number);
+      if (block == null) {
+        break;
+      }
+      take(block);
+      bytes += block.payload().length;
+    }
+    return bytes;
+  }
+
+  /** Returns the number of the block that comes next, unless only storage can tell. */
+  private int expectedBlock() {
+    Extent extent = extents.get(current);
+    return nextBlock == UNKNOWN && Key.compare(from, extent.firstKey()) <= 0
+        ? extent.firstBlock()
+        : nextBlock;
+  }
+
+  private void accept(BlockRequest.Reply reply) {
+    int asked = current;
+    for (Block block : reply.blocks()) {
+      if (current == asked) {
+        take(block);
+      }
+    }
+    if (current == asked && (reply.blocks().isEmpty() || !reply.more())) {
+      throw missing();
+    }
+    readAheadAt = (ready.size() + 1) / 2;
+  }
+
+  private void take(Block block) {
+    int expected = expectedBlock();
+    if (expected == UNKNOWN
+        ? Key.compare(block.firstKey(), from) >= 0
+        : block.number() != expected) {
+      throw missing();
+    }
+    ready.add(block);
+    nextBlock = block.number() + 1;
+    if (block.number() == extents.get(current).lastBlock()
+        || Key.compare(block.lastKey(), to) > 0) {
+      current++;
+      nextBlock = UNKNOWN;
+    }
+  }
+
+  private VarveException missing() {
+    return VarveException.corrupt(
+        extents.get(current).segment(job) + " lacks a block that its run's manifest lists");
+  }
+}

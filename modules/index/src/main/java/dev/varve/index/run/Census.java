@@ -1,0 +1,161 @@
+package dev.varve.index.run;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongLongHashMap;
+import com.dynatrace.hash4j.distinctcount.UltraLogLog;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Gathers what a manifest says of a run's datoms. For one thread; instances add up. */
+final class Census {
+  /** Misra-Gries counters. They miss no value that has over one datom in this many. */
+  private static final int COUNTERS = 128;
+
+  private static final int COMMON_VALUES = 16;
+
+  final RoaringBitmap families = new RoaringBitmap();
+  private final List<Datom> schemaDatoms = new ArrayList<>();
+  private final IntObjectHashMap<Counts> attributes = new IntObjectHashMap<>();
+
+  private static final class Counts {
+    final UltraLogLog distinct = UltraLogLog.create(9);
+    final LongLongHashMap frequent = new LongLongHashMap();
+    final long[] retired = new long[4];
+    long datoms;
+    long valueBytes;
+    long pointers;
+
+    void count(long token, long times) {
+      frequent.addTo(token, times);
+      if (frequent.size() > 2 * COUNTERS) {
+        long[] tokens = frequent.keys().toArray();
+        long[] counts = frequent.values().toArray();
+        long floor = LongStream.of(counts).sorted().skip(COUNTERS).findFirst().orElseThrow();
+        frequent.clear();
+        for (int i = 0; i < tokens.length; i++) {
+          if (counts[i] > floor) {
+            frequent.put(tokens[i], counts[i] - floor);
+          }
+        }
+      }
+    }
+  }
+
+  void see(Order order, int section, Rows rows) {
+    if (order == Order.EAVT) {
+      for (int i = 0; i < rows.size; i++) {
+        count(rows, i);
+      }
+    } else if (section == order.retired()) {
+      for (int i = 0; i < rows.size; i++) {
+        counts(rows.a[i]).retired[order.code]++;
+      }
+    }
+  }
+
+  private void count(Rows rows, int i) {
+    long e = rows.e[i];
+    if (!Ids.isTransaction(e) && (i == 0 || Ids.family(e) != Ids.family(rows.e[i - 1]))) {
+      families.add((int) Ids.family(e));
+    }
+    if (BuiltIns.shapesSchema(rows.a[i])) {
+      schemaDatoms.add(rows.datom(i));
+    }
+    Counts counts = counts(rows.a[i]);
+    long hash = Key.hash(rows, i);
+    counts.datoms++;
+    counts.valueBytes += rows.length[i];
+    counts.pointers += LongValues.isLong(rows, i) ? 1 : 0;
+    counts.distinct.add(hash);
+    counts.count(AttributeStats.token(hash, rows.added(i)), 1);
+  }
+
+  void add(Census other) {
+    families.or(other.families);
+    schemaDatoms.addAll(other.schemaDatoms);
+    for (int a : other.ids()) {
+      Counts from = other.counts(a);
+      Counts to = counts(a);
+      to.datoms += from.datoms;
+      to.valueBytes += from.valueBytes;
+      to.pointers += from.pointers;
+      to.distinct.add(from.distinct);
+      Arrays.setAll(to.retired, i -> to.retired[i] + from.retired[i]);
+      LongStream.of(from.frequent.keys().toArray())
+          .sorted()
+          .forEach(token -> to.count(token, from.frequent.get(token)));
+    }
+  }
+
+  List<Datom> schemaDatoms() {
+    return schemaDatoms.stream().sorted(Index.EAVT.historyOrder()).toList();
+  }
+
+  byte[] familyBytes() {
+    families.runOptimize();
+    ByteBuffer out = ByteBuffer.allocate(families.serializedSizeInBytes());
+    families.serialize(out);
+    return out.array();
+  }
+
+  List<AttributeStats> stats(Layout layout, Map<Integer, ValueFilter> filters) {
+    List<AttributeStats> all = new ArrayList<>();
+    for (int a : ids()) {
+      Counts counts = counts(a);
+      ValueFilter filter = filters.get(a);
+      long distinct =
+          Math.clamp(
+              Math.round(counts.distinct.getDistinctCountEstimate()),
+              1,
+              Math.max(1, counts.datoms));
+      all.add(
+          new AttributeStats(
+              a,
+              layout.holds(Order.VAET, a),
+              layout.holds(Order.AVET, a),
+              filter == null ? 0 : filter.words().length,
+              counts.datoms,
+              counts.valueBytes,
+              counts.pointers,
+              counts.retired,
+              distinct,
+              common(counts)));
+    }
+    return all;
+  }
+
+  private static long[] common(Counts counts) {
+    LongLongHashMap frequent = counts.frequent;
+    return LongStream.of(frequent.keys().toArray())
+        .filter(token -> frequent.get(token) > Math.max(1, counts.datoms / (4 * COUNTERS)))
+        .boxed()
+        .sorted(Comparator.<Long>comparingLong(token -> -frequent.get(token)).thenComparing(t -> t))
+        .limit(COMMON_VALUES)
+        .flatMapToLong(token -> LongStream.of(token, frequent.get(token)))
+        .toArray();
+  }
+
+  private int[] ids() {
+    return IntStream.of(attributes.keys().toArray()).sorted().toArray();
+  }
+
+  private Counts counts(int a) {
+    Counts counts = attributes.get(a);
+    if (counts == null) {
+      counts = new Counts();
+      attributes.put(a, counts);
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.varve.index.run;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Walks sorted rows. The {@link Rows} that it has stood on stay valid after it moves on. */
+abstract class Cursor {
+  private static final Rows NONE = new Rows(0, 0);
+
+  Rows rows = NONE;
+  int at;
+
+  /** Moves to the next row, and returns false if there is none. May block. */
+  abstract boolean next();
+
+  /** Stands where another cursor does. */
+  final boolean follow(Cursor other) {
+    rows = other.rows;
+    at = other.at;
+    return true;
+  }
+
+  /** Tells whether a row is wanted. */
+  interface Test {
+    boolean passes(Rows rows, int i);
+  }
+
+  final Cursor where(Test test) {
+    Cursor all = this;
+    return new Cursor() {
+      @Override
+      boolean next() {
+        while (all.next()) {
+          if (test.passes(all.rows, all.at)) {
+            return follow(all);
+          }
+        }
+        return false;
+      }
+    };
+  }
+
+  /** Walks the rows whose numbers lie in part of an array. */
+  static Cursor over(Rows source, int[] numbers, int from, int to) {
+    return new Cursor() {
+      private int position = from;
+
+      @Override
+      boolean next() {
+        if (position >= to) {
+          return false;
+        }
+        rows = source;
+        at = numbers[position++];
+        return true;
+      }
+    };
+  }
+
+  /** Walks one cursor after another, asking for each only when it is needed. */
+  static Cursor chain(Iterator<Cursor> cursors) {
+    return new Cursor() {
+      private @Nullable Cursor current;
+
+      @Override
+      boolean next() {
+        while (current == null || !current.next()) {
+          current = cursors.hasNext() ? cursors.next() : null;
+          if (current == null) {
+            return false;
+          }
+        }
+        return follow(current);
+      }
+    };
+  }
+
+  static Cursor merge(Order order, List<Cursor> cursors) {
+    return cursors.size() == 1 ? cursors.getFirst() : new Merge(order, cursors);
+  }
+
+  /**
+   * Keeps the leader outside the queue, so a stretch from one source costs one comparison a row.
+   */
+  private static final class Merge extends Cursor {
+    private final Order order;
+    private final PriorityQueue<Cursor> waiting;
+    private List<Cursor> unstarted;
+    private @Nullable Cursor leader;
+
+    Merge(Order order, List<Cursor> cursors) {
+      this.order = order;
+      this.waiting = new PriorityQueue<>(cursors.size() + 1, this::compare);
+      this.unstarted = cursors;
+    }
+
+    @Override
+    boolean next() {
+      if (leader != null && leader.next()) {
+        if (waiting.isEmpty() || compare(leader, waiting.element()) <= 0) {
+          return follow(leader);
+        }
+        waiting.add(leader);
+      } else if (!unstarted.isEmpty()) {
+        unstarted.stream().filter(Cursor::next).forEach(waiting::add);
+        unstarted = List.of();
+      }
+      leader = waiting.poll();
+      return leader != null && follow(leader);
+    }
+
+    private int compare(Cursor x, Cursor y) {
+      return order.compare(x.rows, x.at, y.rows, y.at);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.varve.index.run;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Schema;
+import java.util.List;
+import java.util.Set;
+
+/** Says what a run does with each attribute. */
+final class Layout {
+  private static final int REF = 1;
+  private static final int IN_AVET = 2;
+  private static final int SINGLE = 4;
+
+  private final byte[] flags;
+
+  private Layout(int attributes) {
+    flags = new byte[attributes];
+  }
+
+  /**
+   * Returns the layout of a new run, which indexes what the schema does but for some attributes.
+   */
+  static Layout of(Schema schema, Set<Integer> leftOutOfAvet) {
+    List<Attribute> attributes = schema.attributes();
+    Layout layout = new Layout(attributes.getLast().id() + 1);
+    for (Attribute next : attributes) {
+      boolean inAvet = next.indexed() && !leftOutOfAvet.contains(next.id());
+      layout.set(next.id(), next.isRef(), inAvet, !next.everMany());
+    }
+    return layout;
+  }
+
+  static Layout of(List<AttributeStats> attributes) {
+    Layout layout = new Layout(attributes.isEmpty() ? 0 : attributes.getLast().a() + 1);
+    attributes.forEach(stats -> layout.set(stats.a(), stats.ref(), stats.inAvet(), false));
+    return layout;
+  }
+
+  private void set(int a, boolean ref, boolean inAvet, boolean single) {
+    flags[a] = (byte) ((ref ? REF : 0) | (inAvet ? IN_AVET : 0) | (single ? SINGLE : 0));
+  }
+
+  boolean holds(Order order, int a) {
+    return switch (order) {
+      case EAVT, AEVT -> true;
+      case AVET -> has(a, IN_AVET);
+      case VAET -> has(a, REF);
+    };
+  }
+
+  /** Tells whether the attribute has always been single-valued. */
+  boolean single(int a) {
+    return has(a, SINGLE);
+  }
+
+  private boolean has(int a, int flag) {
+    return a < flags.length && (flags[a] & flag) != 0;
+  }
+}

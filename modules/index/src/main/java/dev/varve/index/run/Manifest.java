@@ -1,0 +1,116 @@
+package dev.varve.index.run;
+
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.Codec;
+import dev.varve.storage.Block;
+import dev.varve.storage.BlockRequest;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Everything that a reader keeps in memory of a run. It is stored last, in the last section of the
+ * run's segment 0, whose name follows from the job alone.
+ *
+ * <pre>
+ * manifest = magic:"VRUN" version:u8 column     (this record, compressed; cut into blocks)
+ * </pre>
+ *
+ * @param families the portable form of a Roaring bitmap of the families that have a datom
+ * @param extents in key order
+ */
+record Manifest(
+    long afterT,
+    long lastT,
+    long datoms,
+    long digest,
+    long firstInstantMicros,
+    long lastInstantMicros,
+    List<Datom> schemaDatoms,
+    List<AttributeStats> attributes,
+    List<Extent> extents,
+    byte[] families) {
+  private static final int MAGIC = 0x5652554E;
+  private static final int VERSION = 1;
+  private static final int PAGE_BYTES = 256 << 10;
+  private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
+
+  /** Returns the name of a segment that has no reason to lie on any particular node. */
+  static SegmentId scattered(SegmentId.Job job, int part) {
+    long hash = DatomDigest.of(job.epoch(), part, 0, job.number(), true);
+    return new SegmentId(job, part, hash >>> 1);
+  }
+
+  /** Returns blocks numbered from the given one. */
+  List<Block> toBlocks(int firstNumber) {
+    ByteWriter body = new ByteWriter();
+    CODEC.write(body, this);
+    if (body.size() > Columns.MAX_BYTES) {
+      throw new VarveException(ErrorCode.TOO_LARGE, "a manifest takes " + body.size() + " bytes");
+    }
+    ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
+    try (Columns columns = new Columns()) {
+      columns.write(out, body);
+    }
+    List<Block> blocks = new ArrayList<>();
+    for (int at = 0; at < out.size(); at += PAGE_BYTES) {
+      byte[] key = Key.stored(Key.MANIFEST, new Key().number(at).start());
+      byte[] page = Arrays.copyOfRange(out.buffer(), at, Math.min(out.size(), at + PAGE_BYTES));
+      blocks.add(new Block(firstNumber + blocks.size(), key, key, page));
+    }
+    return blocks;
+  }
+
+  static CompletableFuture<Manifest> fetch(SegmentReader reader, RunRef run) {
+    return fetch(reader, run.job(), 0, new ByteWriter()).thenApply(bytes -> decode(bytes).of(run));
+  }
+
+  private static CompletableFuture<byte[]> fetch(
+      SegmentReader reader, SegmentId.Job job, int firstBlock, ByteWriter out) {
+    BlockRequest request =
+        new BlockRequest(
+            scattered(job, 0),
+            Key.stored(Key.MANIFEST, Key.LOWEST),
+            Key.stored(Key.MANIFEST, Key.HIGHEST),
+            firstBlock,
+            4 * PAGE_BYTES);
+    return reader
+        .read(List.of(request), SegmentReader.Priority.SHORT)
+        .thenCompose(replies -> {
+          BlockRequest.Reply reply = replies.getFirst();
+          reply.blocks().forEach(block -> out.writeRaw(block.payload()));
+          return reply.more()
+              ? fetch(reader, job, reply.blocks().getLast().number() + 1, out)
+              : CompletableFuture.completedFuture(out.toArray());
+        });
+  }
+
+  static Manifest decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    if (in.remaining() < 5 || in.readInt() != MAGIC) {
+      throw VarveException.corrupt("a run's first segment holds no manifest");
+    }
+    int version = in.readByte();
+    if (version != VERSION) {
+      throw VarveException.corrupt(
+          "a run has format " + version + ", and this release reads " + VERSION);
+    }
+    return CODEC.read(Columns.read(in));
+  }
+
+  private Manifest of(RunRef run) {
+    if (!run.equals(new RunRef(run.job(), afterT, lastT, datoms, digest, run.bytes()))) {
+      throw VarveException.corrupt(
+          "%s disagrees with its manifest, which has (%d, %d], %d datoms and the digest %d"
+              .formatted(run, afterT, lastT, datoms, digest));
+    }
+    return this;
+  }
+}

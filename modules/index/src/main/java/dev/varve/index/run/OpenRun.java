@@ -1,0 +1,154 @@
+package dev.varve.index.run;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
+
+/** One run, with its manifest in memory. Thread-safe. */
+final class OpenRun implements Source {
+  final RunRef ref;
+  final long firstInstantMicros;
+  final long lastInstantMicros;
+  final List<Datom> schemaDatoms;
+  final List<Extent> extents;
+  final ImmutableRoaringBitmap families;
+  private final BlockFetcher fetcher;
+  private final List<AttributeStats> attributes;
+  private final IntObjectHashMap<AttributeStats> attributesById = new IntObjectHashMap<>();
+  private final IntObjectHashMap<FilterCache.Slot> filters = new IntObjectHashMap<>();
+
+  private OpenRun(BlockFetcher fetcher, RunRef ref, Manifest manifest) {
+    this.fetcher = fetcher;
+    this.ref = ref;
+    this.firstInstantMicros = manifest.firstInstantMicros();
+    this.lastInstantMicros = manifest.lastInstantMicros();
+    this.schemaDatoms = manifest.schemaDatoms();
+    this.extents = manifest.extents();
+    this.families = new ImmutableRoaringBitmap(ByteBuffer.wrap(manifest.families()));
+    this.attributes = manifest.attributes();
+    for (AttributeStats stats : attributes) {
+      attributesById.put(stats.a(), stats);
+      if (stats.filterWords() > 0) {
+        filters.put(stats.a(), new FilterCache.Slot(this, stats));
+      }
+    }
+  }
+
+  static CompletableFuture<OpenRun> open(BlockFetcher fetcher, RunRef ref) {
+    return Manifest.fetch(fetcher.reader, ref)
+        .thenApply(manifest -> new OpenRun(fetcher, ref, manifest));
+  }
+
+  List<AttributeStats> attributes() {
+    return attributes;
+  }
+
+  /** Returns null if the attribute has no datom in this run. */
+  @Nullable AttributeStats stats(int a) {
+    return attributesById.get(a);
+  }
+
+  FilterCache.@Nullable Slot filter(int a) {
+    return filters.get(a);
+  }
+
+  boolean lacksInAvet(int a) {
+    AttributeStats stats = stats(a);
+    return stats != null && !stats.inAvet();
+  }
+
+  boolean overlaps(long afterT, long upToT) {
+    return ref.afterT() < upToT && afterT < ref.lastT() && afterT < upToT;
+  }
+
+  boolean within(long afterT, long upToT) {
+    return afterT <= ref.afterT() && ref.lastT() <= upToT;
+  }
+
+  /** Tells whether some entities may have datoms here. Transactions are left to the directory. */
+  boolean mayHoldEntities(long firstE, long lastE) {
+    if (firstE > lastE || lastE < 0 || Ids.isTransaction(lastE)) {
+      return firstE <= lastE && lastE >= 0;
+    }
+    long first = Ids.family(Math.max(0, firstE));
+    return first == Ids.family(lastE)
+        ? families.contains((int) first)
+        : families.intersects(first, Ids.family(lastE) + 1);
+  }
+
+  /** Guesses whether an entity lies within a block of an earlier one in EAVT. */
+  boolean near(long e, long laterE) {
+    Extent extent = floor(Key.stored(Order.EAVT.live(), new Key().number(e).end()));
+    if (extent == null) {
+      return false;
+    }
+    long first = Key.firstNumber(Key.withoutSection(extent.firstKey()));
+    long last = Key.firstNumber(Key.withoutSection(extent.lastKey()));
+    return laterE - e <= (last - first) / extent.blocks();
+  }
+
+  /** Returns the extents that overlap a range of stored keys, both ends included. */
+  List<Extent> extents(byte[] from, byte[] to) {
+    int first = count(extent -> Key.compare(extent.lastKey(), from) < 0);
+    int end = count(extent -> Key.compare(extent.firstKey(), to) <= 0);
+    return first < end && Key.compare(from, to) <= 0 ? extents.subList(first, end) : List.of();
+  }
+
+  BlockStream blocks(int section, byte[] from, byte[] to) {
+    return blocks(Key.stored(section, from), Key.stored(section, to));
+  }
+
+  private BlockStream blocks(byte[] from, byte[] to) {
+    return new BlockStream(fetcher, ref.job(), extents(from, to), from, to);
+  }
+
+  /**
+   * Returns the block with the last row whose key lies in [from, to), or a block without any such
+   * row, or nothing. However many rows lie in between, that is one seek.
+   */
+  BlockStream lastBlock(int section, byte[] from, byte[] to) {
+    byte[] key = Key.stored(section, to);
+    Extent extent = floor(key);
+    if (extent == null || Key.compare(extent.lastKey(), Key.stored(section, from)) < 0) {
+      return new BlockStream(fetcher, ref.job(), List.of(), key, key);
+    }
+    byte[] last = Key.min(key, extent.lastKey());
+    return new BlockStream(fetcher, ref.job(), List.of(extent), last, last);
+  }
+
+  private @Nullable Extent floor(byte[] key) {
+    int count = count(extent -> Key.compare(extent.firstKey(), key) <= 0);
+    return count == 0 ? null : extents.get(count - 1);
+  }
+
+  /** Returns the length of the leading stretch of extents that pass a test. */
+  private int count(Predicate<Extent> leading) {
+    return Search.count(extents.size(), i -> leading.test(extents.get(i)));
+  }
+
+  @Override
+  public List<Sample> samples(Order order) {
+    return extents.stream()
+        .filter(extent -> extent.section() == order.live() || extent.section() == order.retired())
+        .map(extent -> new Sample(Key.withoutSection(extent.firstKey()), extent.rows()))
+        .toList();
+  }
+
+  @Override
+  public List<Cursor> cursors(Order order, byte[] from, byte[] to) {
+    return List.of(
+        blocks(order.live(), from, to).bulk().rows(order),
+        blocks(order.retired(), from, to).bulk().rows(order));
+  }
+
+  @Override
+  public String toString() {
+    return "the run (" + ref.afterT() + ", " + ref.lastT() + "] of " + ref.job();
+  }
+}

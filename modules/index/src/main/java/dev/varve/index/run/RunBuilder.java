@@ -1,0 +1,194 @@
+package dev.varve.index.run;
+
+import dev.varve.model.Ids;
+import dev.varve.model.Schema;
+import dev.varve.storage.SegmentId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** Merges sources into a run's sections, in parallel by order and range of keys. */
+final class RunBuilder {
+  private final RunOutput output;
+  private final Layout layout;
+  private final List<? extends Source> sources;
+  private final Map<Integer, ValueFilter> filters = new TreeMap<>();
+  private final Audit audit;
+  private final Census census = new Census();
+
+  /** The stretch of the log that a run covers, and what it must hold. */
+  record Span(
+      long afterT,
+      long lastT,
+      long datoms,
+      long digest,
+      long firstInstantMicros,
+      long lastInstantMicros) {}
+
+  private record Part(Audit audit, Census census) {}
+
+  /** Takes the number of datoms that each attribute has in the sources. */
+  RunBuilder(
+      RunOutput output,
+      Schema schema,
+      Layout layout,
+      List<? extends Source> sources,
+      Map<Integer, Long> counts) {
+    this.output = output;
+    this.layout = layout;
+    this.sources = sources;
+    this.audit = new Audit(layout);
+    counts.forEach((a, count) -> {
+      if (schema.attributeOf(a).isUnique() && layout.holds(Order.AVET, a)) {
+        filters.put(a, ValueFilter.sizedFor(count));
+      }
+    });
+  }
+
+  RunRef build(SegmentId.Job job, Span span, int workers) {
+    int segmentBytes = output.config.segmentBytes();
+    long rowsPerTask = Math.clamp(span.datoms() / workers, segmentBytes / 16, segmentBytes * 2L);
+    List<Supplier<Part>> tasks = new ArrayList<>();
+    for (Order order : Order.values()) {
+      byte[] start = Key.LOWEST;
+      for (byte[] end : cuts(order, rowsPerTask)) {
+        byte[] from = start;
+        tasks.add(() -> write(order, from, end));
+        start = end;
+      }
+    }
+    for (Part part : Workers.run(output.host, workers, tasks)) {
+      audit.add(part.audit());
+      census.add(part.census());
+    }
+    audit.check(job, span.datoms(), span.digest());
+    filters.forEach((a, filter) -> filter.write(a, output));
+    return output.finish(
+        new Manifest(
+            span.afterT(),
+            span.lastT(),
+            span.datoms(),
+            span.digest(),
+            span.firstInstantMicros(),
+            span.lastInstantMicros(),
+            census.schemaDatoms(),
+            census.stats(layout, filters),
+            output.directory(),
+            census.familyBytes()));
+  }
+
+  /** Returns the key at which each task ends. EAVT is cut between shards. */
+  private Set<byte[]> cuts(Order order, long rowsPerTask) {
+    List<Source.Sample> samples = new ArrayList<>();
+    sources.forEach(source -> samples.addAll(source.samples(order)));
+    samples.sort(Comparator.comparing(Source.Sample::key, Key::compare));
+    Set<byte[]> cuts = new TreeSet<>(Key::compare);
+    long rows = 0;
+    for (Source.Sample sample : samples) {
+      if (rows >= rowsPerTask) {
+        cuts.add(order == Order.EAVT ? startOfShard(sample.key()) : sample.key());
+        rows = 0;
+      }
+      rows += sample.rows();
+    }
+    if (order == Order.EAVT) {
+      cuts.add(new Key().number(Ids.FIRST_TRANSACTION).start());
+    }
+    cuts.add(Key.HIGHEST);
+    return cuts;
+  }
+
+  private byte[] startOfShard(byte[] key) {
+    long e = Key.firstNumber(key);
+    long shard = output.config.shard(e);
+    long first = shard < 0 ? e : Ids.of(shard * output.config.familiesPerShard(), 0);
+    return new Key().number(first).start();
+  }
+
+  private Part write(Order order, byte[] from, byte[] to) {
+    List<Cursor> cursors = new ArrayList<>();
+    sources.forEach(source -> cursors.addAll(source.cursors(order, from, to)));
+    Cursor all = Cursor.merge(order, cursors);
+    Part part = new Part(new Audit(layout), new Census());
+    try (BlockEncoder encoder = new BlockEncoder()) {
+      SectionWriter live = section(order, order.live(), encoder, part);
+      SectionWriter retired = section(order, order.retired(), encoder, part);
+      switch (order) {
+        case EAVT -> {
+          while (all.next()) {
+            live.add(all.rows, all.at);
+          }
+        }
+        case AEVT -> divide(order, LongValues.replaced(all), live, retired);
+        case AVET, VAET ->
+            divide(order, all.where((rows, i) -> layout.holds(order, rows.a[i])), live, retired);
+      }
+      live.finish();
+      retired.finish();
+    }
+    return part;
+  }
+
+  private SectionWriter section(Order order, int section, BlockEncoder encoder, Part part) {
+    return new SectionWriter(
+        order,
+        section,
+        output,
+        encoder,
+        block -> {
+          part.audit().see(order, section, block);
+          part.census().see(order, section, block);
+          if (order == Order.AVET) {
+            addToFilters(block);
+          }
+        });
+  }
+
+  private void addToFilters(Rows block) {
+    ValueFilter filter = null;
+    for (int i = 0; i < block.size; i++) {
+      filter = i > 0 && block.a[i] == block.a[i - 1] ? filter : filters.get(block.a[i]);
+      if (filter != null) {
+        filter.add(Key.hash(block, i));
+      }
+    }
+  }
+
+  /** Retires each assertion that is followed directly by its retraction. */
+  private void divide(Order order, Cursor all, SectionWriter live, SectionWriter retired) {
+    boolean more = all.next();
+    while (more) {
+      Rows rows = all.rows;
+      int i = all.at;
+      more = all.next();
+      if (more && mayRetire(order, rows, i) && retracts(all.rows, all.at, rows, i)) {
+        retired.add(rows, i);
+        retired.add(all.rows, all.at);
+        more = all.next();
+      } else {
+        live.add(rows, i);
+      }
+    }
+  }
+
+  /**
+   * Pointers cannot be compared, so AEVT retires none, nor any row that could tie with one: a merge
+   * would not know which came first.
+   */
+  private boolean mayRetire(Order order, Rows rows, int i) {
+    return rows.added(i)
+        && (order != Order.AEVT || (layout.single(rows.a[i]) && !LongValues.isPointer(rows, i)));
+  }
+
+  private static boolean retracts(Rows x, int i, Rows asserted, int j) {
+    return !x.added(i)
+        && x.e[i] == asserted.e[j]
+        && x.a[i] == asserted.a[j]
+        && x.sameBytes(i, asserted, j);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.varve.index.run;
+
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.storage.Block;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Reads a run back in full, and holds each part of it against the others. */
+final class RunVerifier {
+  private final OpenRun run;
+  private final Layout layout;
+  private final Census census = new Census();
+  private final Audit audit;
+
+  private RunVerifier(OpenRun run) {
+    this.run = run;
+    this.layout = Layout.of(run.attributes());
+    this.audit = new Audit(layout);
+  }
+
+  static void verify(Host host, OpenRun run) {
+    List<Supplier<RunVerifier>> tasks = new ArrayList<>();
+    for (Order order : Order.values()) {
+      tasks.add(() -> new RunVerifier(run).read(order, order.live()).read(order, order.retired()));
+    }
+    RunVerifier all = new RunVerifier(run);
+    for (RunVerifier part : Workers.run(host, host.cores(), tasks)) {
+      all.audit.add(part.audit);
+      all.census.add(part.census);
+    }
+    all.audit.check(run.ref.job(), run.ref.datoms(), run.ref.digest());
+    all.checkManifest();
+  }
+
+  private RunVerifier read(Order order, int section) {
+    BlockStream blocks = run.blocks(section, Key.LOWEST, Key.HIGHEST).bulk();
+    Map<Integer, ValueFilter> filter = new HashMap<>();
+    for (Block block = blocks.next(); block != null; block = blocks.next()) {
+      Rows rows = BlockDecoder.decode(block.payload());
+      audit.see(order, section, rows);
+      census.see(order, section, rows);
+      byte[] lastKey = Key.stored(section, order.key(rows, rows.size - 1));
+      check(
+          Arrays.equals(Key.stored(section, order.key(rows, 0)), block.firstKey())
+              && Key.compare(lastKey, block.lastKey()) <= 0,
+          "a block's keys");
+      for (int i = 0; i < rows.size; i++) {
+        check(run.overlaps(rows.t(i) - 1, rows.t(i)), "its stretch of time");
+        AttributeStats stats = order == Order.AVET ? run.stats(rows.a[i]) : null;
+        if (stats != null && stats.filterWords() > 0) {
+          if (!filter.containsKey(stats.a())) {
+            filter = Map.of(stats.a(), ValueFilter.read(run, stats));
+          }
+          check(filter.get(stats.a()).mayHold(Key.hash(rows, i)), "a filter");
+        }
+      }
+    }
+    return this;
+  }
+
+  /** Checks what reads rely on to pass over a run or a section. */
+  private void checkManifest() {
+    check(census.families.equals(run.families.toRoaringBitmap()), "its bitmap of families");
+    check(census.schemaDatoms().equals(run.schemaDatoms), "its schema");
+    check(exact(census.stats(layout, Map.of())).equals(exact(run.attributes())), "its counts");
+  }
+
+  private static List<List<Object>> exact(List<AttributeStats> attributes) {
+    return attributes.stream()
+        .map(stats ->
+            List.<Object>of(
+                stats.a(), stats.datoms(), stats.pointers(), Arrays.toString(stats.retired())))
+        .toList();
+  }
+
+  private void check(boolean agrees, String what) {
+    if (!agrees) {
+      throw VarveException.corrupt("the datoms of " + run + " disagree with " + what);
+    }
+  }
+}

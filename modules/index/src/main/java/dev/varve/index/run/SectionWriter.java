@@ -1,0 +1,86 @@
+package dev.varve.index.run;
+
+import dev.varve.model.Ids;
+import java.util.function.Consumer;
+
+/**
+ * Cuts one section's rows into blocks. Each block is decoded again before it is stored, so that the
+ * run's digest, bitmap, filters and statistics come from what a reader will see.
+ */
+final class SectionWriter {
+  /** What a row weighs besides its value, when blocks are filled. */
+  private static final int ROW_BYTES = 4;
+
+  /** History reads scattered transactions, so their blocks are this many times smaller. */
+  private static final int TRANSACTION_BLOCK_DIVISOR = 4;
+
+  private final Order order;
+  private final int section;
+  private final RunConfig config;
+  private final BlockEncoder encoder;
+  private final Consumer<Rows> witness;
+  private final ExtentWriter extents;
+  private final Rows block = new Rows();
+  private int weight;
+  private long shard = RunOutput.ANYWHERE;
+
+  SectionWriter(
+      Order order, int section, RunOutput output, BlockEncoder encoder, Consumer<Rows> witness) {
+    this.order = order;
+    this.section = section;
+    this.config = output.config;
+    this.encoder = encoder;
+    this.witness = witness;
+    this.extents = new ExtentWriter(output);
+  }
+
+  void add(Rows rows, int i) {
+    int last = block.size - 1;
+    boolean repeats = last >= 0 && rows.sameBytes(i, block, last);
+    int limit = config.blockBytes();
+    if (order == Order.EAVT) {
+      limit /= Ids.isTransaction(rows.e[i]) ? TRANSACTION_BLOCK_DIVISOR : 1;
+      enter(config.shard(rows.e[i]));
+    }
+    // A retraction stays with its assertion, where its value costs nothing.
+    if (weight >= limit && !(repeats && block.added(last) && !rows.added(i))) {
+      flush();
+    }
+    if (repeats && block.size > 0) {
+      block.add(rows.e[i], rows.a[i], rows.time[i], block.start[last], block.length[last]);
+      weight += ROW_BYTES;
+    } else {
+      block.add(rows, i);
+      weight += ROW_BYTES + rows.length[i];
+    }
+  }
+
+  private void enter(long nextShard) {
+    if (nextShard != shard) {
+      if (extents.endsAtShard()) {
+        flush();
+      }
+      extents.enter(nextShard);
+      shard = nextShard;
+    }
+  }
+
+  void finish() {
+    flush();
+    extents.finish();
+  }
+
+  private void flush() {
+    if (block.size > 0) {
+      byte[] payload = encoder.encode(block);
+      witness.accept(BlockDecoder.decode(payload));
+      extents.add(
+          Key.stored(section, order.key(block, 0)),
+          Key.stored(section, order.key(block, block.size - 1)),
+          payload,
+          block.size);
+      block.clear();
+      weight = 0;
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.varve.index.run;
+
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Gives rows in AVET order that runs hold only in another. Memory is bounded: each pass over the
+ * input keeps the lowest rows that fit and have not been given yet.
+ */
+final class SortingCursor extends Cursor {
+  private final Supplier<Cursor> input;
+  private final int limitBytes;
+  private Cursor sorted = Cursor.merge(Order.AVET, List.of());
+  private boolean more = true;
+
+  SortingCursor(Supplier<Cursor> input, int limitBytes) {
+    this.input = input;
+    this.limitBytes = limitBytes;
+  }
+
+  @Override
+  boolean next() {
+    while (!sorted.next()) {
+      if (!more) {
+        return false;
+      }
+      pass();
+    }
+    return follow(sorted);
+  }
+
+  private void pass() {
+    more = false;
+    Rows kept = new Rows();
+    int ceiling = 0;
+    for (Cursor all = input.get(); all.next(); ) {
+      if ((rows.size > 0 && Order.AVET.compare(all.rows, all.at, rows, at) <= 0)
+          || (more && Order.AVET.compare(all.rows, all.at, kept, ceiling) > 0)) {
+        continue;
+      }
+      kept.add(all.rows, all.at);
+      if (kept.size > 1 && kept.size * Rows.SORTED_ROW_BYTES + kept.values.size() > limitBytes) {
+        kept = lowerHalf(kept);
+        ceiling = kept.size - 1;
+        more = true;
+      }
+    }
+    sorted = Cursor.over(kept, SortedRows.sort(Order.AVET, kept), 0, kept.size);
+  }
+
+  private static Rows lowerHalf(Rows all) {
+    Rows half = new Rows();
+    int[] order = SortedRows.sort(Order.AVET, all);
+    for (int i = 0; i < order.length / 2; i++) {
+      half.add(all, order[i]);
+    }
+    return half;
+  }
+}

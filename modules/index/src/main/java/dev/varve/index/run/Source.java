@@ -1,0 +1,15 @@
+package dev.varve.index.run;
+
+import java.util.List;
+
+/** Sorted datoms that go into a run: another run, or rows in memory. Thread-safe. */
+interface Source {
+  /** About so many rows start at a key. */
+  record Sample(byte[] key, long rows) {}
+
+  /** Returns keys by which the work on an order can be divided. */
+  List<Sample> samples(Order order);
+
+  /** Returns sorted cursors that between them have the rows with keys in [from, to). */
+  List<Cursor> cursors(Order order, byte[] from, byte[] to);
+}

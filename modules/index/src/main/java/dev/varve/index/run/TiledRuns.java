@@ -1,0 +1,215 @@
+package dev.varve.index.run;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Instants;
+import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.Block;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads open runs as one. A fetch that memory can answer is complete when it returns. Any other
+ * sends its requests at once, and decodes the replies in a task of its own.
+ */
+final class TiledRuns implements Runs {
+  /** More than a datom takes in EAVT on average, so that a short scan needs one request. */
+  private static final long REQUEST_BYTES_PER_DATOM = 32;
+
+  private final Host host;
+  private final List<OpenRun> runs;
+  private final Schema schema;
+  private final FilterCache filters;
+  private final RunConfig config;
+
+  TiledRuns(Host host, List<OpenRun> runs, Schema schema, FilterCache filters, RunConfig config) {
+    this.host = host;
+    this.runs = runs;
+    this.schema = schema;
+    this.filters = filters;
+    this.config = config;
+  }
+
+  @Override
+  public long indexedT() {
+    return runs.isEmpty() ? 0 : runs.getLast().ref.lastT();
+  }
+
+  @Override
+  public Schema schema() {
+    return schema;
+  }
+
+  @Override
+  public long lastFamily() {
+    return runs.stream()
+        .filter(run -> !run.families.isEmpty())
+        .mapToLong(run -> Integer.toUnsignedLong(run.families.last()))
+        .max()
+        .orElse(0);
+  }
+
+  @Override
+  public boolean mayHoldFamily(long family, long afterT, long upToT) {
+    long e = Ids.of(family, 0);
+    for (OpenRun run : runs) {
+      if (run.overlaps(afterT, upToT) && run.mayHoldEntities(e, e)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
+    ReadPlan plan = plan();
+    List<Cursor> cursors = new ArrayList<>(reads.size());
+    reads.forEach(read -> cursors.add(plan.add(read)));
+    int firstReadBytes =
+        Math.clamp(
+            maxDatoms * REQUEST_BYTES_PER_DATOM,
+            BlockStream.FIRST_READ_BYTES,
+            BlockStream.LARGEST_READ_BYTES);
+    return finish(
+        plan.start(firstReadBytes),
+        () -> cursors.stream().map(cursor -> drain(cursor, maxDatoms)).toList());
+  }
+
+  private static Fetched drain(Cursor cursor, int maxDatoms) {
+    List<Datom> datoms = new ArrayList<>();
+    while (cursor.next()) {
+      if (datoms.size() >= maxDatoms) {
+        return new Fetched(List.of(), false);
+      }
+      datoms.add(cursor.rows.datom(cursor.at));
+    }
+    return new Fetched(datoms, true);
+  }
+
+  @Override
+  public Iterator<Datom> scan(Read read) {
+    Cursor cursor = plan().cursor(read);
+    return new Iterator<>() {
+      private boolean moved;
+      private boolean found;
+      private @Nullable RuntimeException failure;
+
+      @Override
+      public boolean hasNext() {
+        if (failure != null) {
+          throw failure;
+        }
+        if (!moved) {
+          try {
+            found = cursor.next();
+          } catch (RuntimeException e) {
+            // The cursors have lost their places, so going on could pass over datoms.
+            failure = e;
+            throw e;
+          }
+          moved = true;
+        }
+        return found;
+      }
+
+      @Override
+      public Datom next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        moved = false;
+        return cursor.rows.datom(cursor.at);
+      }
+    };
+  }
+
+  @Override
+  public CompletableFuture<List<Datom>> last(long e, int a, long upToT) {
+    Key key = new Key().number(e).number(a);
+    byte[] from = key.start();
+    byte[] to = key.number(upToT).end();
+    List<BlockStream> seeks = new ArrayList<>();
+    for (OpenRun run : runs.reversed()) {
+      if (run.overlaps(0, upToT) && run.stats(a) != null && run.mayHoldEntities(e, e)) {
+        seeks.add(run.lastBlock(Order.EAVT.live(), from, to));
+      }
+    }
+    return lastOf(seeks, (rows, i) -> rows.e[i] == e && rows.a[i] == a && rows.t(i) <= upToT);
+  }
+
+  @Override
+  public CompletableFuture<Long> tAt(long instantMicros) {
+    int begun = Search.count(runs.size(), i -> runs.get(i).firstInstantMicros <= instantMicros);
+    if (begun == 0) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    OpenRun run = runs.get(begun - 1);
+    if (run.lastInstantMicros <= instantMicros) {
+      return CompletableFuture.completedFuture(run.ref.lastT());
+    }
+    Key key = new Key().number(BuiltIns.TX_INSTANT);
+    BlockStream seek =
+        run.lastBlock(
+            Order.AVET.live(), key.start(), key.value(Instants.ofMicros(instantMicros)).end());
+    return lastOf(
+            List.of(seek),
+            (rows, i) ->
+                rows.a[i] == BuiltIns.TX_INSTANT && rows.body(i).readSigned() <= instantMicros)
+        .thenApply(found -> {
+          if (found.isEmpty()) {
+            throw VarveException.corrupt(run + " lacks the instant of its first transaction");
+          }
+          return found.getFirst().t();
+        });
+  }
+
+  /** Returns the last row that passes a test, in the first stream that has one. */
+  private CompletableFuture<List<Datom>> lastOf(List<BlockStream> seeks, Cursor.Test test) {
+    BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES);
+    return finish(
+        seeks.stream().allMatch(BlockStream::isFetched),
+        () -> {
+          List<Datom> last = List.of();
+          for (Iterator<BlockStream> left = seeks.iterator(); left.hasNext() && last.isEmpty(); ) {
+            BlockStream seek = left.next();
+            for (Block block = seek.next(); block != null; block = seek.next()) {
+              Rows rows = BlockDecoder.decode(block.payload());
+              int i = rows.size - 1;
+              while (i >= 0 && !test.passes(rows, i)) {
+                i--;
+              }
+              last = i < 0 ? last : List.of(rows.datom(i));
+            }
+          }
+          return last;
+        });
+  }
+
+  @Override
+  public long estimate(Read read) {
+    double datoms = runs.stream().mapToDouble(run -> Estimates.of(run, read)).sum();
+    Attribute attribute = schema.attribute(read.scan().a());
+    boolean one = attribute != null && attribute.isUnique() && read.scan().soleValue() != null;
+    return (long) Math.ceil(one ? Math.min(datoms, 1) : datoms);
+  }
+
+  private ReadPlan plan() {
+    return new ReadPlan(runs, schema, filters, config);
+  }
+
+  private <T> CompletableFuture<T> finish(boolean inMemory, Supplier<T> work) {
+    return inMemory
+        ? CompletableFuture.completedFuture(Unit.UNIT).thenApply(_ -> work.get())
+        : host.spawn(work::get);
+  }
+}

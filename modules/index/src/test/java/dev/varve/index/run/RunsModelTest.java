@@ -1,0 +1,174 @@
+package dev.varve.index.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.ValueType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** However a random history is cut, sized and merged, every read agrees with a sorted list. */
+final class RunsModelTest {
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 60));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void agreesWithASortedList(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    History history = History.random(random, pick(random, 3, 40, 150, 400));
+    RunConfig config =
+        new RunConfig(
+            pick(random, 1, 60, 400, 16 << 10),
+            pick(random, 64, 700, 8000, 4 << 20),
+            pick(random, 1, 4, 4096),
+            pick(random, 0, 60_000, 1 << 29),
+            pick(random, 0, 5000, 1 << 20),
+            pick(random, 0, 200, 1 << 20),
+            random.nextBoolean());
+    Shelf shelf = new Shelf(seed, config);
+    RunOpener opener = shelf.opener(config);
+    while (shelf.indexedT() < history.t()) {
+      long upToT = Math.min(history.t(), shelf.indexedT() + 1 + random.nextLong(history.t() / 3));
+      RunRef run = shelf.flush(history, upToT);
+      if (random.nextBoolean()) {
+        int from = random.nextInt(shelf.runs.size());
+        run =
+            shelf.merge(
+                from, random.nextInt(from, shelf.runs.size()) + 1, history.schema.asOf(upToT));
+      }
+      opener.verify(run);
+      List<Datom> inRun =
+          history.answer(
+              new Runs.Read(Scan.all(Index.EAVT), run.afterT(), run.lastT(), false),
+              history.schema);
+      assertThat(run.datoms()).isEqualTo(inRun.size());
+      assertThat(run.digest()).isEqualTo(inRun.stream().mapToLong(DatomDigest::of).sum());
+      check(history, shelf, shelf.host.await(opener.open(shelf.runs)), random);
+    }
+  }
+
+  private static void check(History history, Shelf shelf, Runs runs, RandomGenerator random) {
+    long indexedT = shelf.indexedT();
+    Schema schema = history.schema.asOf(indexedT);
+    assertThat(runs.indexedT()).isEqualTo(indexedT);
+    assertThat(runs.schema().attributes()).isEqualTo(schema.attributes());
+    List<Runs.Read> reads = new ArrayList<>();
+    for (int i = 0; i < 25; i++) {
+      reads.add(
+          new Runs.Read(
+              scan(history, random),
+              random.nextBoolean() ? 0 : random.nextLong(indexedT),
+              random.nextBoolean() ? indexedT : random.nextLong(indexedT + 1),
+              random.nextInt(3) == 0));
+    }
+    int maxDatoms = pick(random, 3, 50, 100_000);
+    List<Runs.Fetched> fetched = shelf.host.await(runs.fetch(reads, maxDatoms));
+    for (int i = 0; i < reads.size(); i++) {
+      Runs.Read read = reads.get(i);
+      List<Datom> found = Shelf.scan(runs, read);
+      List<Datom> expected = history.answer(read, schema);
+      assertThat(found)
+          .as("%s", read)
+          .isEqualTo(read.netOnly() ? withoutPairs(expected, found) : expected);
+      boolean fits = found.size() <= maxDatoms;
+      assertThat(fetched.get(i))
+          .as("%s", read)
+          .isEqualTo(new Runs.Fetched(fits ? found : List.of(), fits));
+      assertThat(runs.estimate(read)).isNotNegative();
+      checkSeeks(history, shelf, runs, random);
+    }
+    assertThat(runs.lastFamily())
+        .isEqualTo(
+            history.datoms.stream()
+                .filter(datom -> datom.t() <= indexedT && !Ids.isTransaction(datom.e()))
+                .mapToLong(datom -> Ids.family(datom.e()))
+                .max()
+                .orElse(0));
+  }
+
+  private static void checkSeeks(History history, Shelf shelf, Runs runs, RandomGenerator random) {
+    Datom some = history.datoms.get(random.nextInt(history.datoms.size()));
+    long e = random.nextBoolean() ? some.e() : history.entity(random);
+    long t = random.nextLong(runs.indexedT() + 1);
+    List<Datom> all =
+        history.answer(new Runs.Read(Scan.entity(e, some.a()), 0, t, false), history.schema);
+    assertThat(shelf.host.await(runs.last(e, some.a(), t)))
+        .isEqualTo(all.subList(Math.max(0, all.size() - 1), all.size()));
+    assertThat(shelf.host.await(runs.tAt(History.instantMicros(t) + pick(random, 0, 1, 999))))
+        .isEqualTo(t);
+    if (!Ids.isTransaction(e)) {
+      assertThat(runs.mayHoldFamily(Ids.family(e), 0, runs.indexedT()))
+          .isEqualTo(
+              history.datoms.stream()
+                  .anyMatch(datom ->
+                      datom.t() <= runs.indexedT() && Ids.family(datom.e()) == Ids.family(e)));
+    }
+  }
+
+  /** Drops each assertion and its retraction if the runs left out both. */
+  private static List<Datom> withoutPairs(List<Datom> all, List<Datom> found) {
+    Set<Datom> kept = new HashSet<>(found);
+    Set<Datom> dropped = new HashSet<>();
+    Map<List<Object>, Datom> asserted = new HashMap<>();
+    for (Datom datom : all) {
+      List<Object> fact = List.of(datom.e(), datom.a(), datom.v());
+      Datom before = datom.added() ? asserted.put(fact, datom) : asserted.remove(fact);
+      if (!datom.added() && before != null && !kept.contains(before) && !kept.contains(datom)) {
+        dropped.addAll(List.of(before, datom));
+      }
+    }
+    return all.stream().filter(datom -> !dropped.contains(datom)).toList();
+  }
+
+  private static Scan scan(History history, RandomGenerator random) {
+    Datom some = history.datoms.get(random.nextInt(history.datoms.size()));
+    int a = some.a();
+    ValueType type = history.schema.attributeOf(a).type();
+    long e = random.nextBoolean() ? some.e() : history.entity(random);
+    long firstOfFamily = Ids.of(Ids.family(e), 0);
+    Scan scan =
+        switch (random.nextInt(10)) {
+          case 0 -> Scan.all(Index.values()[random.nextInt(4)]);
+          case 1 -> Scan.entity(e, random.nextBoolean() ? a : Scan.ANY);
+          case 2 ->
+              Scan.all(Index.EAVT)
+                  .entities(firstOfFamily, firstOfFamily + Ids.MEMBERS_PER_FAMILY - 1);
+          case 3, 4 -> Scan.attribute(a);
+          case 5 -> Scan.value(a, some.v());
+          case 6 -> Scan.value(a, RandomValues.of(type, random));
+          case 7, 8 -> Scan.range(a, bound(type, random), bound(type, random));
+          default ->
+              Scan.refsTo(
+                  (Long) RandomValues.of(ValueType.REF, random),
+                  random.nextBoolean() ? a : Scan.ANY);
+        };
+    return random.nextInt(4) > 0 || (scan.index() == Index.EAVT && scan.a() != Scan.ANY)
+        ? scan
+        : scan.entities(e, random.nextBoolean() ? Ids.LIMIT : history.entity(random));
+  }
+
+  private static Scan.Bound bound(ValueType type, RandomGenerator random) {
+    Object value =
+        random.nextInt(8) == 0 ? RandomValues.any(random) : RandomValues.of(type, random);
+    return random.nextInt(3) == 0 ? null : new Scan.Bound(value, random.nextBoolean());
+  }
+
+  private static int pick(RandomGenerator random, int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}

@@ -1,0 +1,69 @@
+package dev.varve.index.run;
+
+import dev.varve.memstore.MemorySegments;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Schema;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import dev.varve.storage.SegmentId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Storage in memory, with a writer on it and the runs that it has written. */
+final class Shelf {
+  final SimWorld world;
+  final Host host;
+  final MemorySegments store = new MemorySegments();
+  final List<RunRef> runs = new ArrayList<>();
+  private final RunWriter writer;
+  private long jobs;
+
+  Shelf(long seed, RunConfig config) {
+    world = new SimWorld(seed);
+    host = world.host("indexer", Role.INDEXER);
+    writer = new RunWriter(host, store, config);
+  }
+
+  long indexedT() {
+    return runs.isEmpty() ? 0 : runs.getLast().lastT();
+  }
+
+  RunRef flush(History history, long upToT) {
+    List<Frame> frames = history.frames.subList((int) indexedT(), (int) upToT);
+    runs.add(writer.write(new SegmentId.Job(1, jobs++), frames, history.schema.asOf(upToT)));
+    return runs.getLast();
+  }
+
+  RunRef flush(History history) {
+    return flush(history, history.t());
+  }
+
+  RunRef merge(int from, int to, Schema schema) {
+    List<RunRef> inputs = runs.subList(from, to);
+    RunRef merged =
+        writer.merge(new SegmentId.Job(1, jobs++), inputs, schema, RunWriter.Throttle.NONE);
+    inputs.clear();
+    runs.add(from, merged);
+    return merged;
+  }
+
+  RunOpener opener(RunConfig config) {
+    return new RunOpener(host, store, config);
+  }
+
+  Runs open(RunConfig config) {
+    return host.await(opener(config).open(runs));
+  }
+
+  List<Datom> fetch(Runs from, Runs.Read read) {
+    return host.await(from.fetch(List.of(read), 1_000_000)).getFirst().datoms();
+  }
+
+  static List<Datom> scan(Runs from, Runs.Read read) {
+    List<Datom> datoms = new ArrayList<>();
+    from.scan(read).forEachRemaining(datoms::add);
+    return datoms;
+  }
+}
