@@ -1,0 +1,93 @@
+package dev.varve.tx;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.TxRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BadInputTest {
+  private final Ledger ledger = new Ledger(Ledger.CLAIMS, "{:claim/number \"C-1\"}");
+
+  @Test
+  void anErrorNamesTheCauseAndThePlace() {
+    assertThat(ledger.refusal("{} {:claim/notes [{:note/body \"a\"} {:note/body 7}]}"))
+        .isEqualTo(
+            "invalid data[1].claim/notes[1].note/body: bad value for :note/body: 7 is not of type"
+                + " string");
+    assertThat(ledger.refusal("{:claim/numbr 1}"))
+        .startsWith("invalid data[0].claim/numbr: unknown attribute \"claim/numbr\"");
+    assertThat(ledger.refusal("[:db/add 1048576 :note/body]"))
+        .isEqualTo(
+            "invalid data[0]: the form is [db/add entity attribute value], and this has 3 parts");
+  }
+
+  @Test
+  void malformedOperationsAreInvalid() {
+    for (String attempt :
+        List.of(
+            "7",
+            "[]",
+            "[nil]",
+            "{:note/body nil}",
+            "{:db/id nil}",
+            "{:db/id 1.5}",
+            "{[1] 2}",
+            "{:claim/code 1.5M}",
+            "{:claim/code 9223372036854775808N}",
+            "{:claim/status \"a b\"}",
+            "{:claim/tags [[\"a\"]]}",
+            "{:note/_body 1048576}",
+            "{:claim/related :no/such}",
+            "[:db/retract 1048576 :note/body nil]",
+            "[:db/add [:note/body \"a\"] :claim/code 1]",
+            "[:db/add [:review/of \"temp\"] :claim/code 1]",
+            "[:db/unchangedSince 1048576 \"1\"]")) {
+      assertThat(ledger.refusal(attempt)).startsWith("invalid data[0]");
+    }
+  }
+
+  @Test
+  void textThatUtf8CannotHoldIsRefusedRatherThanChanged() {
+    String half = String.valueOf((char) 0xD800);
+    assertThat(ledger.failure(TxRequest.of(List.of(Map.of("note/body", half)))).code())
+        .isEqualTo(ErrorCode.INVALID);
+    assertThat(ledger.failure(TxRequest.of(List.of()).withKey(half)).code())
+        .isEqualTo(ErrorCode.INVALID);
+  }
+
+  @Test
+  void limitsAreStated() {
+    TxRequest longest = TxRequest.of(List.of(Map.of("note/body", "x".repeat(Limits.VALUE_LENGTH))));
+    for (int i = 0; i < 9; i++) {
+      ledger.commit(longest);
+    }
+    assertThat(ledger.failure(TxRequest.of(List.of(Map.of("note/body", "x".repeat(5 << 20))))))
+        .hasMessageEndingWith("its length is 5242880, and the limit is 4194304");
+    List<?> retractAll =
+        LongStream.range(2, 11).mapToObj(f -> List.of("db/retractEntity", Ids.of(f, 0))).toList();
+    assertThat(ledger.failure(TxRequest.of(retractAll)).code()).isEqualTo(ErrorCode.TOO_LARGE);
+    List<Object> endless = new ArrayList<>();
+    endless.add(endless);
+    assertThat(ledger.failure(TxRequest.of(endless)))
+        .hasMessage("data[0]: the depth of nesting is 201, and the limit is 200");
+  }
+
+  @Test
+  void theDigestIgnoresTheOrderOfMapsAndSetsAndNothingElse() {
+    assertThat(digest("{:a 1 :b #{1 2 3}}")).isEqualTo(digest("{:b #{3 1 2} :a 1}"));
+    assertThat(digest("{:a [1 2]}")).isNotEqualTo(digest("{:a [2 1]}"));
+    assertThat(digest("{:a 1.0M}")).isNotEqualTo(digest("{:a 1.00M}"));
+    assertThat(EncodedRequest.of(Ledger.request("{:a 1}").withReason("why")).digest())
+        .isNotEqualTo(digest("{:a 1}"));
+  }
+
+  private static long digest(String operations) {
+    return EncodedRequest.of(Ledger.request(operations)).digest();
+  }
+}

@@ -1,0 +1,126 @@
+package dev.varve.tx;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import java.math.BigDecimal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Its nested classes are listed in META-INF/services. */
+public class ExtensionTest {
+  /** Adds to a claim's amount. */
+  public static final class Raise implements TxFunction {
+    @Override
+    public String name() {
+      return "claim/raise";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      long claim = before.resolve(arguments.get(0));
+      Attribute amount = before.attribute("claim/amount");
+      BigDecimal by = (BigDecimal) before.coerce(amount, arguments.get(1));
+      if (by.signum() < 0) {
+        throw new IllegalArgumentException("a raise cannot be negative");
+      }
+      BigDecimal old = (BigDecimal) before.facts(claim, amount.id()).getFirst().v();
+      return List.of(List.of("db/add", claim, "claim/amount", old.add(by)));
+    }
+  }
+
+  /** Calls itself for ever. */
+  public static final class Again implements TxFunction {
+    @Override
+    public String name() {
+      return "again";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      return List.of(List.of("again"));
+    }
+  }
+
+  /** Accepts a claim with at most two tags. */
+  public static final class FewTags implements EntityPredicate {
+    @Override
+    public String name() {
+      return "claim/few-tags";
+    }
+
+    @Override
+    public boolean test(Db after, long entity) {
+      return after.facts(entity, after.attribute("claim/tags").id()).size() <= 2;
+    }
+  }
+
+  /** Accepts an amount above zero. */
+  public static final class Positive implements AttributePredicate {
+    @Override
+    public String name() {
+      return "amount/positive";
+    }
+
+    @Override
+    public boolean test(Object value) {
+      return ((BigDecimal) value).signum() > 0;
+    }
+  }
+
+  private final Ledger ledger =
+      new Ledger(Ledger.CLAIMS, "{:claim/number \"C-1\" :claim/amount 10.00M :claim/tags \"a\"}");
+
+  @Test
+  void aFunctionReadsTheStateBefore() {
+    assertThat(ledger.tx("[claim/raise [:claim/number \"C-1\"] \"2.5\"]"))
+        .containsExactly("-1.0 claim/amount 10.00", "+1.0 claim/amount 12.50");
+  }
+
+  @Test
+  void aPlanThatCalledAFunctionHoldsOnlyForItsOwnDatabase() {
+    EncodedRequest call = EncodedRequest.of(Ledger.request("[:claim/raise 1048576 1]"));
+    assertThat(ledger.rules.plan(ledger.db(), call).holdsAt(3, 1)).isFalse();
+    Plan plain = ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request("{}")));
+    assertThat(plain.holdsAt(3, 1)).isTrue();
+    assertThat(plain.holdsAt(3, 3)).isFalse();
+  }
+
+  @Test
+  void aFunctionThatMisbehavesRefusesOnlyItsTransaction() {
+    assertThat(ledger.refusal("[:claim/raise 1048576 -1]"))
+        .isEqualTo(
+            "check data[0]: claim/raise refused: java.lang.IllegalArgumentException: a raise cannot"
+                + " be negative");
+    assertThat(ledger.refusal("[:again]")).startsWith("too-large");
+    assertThat(ledger.refusal("[java.lang.System/exit 1]")).startsWith("invalid data[0]: unknown");
+  }
+
+  @Test
+  void ensureChecksTheStateAfter() {
+    ledger.tx(
+        """
+        {:db/ident :claim/valid :db.entity/attrs [:claim/number :claim/status]
+         :db.entity/preds claim/few-tags}
+        """);
+    assertThat(ledger.refusal("{:claim/number \"C-1\" :db/ensure :claim/valid}"))
+        .isEqualTo(
+            "check data[0].db/ensure: the entity lacks :claim/status, which :claim/valid requires");
+    String open = "{\"claim/number\" \"C-1\" :claim/status :open \"db/ensure\" \"claim/valid\" ";
+    assertThat(ledger.refusal(open + ":claim/tags [\"b\" \"c\"]}"))
+        .contains("fails claim/few-tags");
+    assertThat(ledger.tx(open + "}")).containsExactly("+1.0 claim/status :open");
+    assertThat(ledger.refusal("[:db/add 1048576 :db/ensure :note/body]")).startsWith("invalid");
+  }
+
+  @Test
+  void anAttributePredicateChecksNewValues() {
+    ledger.tx("[:db/add :claim/amount :db.attr/preds amount/positive]");
+    assertThat(ledger.refusal("{:claim/amount 0}"))
+        .isEqualTo("check data[0].claim/amount: :claim/amount 0 fails amount/positive");
+    assertThat(ledger.tx("{:claim/amount 1}")).containsExactly("+2.0 claim/amount 1");
+    assertThat(ledger.refusal("[:db/add :claim/amount :db.attr/preds no/such]"))
+        .endsWith("no AttributePredicate named no/such is on the class path");
+  }
+}

@@ -1,0 +1,132 @@
+package dev.varve.tx;
+
+import dev.varve.db.Db;
+import dev.varve.db.DbConfig;
+import dev.varve.db.LiveDb;
+import dev.varve.db.TieredDb;
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.ConflictException;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Instants;
+import dev.varve.model.Keyword;
+import dev.varve.model.Position;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * A database in memory that takes transactions in EDN and shows the facts of each. An id is shown
+ * as family.member, or as its ident.
+ */
+final class Ledger {
+  static final String CLAIMS =
+      """
+      {"db/ident" "claim/number" "db/valueType" "string" "db/cardinality" "one" "db/unique" "identity"}
+      {"db/ident" "claim/alias" "db/valueType" "string" "db/cardinality" "one" "db/unique" "identity"}
+      {"db/ident" "claim/code" "db/valueType" "long" "db/cardinality" "one" "db/unique" "value"}
+      {"db/ident" "claim/status" "db/valueType" "keyword" "db/cardinality" "one"}
+      {"db/ident" "claim/amount" "db/valueType" "bigdec" "db/cardinality" "one"}
+      {"db/ident" "claim/tags" "db/valueType" "string" "db/cardinality" "many"}
+      {"db/ident" "claim/related" "db/valueType" "ref" "db/cardinality" "many"}
+      {"db/ident" "claim/notes" "db/valueType" "ref" "db/cardinality" "many" "db/isComponent" true}
+      {"db/ident" "note/body" "db/valueType" "string" "db/cardinality" "one"}
+      {"db/ident" "review/of" "db/valueType" "ref" "db/cardinality" "one" "db/unique" "identity"}
+      """;
+  static final long NOW_MICROS = Instants.toMicros(Instant.parse("2025-01-01T00:00:00Z"));
+
+  final Host host = new SimWorld(1).host("ledger", Role.TRANSACTOR);
+  final TxRules rules = new TxRules();
+  final LiveDb live;
+  Position position;
+  TxResult last;
+
+  Ledger(boolean isLive) {
+    live = TieredDb.empty(host, DbConfig.defaults());
+    position = Position.start(isLive);
+  }
+
+  /** Starts with some transactions. */
+  Ledger(String... transactions) {
+    this(true);
+    for (String operations : transactions) {
+      tx(operations);
+    }
+  }
+
+  static TxRequest request(String operations) {
+    return TxRequest.of(Edn.parseAll(operations));
+  }
+
+  Db db() {
+    return live.latest();
+  }
+
+  Frame commit(TxRequest request) {
+    Plan plan = rules.plan(db(), EncodedRequest.of(request));
+    TxRules.Outcome outcome = rules.apply(db(), plan, new Stamp("ann", position, NOW_MICROS));
+    Frame frame = outcome.frame();
+    live.append(frame);
+    position = new Position(frame.t(), frame.instantMicros(), position.live());
+    last = outcome.result();
+    return frame;
+  }
+
+  /** Commits, and returns the facts besides those that every transaction has. */
+  List<String> tx(String operations) {
+    return show(
+        commit(request(operations)).datoms().stream()
+            .filter(fact -> fact.a() != BuiltIns.TX_INSTANT && fact.a() != BuiltIns.TX_AUTHOR)
+            .toList());
+  }
+
+  VarveException failure(TxRequest request) {
+    try {
+      throw new AssertionError("accepted: " + show(commit(request).datoms()));
+    } catch (VarveException e) {
+      return e;
+    }
+  }
+
+  /** Returns the code, or a conflict's reason, and the message. */
+  String refusal(String operations) {
+    VarveException e = failure(request(operations));
+    return (e instanceof ConflictException c ? c.detail().reason().label() : e.code().label())
+        + " "
+        + e.getMessage();
+  }
+
+  ConflictException.Detail conflict(String operations) {
+    return ((ConflictException) failure(request(operations))).detail();
+  }
+
+  List<String> show(List<Datom> facts) {
+    return facts.stream().map(this::show).toList();
+  }
+
+  private String show(Datom fact) {
+    Attribute attribute = db().schema().attributeOf(fact.a());
+    return "%s%s %s %s"
+        .formatted(
+            fact.added() ? "+" : "-",
+            name(fact.e()),
+            attribute.ident().text(),
+            attribute.isRef() ? name((Long) fact.v()) : fact.v());
+  }
+
+  private String name(long e) {
+    Keyword ident = db().schema().ident(e);
+    if (ident != null) {
+      return ident.toString();
+    }
+    return Ids.isTransaction(e) ? "tx" + Ids.t(e) : Ids.family(e) + "." + Ids.member(e);
+  }
+}
