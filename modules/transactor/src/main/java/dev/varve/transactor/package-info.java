@@ -1,4 +1,19 @@
-/** The single writer and its standby. */
+/**
+ * The single writer and its standby.
+ *
+ * <p>{@link dev.varve.transactor.Transactor} alternates between following the feed and writing.
+ * Each spell of writing is a {@code Term}, which is a pipeline:
+ *
+ * <pre>
+ * Admission       on the network thread   bounds bytes in flight, and paces if indexing lags
+ * Term.prepare    a task for each         decodes, plans and fetches what the request will read
+ * Applier         one thread              checks the key, applies, appends to a private database
+ * Committer       one thread              appends groups to the log, publishes, acknowledges
+ * </pre>
+ *
+ * <p>The private database runs ahead of the log. So nothing that was read from it is told to anyone
+ * before the log has caught up, and it is thrown away when the term ends.
+ */
 @NullMarked
 package dev.varve.transactor;
 

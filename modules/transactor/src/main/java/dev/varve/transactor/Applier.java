@@ -1,0 +1,222 @@
+package dev.varve.transactor;
+
+import dev.varve.db.Db;
+import dev.varve.db.LiveDb;
+import dev.varve.index.run.Runs;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Position;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
+import dev.varve.tx.Plan;
+import dev.varve.tx.Stamp;
+import dev.varve.tx.TxRules;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The serial stage. It alone changes the private database and the position, so transactions and
+ * watermarks take their instants in one order. A refusal leaves both as they were.
+ */
+final class Applier implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
+  /** How many attempts share one hand-over to the committer, at most. */
+  private static final int BURST = 32;
+
+  private final Host host;
+  private final LiveDb live;
+  private final TxRules rules;
+  private final Committer committer;
+  private final Retries retries;
+  private final TransactorConfig config;
+  private final Consumer<Throwable> fail;
+  private final Loop loop;
+  private final LongAdder busyNs;
+  private final Queue<Attempt> ready = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainIsDue = new AtomicBoolean();
+  private Position position;
+  private long rulesT;
+  private boolean broken;
+  private volatile long lastTickNs;
+
+  Applier(
+      Host host,
+      LiveDb live,
+      TxRules rules,
+      Committer committer,
+      Retries retries,
+      TransactorConfig config,
+      Consumer<Throwable> fail) {
+    this.host = host;
+    this.live = live;
+    this.rules = rules;
+    this.committer = committer;
+    this.retries = retries;
+    this.config = config;
+    this.fail = fail;
+    this.position = committer.committed();
+    this.lastTickNs = host.nowNs();
+    this.busyNs =
+        host.metrics().counter("transactor_apply_nanoseconds", "Time spent in the serial stage");
+    this.loop = host.newLoop("apply");
+    run(this::settle);
+    loop.every(config.watermarkEvery(), () -> guarded(this::settle));
+  }
+
+  void offer(Attempt attempt) {
+    ready.add(attempt);
+    scheduleDrain();
+  }
+
+  /** Ends importing, and calls back once that has committed. */
+  void goLive(Consumer<Position> then) {
+    run(() -> {
+      position = new Position(position.t(), position.settledMicros(), true);
+      settle();
+      committer.confirm(then);
+    });
+  }
+
+  /**
+   * Drops indexed novelty. Runs past what this writer has committed may hold a successor's facts.
+   */
+  void adopt(Runs runs) {
+    run(() -> {
+      if (runs.indexedT() >= live.indexedT() && runs.indexedT() <= committer.committed().t()) {
+        live.adopt(runs);
+      }
+    });
+  }
+
+  boolean isStalled() {
+    return host.nowNs() - lastTickNs > config.stallLimit().toNanos();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private void run(Runnable task) {
+    loop.execute(() -> guarded(task));
+  }
+
+  /** After a failure here the private database cannot be trusted, so the term ends. */
+  private void guarded(Runnable task) {
+    try {
+      if (!broken) {
+        task.run();
+      }
+    } catch (RuntimeException | Error e) {
+      broken = true;
+      fail.accept(e);
+    }
+  }
+
+  private void settle() {
+    lastTickNs = host.nowNs();
+    if (position.live()) {
+      long settled = Math.max(position.settledMicros(), host.wallMicros());
+      position = new Position(position.t(), settled, true);
+      committer.commit(new Group(position));
+    }
+  }
+
+  private void scheduleDrain() {
+    if (drainIsDue.compareAndSet(false, true)) {
+      run(this::drain);
+    }
+  }
+
+  private void drain() {
+    long startNs = host.nowNs();
+    Group group = new Group(position);
+    for (int left = BURST; left > 0 && group.bytes < config.groupBytes() / 4; left--) {
+      Attempt attempt = ready.poll();
+      if (attempt == null) {
+        break;
+      }
+      apply(attempt, group);
+    }
+    position = group.end;
+    busyNs.add(host.nowNs() - startNs);
+    committer.commit(group);
+    drainIsDue.set(false);
+    if (!ready.isEmpty()) {
+      scheduleDrain();
+    }
+  }
+
+  private void apply(Attempt attempt, Group group) {
+    Db db = live.latest();
+    CompletableFuture<TxResult> reply = attempt.reply;
+    String key = attempt.request.key();
+    TxRules.Outcome outcome;
+    boolean keyIsChecked = false;
+    try {
+      long saved = key == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, key);
+      keyIsChecked = true;
+
+      if (saved != Ids.NONE) {
+        group.onConfirm.add(_ -> retries.repeat(attempt, Ids.t(saved)));
+        return;
+      }
+      outcome = judge(db, attempt, group.end);
+    } catch (RuntimeException | StackOverflowError e) {
+      VarveException refusal = keyIsChecked ? refusal(e) : Retries.unchecked(e);
+      group.onConfirm.add(_ -> reply.completeExceptionally(refusal));
+      return;
+    } finally {
+      attempt.plan = null;
+    }
+    live.append(outcome.frame());
+    group.add(outcome.frame());
+    group.onCommit.add(() -> reply.complete(outcome.result()));
+    if (outcome.changedRules()) {
+      rulesT = outcome.frame().t();
+    }
+  }
+
+  private TxRules.Outcome judge(Db db, Attempt attempt, Position after) {
+    if (attempt.refusal != null) {
+      throw attempt.refusal;
+    }
+    if (live.noveltyBytes() >= config.noveltyBytes()) {
+      throw Admission.indexingIsBehind();
+    }
+    Plan plan = attempt.plan;
+    if (plan == null || !plan.holdsAt(db.t(), rulesT)) {
+      plan = rules.plan(db, attempt.request);
+    }
+    return rules.apply(db, plan, new Stamp(attempt.author, after, host.wallMicros()));
+  }
+
+  /** Tells whether a failure is the rules' verdict on a request, rather than trouble in reading. */
+  static boolean isVerdict(VarveException e) {
+    return switch (e.code()) {
+      case INVALID, CONFLICT, TOO_LARGE -> true;
+      default -> false;
+    };
+  }
+
+  private static VarveException refusal(Throwable thrown) {
+    VarveException e = VarveException.from(thrown);
+    if (isVerdict(e) || e.code() == ErrorCode.OVERLOADED || e.code() == ErrorCode.INTERNAL) {
+
+      return e;
+    }
+    LOG.warn("A transaction could not read what it needs: {}", e.getMessage());
+    return new VarveException(
+        ErrorCode.UNAVAILABLE, "the transactor could not read from storage: " + e.getMessage(), e);
+  }
+}

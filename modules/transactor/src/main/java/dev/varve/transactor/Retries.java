@@ -1,0 +1,84 @@
+package dev.varve.transactor;
+
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.Coercion;
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Answers a request whose key is already saved, from the transaction's frame in the log. */
+final class Retries {
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
+
+  private final Host host;
+  private final StoredDatabase stored;
+  private final LongAdder repeated;
+
+  Retries(Host host, StoredDatabase stored) {
+    this.host = host;
+    this.stored = stored;
+    this.repeated =
+        host.metrics().counter("transactor_retries", "Requests whose key was already saved");
+  }
+
+  /** Returns the answer to a request when there is no telling what became of its key. */
+  static VarveException unknown(String cause) {
+    return new VarveException(
+        ErrorCode.UNKNOWN_OUTCOME,
+        cause + ". The transaction may have been saved: send it again with its key");
+  }
+
+  static VarveException unchecked(Throwable failure) {
+    String cause = VarveException.from(failure).getMessage();
+    return unknown("the transactor could not look for an earlier attempt: " + cause);
+  }
+
+  /** Gives the first reply again, or says that the key was reused. Transaction t has committed. */
+  void repeat(Attempt attempt, long t) {
+    repeated.increment();
+    host.spawn(() -> firstReply(attempt, read(t)))
+        .whenComplete((result, failure) -> {
+          if (failure == null) {
+            attempt.reply.complete(result);
+          } else {
+            VarveException e = VarveException.from(failure);
+            attempt.reply.completeExceptionally(
+                e instanceof ConflictException
+                    ? e
+                    : unknown("transaction " + t + " could not be read: " + e.getMessage()));
+          }
+        });
+  }
+
+  private static TxResult firstReply(Attempt attempt, Frame first) {
+    if (first.requestDigest() != attempt.digest()) {
+      String key = attempt.request.key();
+      throw new ConflictException(
+          "the key %s was used by transaction %s, with other data, user or reason"
+              .formatted(Coercion.describe(key), first.t()),
+          new ConflictException.Detail(
+              ConflictException.Reason.KEY_REUSED, List.of("key"), key, first.t()));
+    }
+    return TxResult.of(first);
+  }
+
+  /** The copy of the log that answers may lag. */
+  private Frame read(long t) {
+    for (Duration pause = Duration.ofMillis(5);
+        pause.compareTo(LONGEST_PAUSE) < 0;
+        pause = pause.multipliedBy(2)) {
+      List<Frame> frames = host.await(stored.log(t - 1, 1)).frames();
+      if (!frames.isEmpty()) {
+        return frames.getFirst();
+      }
+      host.await(host.delay(pause));
+    }
+    throw new VarveException(ErrorCode.UNAVAILABLE, "no copy of the log that answered has it");
+  }
+}

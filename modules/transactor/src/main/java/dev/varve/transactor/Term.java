@@ -1,0 +1,238 @@
+package dev.varve.transactor;
+
+import dev.varve.db.Db;
+import dev.varve.db.LiveDb;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.Scan;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.EncodedRequest;
+import dev.varve.tx.Plan;
+import dev.varve.tx.TxRules;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch's writing: the way into the pipeline, and everything that is still unanswered.
+ *
+ * <p>Attempts with the same key go one after another, each once the one before is answered. So no
+ * attempt is refused while another that may yet commit is in the pipeline.
+ */
+@SuppressWarnings("UndefinedEquals") // Replies are told apart by identity.
+final class Term {
+  /**
+   * A request of this size takes milliseconds to plan, so it gets a thread that can be preempted.
+   */
+  private static final int HEAVY_BYTES = 64 << 10;
+
+  private final Host host;
+  private final long epoch;
+  private final LiveDb live;
+  private final TxRules rules;
+  private final Committer committer;
+  private final Applier applier;
+  private final Admission admission;
+  private final LongConsumer replyNs;
+  private final LongAdder overloaded;
+
+  // Guarded by this.
+  private final Map<CompletableFuture<?>, Function<String, VarveException>> unanswered =
+      new LinkedHashMap<>();
+  private final Map<String, CompletableFuture<TxResult>> lastByKey = new HashMap<>();
+  private boolean open = true;
+
+  Term(
+      Host host,
+      long epoch,
+      LiveDb live,
+      TxRules rules,
+      Committer committer,
+      Applier applier,
+      TransactorConfig config) {
+    this.host = host;
+    this.epoch = epoch;
+    this.live = live;
+    this.rules = rules;
+    this.committer = committer;
+    this.applier = applier;
+    this.admission = new Admission(config, host.nowNs());
+    Metrics metrics = host.metrics();
+    this.replyNs = metrics.timer("transactor_reply", "From a request's arrival to its answer");
+    this.overloaded = metrics.counter("transactor_shed", "Requests that were not admitted");
+    metrics.gauge(
+        "transactor_queued_bytes", "Bytes of unanswered requests", admission::queuedBytes);
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  CompletableFuture<TxResult> transact(EncodedRequest request, String author) {
+    long arrivedNs = host.nowNs();
+    String key = request.key();
+    CompletableFuture<TxResult> reply = new CompletableFuture<>();
+    CompletableFuture<TxResult> earlier;
+    Admission.Verdict verdict;
+    synchronized (this) {
+      if (!open) {
+        throw key != null && lastByKey.containsKey(key)
+            ? Retries.unknown(stopped())
+            : unavailable(stopped());
+      }
+      verdict = admission.admit(request.body().length, live.noveltyBytes(), arrivedNs);
+      if (verdict instanceof Admission.Drop) {
+        overloaded.increment();
+        throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
+      }
+      unanswered.put(reply, Retries::unknown);
+      earlier = key == null ? null : lastByKey.put(key, reply);
+    }
+    Attempt attempt;
+    if (verdict instanceof Admission.Shed shed) {
+      overloaded.increment();
+      attempt = new Attempt(request, shed.refusal(), reply);
+    } else {
+      attempt = new Attempt(request, author, reply);
+    }
+    long delayNs = verdict instanceof Admission.Admit admit ? admit.delayNs() : 0;
+    if (earlier != null) {
+      earlier.whenComplete((_, _) -> start(attempt, delayNs));
+    } else {
+      start(attempt, delayNs);
+    }
+    return reply.whenComplete((_, _) -> {
+      forget(reply, key);
+      admission.release(verdict);
+      replyNs.accept(host.nowNs() - arrivedNs);
+    });
+  }
+
+  CompletableFuture<Position> sync() {
+    CompletableFuture<Position> reply = expect(Term::unavailable);
+    committer.confirm(reply::complete);
+    return reply;
+  }
+
+  CompletableFuture<Position> goLive() {
+    CompletableFuture<Position> reply =
+        expect(cause -> new VarveException(ErrorCode.UNKNOWN_OUTCOME, cause + ": ask again"));
+    applier.goLive(reply::complete);
+    return reply;
+  }
+
+  /** Takes no more requests, and returns a future that completes when all are answered. */
+  synchronized CompletableFuture<Unit> drain() {
+    open = false;
+    return Unit.all(unanswered.keySet()).exceptionally(_ -> Unit.UNIT);
+  }
+
+  /** Takes no more requests, and returns the keys whose outcome is not known. */
+  synchronized Set<String> keysInDoubt() {
+    open = false;
+    return new HashSet<>(lastByKey.keySet());
+  }
+
+  /** Fails whatever is unanswered. */
+  void abandon(String cause) {
+    Map<CompletableFuture<?>, Function<String, VarveException>> left;
+    synchronized (this) {
+      open = false;
+      left = new LinkedHashMap<>(unanswered);
+      unanswered.clear();
+    }
+    left.forEach(
+        (reply, error) -> reply.completeExceptionally(error.apply(stopped() + ": " + cause)));
+  }
+
+  private synchronized CompletableFuture<Position> expect(
+      Function<String, VarveException> ifEnded) {
+    if (!open) {
+      throw unavailable(stopped());
+    }
+    CompletableFuture<Position> reply = new CompletableFuture<>();
+    unanswered.put(reply, ifEnded);
+    reply.whenComplete((_, _) -> forget(reply, null));
+    return reply;
+  }
+
+  /** The key of an abandoned attempt stays, so that it is not called unsaved. */
+  private synchronized void forget(CompletableFuture<?> reply, @Nullable String key) {
+    if (unanswered.remove(reply) != null && key != null) {
+      lastByKey.remove(key, reply);
+    }
+  }
+
+  private void start(Attempt attempt, long delayNs) {
+    if (delayNs > 0) {
+      host.schedule(Duration.ofNanos(delayNs), () -> start(attempt, 0));
+      return;
+    }
+    Callable<Unit> task = () -> prepare(attempt);
+    (attempt.request.body().length > HEAVY_BYTES
+            ? host.spawnHeavy("prepare", task)
+            : host.spawn(task))
+        .exceptionally(failure -> {
+          attempt.reply.completeExceptionally(Retries.unchecked(failure));
+          return Unit.UNIT;
+        });
+  }
+
+  /** Does all that needs no particular database, and fetches what the serial stage will read. */
+  private Unit prepare(Attempt attempt) {
+    Db db = live.latest();
+    if (attempt.refusal == null) {
+      rehearse(attempt, () -> attempt.plan = rules.plan(db, attempt.request));
+    }
+    Plan plan = attempt.plan;
+    List<Scan> reads = plan == null ? new ArrayList<>() : TxRules.firstReads(plan);
+    String key = attempt.request.key();
+    if (key != null) {
+      reads.add(Scan.value(BuiltIns.TX_KEY, key));
+    }
+    host.await(db.prefetch(reads));
+    if (plan != null) {
+      rehearse(attempt, () -> rules.warm(host, db, plan));
+    }
+    applier.offer(attempt);
+    return Unit.UNIT;
+  }
+
+  /**
+   * A verdict on an older database counts for nothing. But what cannot be read here would only hold
+   * up the serial stage, so that refuses the attempt.
+   */
+  private static void rehearse(Attempt attempt, Runnable step) {
+    try {
+      step.run();
+    } catch (VarveException e) {
+      attempt.refusal = Applier.isVerdict(e) ? null : e;
+    } catch (RuntimeException | StackOverflowError e) {
+      attempt.refusal = VarveException.from(e);
+    }
+  }
+
+  private String stopped() {
+    return host.name() + " has stopped writing";
+  }
+
+  private static VarveException unavailable(String cause) {
+    return new VarveException(ErrorCode.UNAVAILABLE, cause);
+  }
+}

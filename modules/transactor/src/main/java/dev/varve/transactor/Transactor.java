@@ -1,0 +1,317 @@
+package dev.varve.transactor;
+
+import dev.varve.db.LiveDb;
+import dev.varve.db.TieredDb;
+import dev.varve.feed.FeedServer;
+import dev.varve.feed.FeedWriter;
+import dev.varve.feed.Follower;
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Network;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.LogStore;
+import dev.varve.storage.LogWriter;
+import dev.varve.tx.TxProtocol;
+import dev.varve.tx.TxRules;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One transactor process. It goes round these steps until it is closed, and no fault makes it exit.
+ *
+ * <ol>
+ *   <li>Open the newest root, and follow the feed into a fresh database.
+ *   <li>Stand by: try to acquire the log until storage lets it.
+ *   <li>Catch up to where the log ended, keeping the lease meanwhile, and stop following.
+ *   <li>Write, until storage ends the epoch. Then drop the database, which may be ahead of the log.
+ * </ol>
+ */
+public final class Transactor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Transactor.class);
+
+  /** How long a writer that was at fault lets others go first. */
+  private static final Duration STEP_ASIDE = Duration.ofSeconds(2);
+
+  /** How long a closing writer waits for the requests that it has taken. */
+  private static final Duration DRAIN_LIMIT = Duration.ofSeconds(2);
+
+  private final Host host;
+  private final Cluster cluster;
+  private final LogStore log;
+  private final StoredDatabase stored;
+  private final TransactorConfig config;
+  private final TxRules rules = new TxRules();
+  private final FeedServer feed;
+  private final Retries retries;
+  private final CompletableFuture<Unit> closing = new CompletableFuture<>();
+  private final CompletableFuture<Unit> closed = new CompletableFuture<>();
+  private final AtomicReference<@Nullable CompletableFuture<Long>> takeOver =
+      new AtomicReference<>();
+  private volatile @Nullable Term term;
+  private volatile @Nullable LiveDb current;
+  private volatile Supplier<Position> committed = () -> Position.start(false);
+
+  /** The keys that were unanswered when the last term ended. */
+  private volatile Set<String> keysInDoubt = Set.of();
+
+  private Transactor(
+      Host host, Cluster cluster, LogStore log, StoredDatabase stored, TransactorConfig config) {
+    this.host = host;
+    this.cluster = cluster;
+    this.log = log;
+    this.stored = stored;
+    this.config = config;
+    this.feed = new FeedServer(host, config.feed());
+    this.retries = new Retries(host, stored);
+  }
+
+  /** Starts as a standby, without waiting for storage or for the database to be created. */
+  public static Transactor start(
+      Host host, Cluster cluster, LogStore log, StoredDatabase stored, TransactorConfig config) {
+    Transactor transactor = new Transactor(host, cluster, log, stored, config);
+    transactor.serve();
+    transactor.exportGauges();
+    host.spawn(transactor::run).whenComplete((_, _) -> transactor.closed.complete(Unit.UNIT));
+    return transactor;
+  }
+
+  /** Tells whether this transactor takes writes, as far as it knows. */
+  public boolean active() {
+    return term != null;
+  }
+
+  /** Answers the requests that it has taken and gives up the lease. Blocks meanwhile. */
+  @Override
+  public void close() {
+    closing.complete(Unit.UNIT);
+    host.await(atMost(DRAIN_LIMIT.multipliedBy(2), closed));
+  }
+
+  private void serve() {
+    Network network = host.network();
+    network.serve(TxProtocol.TRANSACT, this::transact);
+    network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
+    network.serve(TxProtocol.GO_LIVE, (_, _) -> writing().goLive());
+    network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver());
+  }
+
+  private void exportGauges() {
+    Metrics metrics = host.metrics();
+    metrics.gauge("active", "1 while this transactor writes", () -> active() ? 1 : 0);
+    metrics.gauge("t", "The last committed transaction", () -> committed.get().t());
+    metrics.gauge("indexed_t", "The last indexed transaction", () -> measure(LiveDb::indexedT));
+    metrics.gauge("unindexed_facts", "Facts not yet indexed", () -> measure(LiveDb::noveltyDatoms));
+  }
+
+  private long measure(ToLongFunction<LiveDb> figure) {
+    LiveDb live = current;
+    return live == null ? 0 : figure.applyAsLong(live);
+  }
+
+  private CompletableFuture<TxResult> transact(Network.Caller caller, TxProtocol.Submit submit) {
+    String key = submit.encoded().key();
+    Term writing = term;
+    if (writing == null) {
+      throw key != null && keysInDoubt.contains(key)
+          ? Retries.unknown(host.name() + " stopped writing with this key in flight")
+          : standby();
+    }
+    String client = submit.onBehalfOf();
+    return writing.transact(
+        submit.encoded(), client == null ? caller.name() : caller.name() + "/" + client);
+  }
+
+  private Term writing() {
+    Term writing = term;
+    if (writing == null) {
+      throw standby();
+    }
+    return writing;
+  }
+
+  private VarveException standby() {
+    return new VarveException(ErrorCode.UNAVAILABLE, host.name() + " is a standby");
+  }
+
+  private CompletableFuture<Long> takeOver() {
+    Term writing = term;
+    if (writing != null) {
+      return writing.sync().thenApply(_ -> writing.epoch());
+    }
+    CompletableFuture<Long> fresh = new CompletableFuture<>();
+    CompletableFuture<Long> asked =
+        Objects.requireNonNullElse(takeOver.compareAndExchange(null, fresh), fresh);
+    Term begun = term;
+    if (begun != null) {
+      answerTakeOver(request -> request.complete(begun.epoch()));
+    }
+    return asked;
+  }
+
+  private void answerTakeOver(Consumer<CompletableFuture<Long>> answer) {
+    CompletableFuture<Long> request = takeOver.getAndSet(null);
+    if (request != null) {
+      answer.accept(request);
+    }
+  }
+
+  private void refuseTakeOver(VarveException cause) {
+    String message = host.name() + " could not take over: " + cause.getMessage();
+    answerTakeOver(request ->
+        request.completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, message)));
+  }
+
+  private Unit run() {
+    long notBeforeNs = host.nowNs();
+    String lastTrouble = "";
+    while (!closing.isDone()) {
+      VarveException why;
+      try {
+        why = followThenWrite(notBeforeNs);
+      } catch (RuntimeException e) {
+        why = VarveException.from(e);
+      }
+      refuseTakeOver(why);
+      if (why.code() == ErrorCode.INTERNAL) {
+        LOG.error("{} failed, and starts again as a standby", host.name(), why);
+      } else if (!why.getMessage().equals(lastTrouble)) {
+        LOG.info("{} is not writing: {}", host.name(), why.getMessage());
+      }
+      lastTrouble = why.getMessage();
+      notBeforeNs = host.nowNs() + (wasAtFault(why) ? STEP_ASIDE.toNanos() : 0);
+      host.await(atMost(config.acquireEvery(), closing));
+    }
+    return Unit.UNIT;
+  }
+
+  /** A refused clock, a stall or a bug would probably recur, unlike trouble with storage. */
+  private static boolean wasAtFault(VarveException why) {
+    return why.code() == ErrorCode.INVALID || why.code() == ErrorCode.INTERNAL;
+  }
+
+  /** Goes once round the steps, and returns or throws why that ended. */
+  private VarveException followThenWrite(long notBeforeNs) {
+    StoredDatabase.Opened opened = awaitUnlessClosing(stored.newest());
+    LiveDb live =
+        new TieredDb(
+            host,
+            opened.runs(),
+            () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
+            config.db());
+    current = live;
+    Follower follower = Follower.start(host, cluster, stored, opened, live, config.feed());
+    committed = follower::position;
+    try (LogWriter writer = acquire(notBeforeNs)) {
+      Position start = writer.start().max(opened.root().indexed());
+      CompletableFuture<VarveException> ended = writer.ended().copy();
+      Consumer<Throwable> fail = failure -> ended.complete(VarveException.from(failure));
+      feed.open(start, new FeedWriter(host.name(), writer.epoch()));
+      try (Committer committer = new Committer(host, writer, start, feed, config, fail)) {
+        catchUp(follower, live, start, ended);
+        committed = committer::committed;
+        try (Applier applier = new Applier(host, live, rules, committer, retries, config, fail)) {
+          return write(
+              new Term(host, writer.epoch(), live, rules, committer, applier, config),
+              applier,
+              ended);
+        }
+      } finally {
+        feed.shut();
+      }
+    } finally {
+      follower.stop();
+    }
+  }
+
+  private LogWriter acquire(long notBeforeNs) {
+    while (!closing.isDone()) {
+      boolean forced = takeOver.get() != null;
+      if (forced || host.nowNs() - notBeforeNs >= 0) {
+        CompletableFuture<LogWriter> acquiring = log.acquire(host.name(), forced);
+        try {
+          return awaitUnlessClosing(acquiring);
+        } catch (VarveException e) {
+          acquiring.thenAccept(LogWriter::close);
+          LOG.debug("{} stands by: {}", host.name(), e.getMessage());
+          if (forced) {
+            refuseTakeOver(e);
+          }
+        }
+      }
+      host.await(atMost(config.acquireEvery(), closing));
+    }
+    throw interrupted();
+  }
+
+  private void catchUp(
+      Follower follower, LiveDb live, Position start, CompletableFuture<VarveException> ended) {
+    CompletableFuture<?> caughtUp = follower.reach(start.t()).thenCompose(_ -> follower.stop());
+    host.await(atMost(config.stallLimit(), CompletableFuture.anyOf(caughtUp, ended, closing)));
+    if (ended.isDone()) {
+      throw ended.join();
+    }
+    if (!caughtUp.isDone() || live.latest().t() != start.t()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "it is at t = " + live.latest().t() + ", and its epoch began at " + start.t());
+    }
+  }
+
+  private VarveException write(
+      Term begun, Applier applier, CompletableFuture<VarveException> ended) {
+    term = begun;
+    LOG.info(
+        "{} writes in epoch {}, after t = {}", host.name(), begun.epoch(), committed.get().t());
+    answerTakeOver(request -> request.complete(begun.epoch()));
+    try {
+      CompletableFuture<?> adopting = Unit.done();
+      while (!ended.isDone() && !closing.isDone()) {
+        if (adopting.isDone()) {
+          adopting = stored.newest().thenAccept(opened -> applier.adopt(opened.runs()));
+        }
+        if (applier.isStalled()) {
+          return new VarveException(
+              ErrorCode.INTERNAL, "one transaction has run for more than " + config.stallLimit());
+        }
+        host.await(CompletableFuture.anyOf(host.delay(config.rootEvery()), ended, closing));
+      }
+      host.await(atMost(DRAIN_LIMIT, CompletableFuture.anyOf(begun.drain(), ended)));
+      return ended.getNow(interrupted());
+    } finally {
+      keysInDoubt = begun.keysInDoubt();
+      term = null;
+      begun.abandon(ended.getNow(interrupted()).getMessage());
+    }
+  }
+
+  private <T> T awaitUnlessClosing(CompletableFuture<T> future) {
+    host.await(CompletableFuture.anyOf(future, closing));
+    if (!future.isDone()) {
+      throw interrupted();
+    }
+    return host.await(future);
+  }
+
+  private CompletableFuture<?> atMost(Duration limit, CompletableFuture<?> future) {
+    return CompletableFuture.anyOf(future, host.delay(limit));
+  }
+
+  private static VarveException interrupted() {
+    return new VarveException(ErrorCode.UNAVAILABLE, "it is stepping down");
+  }
+}

@@ -1,0 +1,74 @@
+package dev.varve.transactor;
+
+import dev.varve.db.DbConfig;
+import dev.varve.feed.FeedConfig;
+import java.time.Duration;
+
+/**
+ * A transactor's tunables.
+ *
+ * @param queuedBytes how many bytes of requests may be unanswered. One request is always let in
+ * @param noveltyBytes the memory for unindexed facts. Writes slow from half of it, and stop at it.
+ *     Keep it below what followers hold
+ * @param groupBytes the size at which a group of transactions is closed
+ * @param appendsInFlight how many groups may be on their way to storage
+ * @param watermarkEvery how often the settled instant follows the clock, and the lease is renewed
+ * @param acquireEvery how often a standby tries to become the writer
+ * @param rootEvery how often the writer looks for a newer root
+ * @param stallLimit how long catching up, or one transaction, may take before the writer steps down
+ */
+public record TransactorConfig(
+    long queuedBytes,
+    long noveltyBytes,
+    int groupBytes,
+    int appendsInFlight,
+    Duration watermarkEvery,
+    Duration acquireEvery,
+    Duration rootEvery,
+    Duration stallLimit,
+    DbConfig db,
+    FeedConfig feed) {
+  /** Returns the defaults, with the bounds on memory lowered to fit a small heap. */
+  public static TransactorConfig defaults() {
+    long heap = Runtime.getRuntime().maxMemory();
+    return new TransactorConfig(
+        Math.min(32L << 20, heap / 64),
+        Math.min(160L << 20, heap / 4),
+        1 << 20,
+        4,
+        Duration.ofMillis(50),
+        Duration.ofMillis(100),
+        Duration.ofMillis(250),
+        Duration.ofMinutes(2),
+        DbConfig.defaults(),
+        FeedConfig.defaults());
+  }
+
+  public TransactorConfig withMemory(long newQueuedBytes, long newNoveltyBytes) {
+    return new TransactorConfig(
+        newQueuedBytes,
+        newNoveltyBytes,
+        groupBytes,
+        appendsInFlight,
+        watermarkEvery,
+        acquireEvery,
+        rootEvery,
+        stallLimit,
+        db,
+        feed);
+  }
+
+  public TransactorConfig withParts(DbConfig newDb, FeedConfig newFeed) {
+    return new TransactorConfig(
+        queuedBytes,
+        noveltyBytes,
+        groupBytes,
+        appendsInFlight,
+        watermarkEvery,
+        acquireEvery,
+        rootEvery,
+        stallLimit,
+        newDb,
+        newFeed);
+  }
+}
