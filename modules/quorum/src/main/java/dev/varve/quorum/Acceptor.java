@@ -1,0 +1,282 @@
+package dev.varve.quorum;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.Protocol.Accept;
+import dev.varve.quorum.Protocol.Append;
+import dev.varve.quorum.Protocol.Beat;
+import dev.varve.quorum.Protocol.Claim;
+import dev.varve.quorum.Protocol.Learn;
+import dev.varve.quorum.Protocol.Prepare;
+import dev.varve.quorum.Protocol.Promise;
+import dev.varve.quorum.Protocol.Query;
+import dev.varve.quorum.Protocol.RefCall;
+import dev.varve.quorum.Protocol.RefCopy;
+import dev.varve.quorum.Protocol.RefVote;
+import dev.varve.quorum.Protocol.Report;
+import dev.varve.quorum.Protocol.Verdict;
+import dev.varve.quorum.Protocol.Vote;
+import dev.varve.quorum.Registers.Register;
+import dev.varve.quorum.Registers.Value;
+import dev.varve.runtime.Host;
+import dev.varve.storage.tail.GroupView;
+import dev.varve.storage.tail.TailProtocol;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One life of a member, from reading its disk until that disk fails it. Every method runs on one
+ * loop, so a check and the change that it guards are a single step.
+ */
+final class Acceptor {
+  /** How far instants may creep past the last committed one while the clocks are behind it. */
+  private static final long CREEP_MICROS = 1000;
+
+  private static final int MAX_EARLY_APPENDS = 4096;
+
+  /** What the acceptor and its gossip share. */
+  record Parts(
+      Host host,
+      Executor loop,
+      LogConfig config,
+      GroupView view,
+      Store store,
+      Standing standing,
+      MedianClock clock) {}
+
+  /** An append that overtook the one before it, or that came while this member was behind. */
+  private record Early(Append append, long sinceNs, CompletableFuture<Vote> vote) {}
+
+  private final Host host;
+  private final LogConfig config;
+  private final Store store;
+  private final Chain chain;
+  private final Standing standing;
+  private final MedianClock clock;
+  private final Lease lease;
+  private final LogReader reader;
+  private final Gossip gossip;
+  private final Queue<Early> early =
+      new PriorityQueue<>(Comparator.comparing(e -> e.append.record().mark(), Mark.ORDER));
+  private long earlyBytes;
+
+  Acceptor(Host host, Executor loop, LogConfig config, GroupView view, Store store) {
+    this.host = host;
+    this.config = config;
+    this.store = store;
+    this.chain = store.chain();
+    this.standing = new Standing(host, store);
+    this.clock = new MedianClock(host);
+    boolean alone = store.group().everyone().size() == 1;
+    this.lease = new Lease(config.lease(), !alone || store.promised() > 0, host.nowNs());
+    this.reader = new LogReader(host, loop, store);
+    this.gossip =
+        new Gossip(
+            new Parts(host, loop, config, view, store, standing, clock), this::poll, this::copied);
+  }
+
+  Store store() {
+    return store;
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  LogReader reader() {
+    return reader;
+  }
+
+  void tick() {
+    lease.tick(host.nowNs());
+    if (!store.journal().failed().isDone()) {
+      store.tick();
+      gossip.tick();
+      reader.scrub();
+    }
+    retryEarly();
+  }
+
+  CompletableFuture<Vote> promise(Promise request) {
+    Claim claim = request.claim();
+    if (!standing.isVoting() || claim.epoch() <= store.promised()) {
+      return CompletableFuture.completedFuture(vote(Verdict.FENCED));
+    }
+    if (!request.force() && writer() != null) {
+      return CompletableFuture.completedFuture(vote(Verdict.LEASED));
+    }
+    store.promise(claim.epoch());
+    lease.renew(claim, host.nowNs());
+    return onceDurable(vote(Verdict.GRANTED));
+  }
+
+  /** Answers without waiting for the disk, so that a slow disk does not look like a lost writer. */
+  Vote beat(Beat beat) {
+    return vote(hear(beat) ? Verdict.GRANTED : Verdict.FENCED);
+  }
+
+  void release(Claim claim) {
+    lease.release(claim, host.nowNs());
+  }
+
+  CompletableFuture<Vote> append(Append append) {
+    append.record().verify();
+    hear(append.beat());
+    if (store.journal().unsyncedBytes() > config.windowBytes()) {
+      throw new VarveException(ErrorCode.OVERLOADED, host.name() + " is waiting for its disk");
+    }
+    Early entry = new Early(append, host.nowNs(), new CompletableFuture<>());
+    early.add(entry);
+    earlyBytes += append.record().frames().length;
+    retryEarly();
+    return entry.vote;
+  }
+
+  /** Takes the waiting appends in order, up to one that does not fit and may go on waiting. */
+  private void retryEarly() {
+    for (Early first = early.peek(); first != null; first = early.peek()) {
+      Verdict verdict = take(first.append);
+      if (verdict == Verdict.GAP
+          && host.nowNs() - first.sinceNs < config.lease().toNanos()
+          && earlyBytes <= config.windowBytes()
+          && early.size() <= MAX_EARLY_APPENDS) {
+        return;
+      }
+      early.remove();
+      earlyBytes -= first.append.record().frames().length;
+      Futures.forward(onceDurable(vote(verdict)), first.vote);
+    }
+  }
+
+  private Verdict take(Append append) {
+    LogRecord record = append.record();
+    Mark committed = append.beat().committed();
+    if (record.mark().epoch() < store.promised()) {
+      return Verdict.FENCED;
+    }
+    if (!record.mark().isAfter(chain.mark())) {
+      return Verdict.GRANTED;
+    }
+    if (committed != null && isFarAhead(record.mark().position(), committed.position())) {
+      return Verdict.CLOCK;
+    }
+    if (!chain.fits(record)) {
+      return Verdict.GAP;
+    }
+    store.link(record);
+    if (committed != null) {
+      chain.commit(committed);
+    }
+    return Verdict.GRANTED;
+  }
+
+  private boolean isFarAhead(Position end, Position committed) {
+    long creepMicros = end.t() - committed.t() + CREEP_MICROS;
+    return end.settledMicros() > committed.settledMicros() + creepMicros
+        && end.settledMicros() > clock.nowMicros() + config.maxClockLead().toNanos() / 1000;
+  }
+
+  /** Tells whether the writer's epoch is current. */
+  private boolean hear(Beat beat) {
+    if (beat.committed() != null) {
+      chain.commit(beat.committed());
+    }
+    boolean current = beat.claim().epoch() >= store.promised();
+    if (current && beat.renew()) {
+      lease.renew(beat.claim(), host.nowNs());
+    }
+    return current;
+  }
+
+  CompletableFuture<Vote> trim(long t) {
+    store.trim(t);
+    return onceDurable(vote(Verdict.GRANTED));
+  }
+
+  CompletableFuture<RefVote> ref(RefCall call) {
+    String name = call.name();
+    Register before = store.refs().get(name);
+    boolean granted =
+        standing.isVoting()
+            && switch (call) {
+              case Query _ -> true;
+              case Prepare(_, var ballot) -> !before.promised().isAfter(ballot);
+              case Accept(_, var ballot, _) -> !before.promised().isAfter(ballot);
+              case Learn(_, long id) -> id == before.acceptedId();
+            };
+    Value accepted = store.refs().value(before.acceptedId());
+    if (granted) {
+      switch (call) {
+        case Query _ -> {}
+        case Prepare(_, var ballot) -> store.put(name, before.promise(ballot));
+        case Accept(_, var ballot, var value) ->
+            store.put(name, before.accept(ballot, value), value);
+        case Learn _ -> store.put(name, before.choose(accepted));
+      }
+    }
+    boolean reads = granted && (call instanceof Query || call instanceof Prepare);
+    return onceDurable(
+        new RefVote(
+            standing.stamp(), granted, store.refs().get(name), reads ? accepted : Value.ABSENT));
+  }
+
+  TailProtocol.Peeked peek(String name) {
+    Register register = store.refs().get(name);
+    Value chosen = store.refs().value(register.chosenId());
+    boolean set = chosen.version() > 0;
+    return new TailProtocol.Peeked(
+        store.group(),
+        set || standing.isVoting() ? chosen.toRef() : null,
+        set && standing.isVoting() && register.isSettled() && gossip.isCurrent(name));
+  }
+
+  RefCopy copyRef(String name) {
+    Registers refs = store.refs();
+    Register register = refs.get(name);
+    return new RefCopy(
+        register, refs.value(register.acceptedId()), refs.value(register.chosenId()));
+  }
+
+  CompletableFuture<Report> poll(Stamp asker) {
+    standing.absorb(asker);
+    return onceDurable(report());
+  }
+
+  Report report() {
+    CompletableFuture<VarveException> failed = store.journal().failed();
+    return new Report(
+        standing.stamp(),
+        store.promised(),
+        chain.mark(),
+        chain.committed(),
+        store.trimmedT(),
+        store.refs().snapshot(),
+        store.damage(),
+        standing.tookOver(),
+        writer(),
+        host.wallMicros(),
+        failed.isDone() ? failed.resultNow().getMessage() : null);
+  }
+
+  private @Nullable String writer() {
+    return store.promised() == 0 ? null : lease.writer(host.nowNs());
+  }
+
+  private void copied() {
+    retryEarly();
+    standing.review();
+  }
+
+  private Vote vote(Verdict verdict) {
+    return new Vote(standing.stamp(), verdict, store.promised(), chain.mark());
+  }
+
+  private <R> CompletableFuture<R> onceDurable(R reply) {
+    return store.journal().durable().thenApply(_ -> reply);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.varve.quorum;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a member's disk is known to have held, and no longer gives back.
+ *
+ * @param parts names for what is affected: the log, the promises, a ref
+ * @param reached where the log ended
+ * @param committedT how much of it was known to be committed
+ */
+record Damage(List<String> parts, Mark reached, long committedT) {
+  static final String LOG = "the log";
+  static final String PROMISES = "the promises";
+  static final Damage NONE = new Damage(List.of(), Mark.ORIGIN, 0);
+
+  Damage with(String part) {
+    return new Damage(
+        Stream.concat(parts.stream(), Stream.of(part)).distinct().toList(), reached, committedT);
+  }
+
+  /** Returns the parts that are still missing for a member whose log ends at a mark. */
+  List<String> missing(Mark mark) {
+    return parts.stream().filter(part -> !part.equals(LOG) || reached.isAfter(mark)).toList();
+  }
+}

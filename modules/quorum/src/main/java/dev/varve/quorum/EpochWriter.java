@@ -1,0 +1,357 @@
+package dev.varve.quorum;
+
+import dev.varve.model.Batch;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.Canvass.Electorate;
+import dev.varve.quorum.Protocol.Append;
+import dev.varve.quorum.Protocol.Beat;
+import dev.varve.quorum.Protocol.Claim;
+import dev.varve.quorum.Protocol.Verdict;
+import dev.varve.quorum.Protocol.Vote;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.LogWriter;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.Group.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each append to every member, and commits it when a quorum has synced it. It keeps nothing
+ * that is committed: a member that missed some copies it from the others. Its state belongs to a
+ * loop of its own.
+ */
+final class EpochWriter implements LogWriter {
+  private static final int MAX_CALLS_PER_MEMBER = 1024;
+  private static final int TICKS_BETWEEN_RESENDS = 4;
+  private static final int MAX_BYTES_TO_OVERTAKE = 1 << 20;
+
+  /** An append or a confirmation that a caller is waiting for. */
+  private record Call(CompletableFuture<Unit> future) {}
+
+  private record Pending(LogRecord record, long sinceNs, Call done) {}
+
+  /** The way to one member. */
+  private static final class Link {
+    private final Member member;
+    private long nextNumber;
+    private int calls;
+    private long bytes;
+    private boolean refusesClock;
+    private boolean awaited;
+    private int silentTicks;
+
+    Link(Member member) {
+      this.member = member;
+    }
+  }
+
+  private final Electorate electorate;
+  private final Host host;
+  private final LogConfig config;
+  private final Loop loop;
+  private final Claim claim;
+  private final Position start;
+  private final LongConsumer onFenced;
+  private final LongConsumer commitTime;
+  private final CompletableFuture<VarveException> ended = new CompletableFuture<>();
+  private final Set<Call> unanswered = new LinkedHashSet<>();
+  private final NavigableMap<Long, Pending> pending = new TreeMap<>();
+  private final Map<String, Link> links = new TreeMap<>();
+  private final Map<String, Vote> acks = new TreeMap<>();
+  private final List<Call> unconfirmed = new ArrayList<>();
+  private Group group;
+  private Mark last;
+  private @Nullable Mark committed;
+  private long appended;
+  private int stalledTicks;
+  private int unheardTicks;
+  private boolean confirming;
+
+  /** Takes over a log that ends at a mark. Nothing is committed until the first append is. */
+  EpochWriter(Electorate electorate, Claim claim, Mark recovered, LongConsumer onFenced) {
+    this.electorate = electorate;
+    this.host = electorate.host();
+    this.config = electorate.config();
+    this.loop = host.newLoop("log-writer");
+    this.claim = claim;
+    this.start = recovered.position();
+    this.onFenced = onFenced;
+    this.commitTime = host.metrics().timer("log_commit", "Time from an append to its commit");
+    this.group = electorate.view().group();
+    this.last = new Mark(claim.epoch(), start, recovered.hash());
+    loop.every(config.tick(), this::tick);
+  }
+
+  @Override
+  public long epoch() {
+    return claim.epoch();
+  }
+
+  @Override
+  public Position start() {
+    return start;
+  }
+
+  @Override
+  public CompletableFuture<Unit> append(Batch batch) {
+    return submit(done -> {
+      if (batch.afterT() != last.t() || last.position().isAfter(batch.end())) {
+        end(
+            VarveException.invalid(
+                "a batch from t=%d to %s does not follow %s"
+                    .formatted(batch.afterT(), batch.end(), last.position())));
+        return;
+      }
+      LogRecord record = LogRecord.of(last, batch);
+      last = record.mark();
+      pending.put(appended++, new Pending(record, host.nowNs(), done));
+      links().forEach(this::send);
+    });
+  }
+
+  @Override
+  public CompletableFuture<Unit> confirm() {
+    return submit(done -> {
+      unconfirmed.add(done);
+      confirmAll();
+    });
+  }
+
+  @Override
+  public CompletableFuture<VarveException> ended() {
+    return ended.copy();
+  }
+
+  @Override
+  public void close() {
+    end(new VarveException(ErrorCode.UNAVAILABLE, "the writer of epoch " + epoch() + " closed"));
+  }
+
+  /** Runs a step on the loop, with a future that fails if this writer ends first. */
+  private CompletableFuture<Unit> submit(Consumer<Call> step) {
+    Call done = new Call(new CompletableFuture<>());
+    synchronized (unanswered) {
+      if (ended.isDone()) {
+        return CompletableFuture.failedFuture(ended.resultNow());
+      }
+      unanswered.add(done);
+    }
+    loop.execute(() -> {
+      if (!ended.isDone()) {
+        step.accept(done);
+      }
+    });
+    return done.future;
+  }
+
+  private void succeed(Call done) {
+    synchronized (unanswered) {
+      if (ended.isDone()) {
+        return;
+      }
+      unanswered.remove(done);
+    }
+    done.future.complete(Unit.UNIT);
+  }
+
+  private void end(VarveException reason) {
+    if (!ended.complete(reason)) {
+      return;
+    }
+    List<Call> failed;
+    synchronized (unanswered) {
+      failed = List.copyOf(unanswered);
+      unanswered.clear();
+    }
+    QuorumLog.release(electorate, claim);
+    failed.forEach(done -> done.future.completeExceptionally(reason));
+    loop.execute(loop::close);
+  }
+
+  private Collection<Link> links() {
+    Group newest = electorate.view().group();
+    if (links.isEmpty() || newest.generation() != group.generation()) {
+      group = newest;
+      links.keySet().removeIf(node -> !group.includes(node));
+      group.everyone().forEach(member -> links.putIfAbsent(member.name(), new Link(member)));
+    }
+    return links.values();
+  }
+
+  private void send(Link link) {
+    while (link.calls < MAX_CALLS_PER_MEMBER && link.bytes < config.windowBytes()) {
+      Map.Entry<Long, Pending> next = pending.ceilingEntry(link.nextNumber);
+      if (next == null) {
+        return;
+      }
+      LogRecord record = next.getValue().record;
+      int size = record.frames().length;
+      link.nextNumber = next.getKey() + 1;
+      link.calls++;
+      link.bytes += size;
+      link.awaited = true;
+      electorate
+          .call(link.member, Protocol.APPEND, new Append(beat(true), record))
+          .whenCompleteAsync(
+              (vote, _) -> {
+                link.calls--;
+                link.bytes -= size;
+                if (vote != null && heard(link, vote)) {
+                  count(link, vote);
+                  send(link);
+                }
+              },
+              loop);
+    }
+  }
+
+  /** Notes any reply, and tells whether this writer goes on. */
+  private boolean heard(Link link, Vote vote) {
+    link.awaited = false;
+    link.silentTicks = 0;
+    electorate.view().learn(vote.stamp().group());
+    if (vote.promised() > epoch()) {
+      onFenced.accept(vote.promised());
+      end(
+          new VarveException(
+              ErrorCode.FENCED, "epoch " + vote.promised() + " has replaced epoch " + epoch()));
+    }
+    return !ended.isDone();
+  }
+
+  private void count(Link link, Vote vote) {
+    link.refusesClock = vote.verdict() == Verdict.CLOCK;
+    if (link.refusesClock
+        && !group.isQuorum(node -> links.containsKey(node) && !links.get(node).refusesClock)) {
+      end(
+          new VarveException(
+              ErrorCode.UNAVAILABLE,
+              "storage refused an instant more than %d ms ahead of its clocks: check the clock of %s"
+                  .formatted(config.maxClockLead().toMillis(), claim.writer())));
+      return;
+    }
+    acks.merge(
+        link.member.name(),
+        vote,
+        (old, now) ->
+            old.mark().isAfter(now.mark()) && old.stamp().equals(now.stamp()) ? old : now);
+    Map<String, Vote> votes = Stamp.votes(group, acks.values());
+    List<Pending> done = new ArrayList<>();
+    while (!pending.isEmpty() && group.isQuorum(node -> holdsFirst(votes.get(node)))) {
+      done.add(pending.pollFirstEntry().getValue());
+    }
+    if (done.isEmpty()) {
+      return;
+    }
+    committed = done.getLast().record.mark();
+    stalledTicks = 0;
+    if (pending.isEmpty()) {
+      // No append is about to carry the news.
+      announce(true);
+    }
+    for (Pending append : done) {
+      commitTime.accept(host.nowNs() - append.sinceNs);
+      succeed(append.done);
+    }
+  }
+
+  private boolean holdsFirst(@Nullable Vote vote) {
+    return vote != null && !pending.firstEntry().getValue().record.mark().isAfter(vote.mark());
+  }
+
+  private void announce(boolean renew) {
+    Beat beat = beat(renew);
+    for (Link link : links()) {
+      if (link.calls < MAX_CALLS_PER_MEMBER) {
+        link.calls++;
+        link.awaited = true;
+        electorate
+            .call(link.member, Protocol.BEAT, beat)
+            .whenCompleteAsync(
+                (vote, _) -> {
+                  link.calls--;
+                  if (vote != null) {
+                    heard(link, vote);
+                  }
+                },
+                loop);
+      }
+    }
+  }
+
+  private Beat beat(boolean renew) {
+    return new Beat(claim, committed, renew && unheardTicks == 0);
+  }
+
+  /** One round serves all who asked before it began. */
+  private void confirmAll() {
+    if (confirming || unconfirmed.isEmpty()) {
+      return;
+    }
+    confirming = true;
+    int served = unconfirmed.size();
+    electorate
+        .ask(Protocol.BEAT, beat(false), Vote::granted)
+        .whenCompleteAsync(
+            (outcome, _) -> {
+              confirming = false;
+              if (outcome != null && outcome.won()) {
+                List<Call> confirmed = unconfirmed.subList(0, served);
+                confirmed.forEach(this::succeed);
+                confirmed.clear();
+                stalledTicks = pending.isEmpty() ? 0 : stalledTicks;
+                confirmAll();
+              }
+            },
+            loop);
+  }
+
+  /** Time is counted in ticks, so that a pause of this process is not blamed on storage. */
+  private void tick() {
+    if (ended.isDone()) {
+      return;
+    }
+    links().forEach(link -> link.silentTicks += link.awaited ? 1 : 0);
+    long limit = config.lease().dividedBy(config.tick()) / 2;
+    boolean inTouch = group.isQuorum(n -> links.containsKey(n) && links.get(n).silentTicks < limit);
+    unheardTicks = inTouch ? 0 : unheardTicks + 1;
+    stalledTicks = pending.isEmpty() && unconfirmed.isEmpty() ? 0 : stalledTicks + 1;
+    if (Math.max(stalledTicks, unheardTicks) > config.patience().dividedBy(config.tick())) {
+      end(
+          new VarveException(
+              ErrorCode.UNAVAILABLE,
+              "no quorum of log nodes has answered for " + config.patience().toMillis() + " ms"));
+      return;
+    }
+    announce(!pending.isEmpty());
+    confirmAll();
+    if (!pending.isEmpty() && stalledTicks > 1) {
+      resend();
+    }
+  }
+
+  private void resend() {
+    Map<String, Vote> votes = Stamp.votes(group, acks.values());
+    boolean due = stalledTicks % TICKS_BETWEEN_RESENDS == 2;
+    for (Link link : links()) {
+      if (due && link.bytes < MAX_BYTES_TO_OVERTAKE && !holdsFirst(votes.get(link.member.name()))) {
+        link.nextNumber = 0;
+      }
+      send(link);
+    }
+  }
+}

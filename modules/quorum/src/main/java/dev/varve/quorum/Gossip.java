@@ -1,0 +1,133 @@
+package dev.varve.quorum;
+
+import dev.varve.quorum.Protocol.Report;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Host;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.Group.Member;
+import dev.varve.storage.tail.GroupView;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** Polls every member, this one included, and acts on what the reports show together. */
+final class Gossip {
+  private static final int TICKS_UNTIL_SILENT = 6;
+
+  private record Heard(Address from, Report report, long atNs) {}
+
+  private final Host host;
+  private final Executor loop;
+  private final LogConfig config;
+  private final GroupView view;
+  private final Store store;
+  private final Standing standing;
+  private final MedianClock clock;
+  private final CatchUp catchUp;
+  private final Function<Stamp, CompletableFuture<Report>> self;
+  private final Map<String, Heard> heard = new TreeMap<>();
+  private final Map<String, Long> askedNs = new HashMap<>();
+
+  Gossip(Acceptor.Parts parts, Function<Stamp, CompletableFuture<Report>> self, Runnable onCopy) {
+    this.host = parts.host();
+    this.loop = parts.loop();
+    this.config = parts.config();
+    this.view = parts.view();
+    this.store = parts.store();
+    this.standing = parts.standing();
+    this.clock = parts.clock();
+    this.self = self;
+    this.catchUp = new CatchUp(host, loop, config, store, onCopy);
+  }
+
+  void tick() {
+    long nowNs = host.nowNs();
+    long silentNs = config.tick().toNanos() * TICKS_UNTIL_SILENT;
+    heard.values().removeIf(last -> nowNs - last.atNs > silentNs);
+    // Reports that are a tick old show a real gap, and not an append on its way.
+    catchUp();
+    for (Member member : store.group().everyone()) {
+      Long outstanding = askedNs.get(member.name());
+      if (outstanding == null || nowNs - outstanding > silentNs) {
+        poll(member, nowNs);
+      }
+    }
+  }
+
+  /** Tells whether a quorum has lately answered, none of them with more of a ref than is here. */
+  boolean isCurrent(String ref) {
+    Registers.Register mine = store.refs().get(ref);
+    return store.group().isQuorum(heard::containsKey)
+        && heard.values().stream()
+            .noneMatch(last -> mine.lacks(last.report.refs().getOrDefault(ref, mine)));
+  }
+
+  private void catchUp() {
+    Map<Address, Report> reports = new LinkedHashMap<>();
+    heard.forEach((node, last) -> {
+      if (!node.equals(host.name())) {
+        reports.put(last.from, last.report);
+      }
+    });
+    catchUp.consider(reports);
+  }
+
+  private void poll(Member member, long nowNs) {
+    askedNs.put(member.name(), nowNs);
+    Address address = view.address(member);
+    CompletableFuture<Report> reply =
+        member.name().equals(host.name())
+            ? self.apply(standing.stamp())
+            : host.network().call(address, Protocol.POLL, standing.stamp(), config.patience());
+    reply.whenCompleteAsync(
+        (report, _) -> {
+          askedNs.remove(member.name(), nowNs);
+          if (report == null || !report.stamp().node().equals(member.name())) {
+            heard.remove(member.name());
+          } else if (!store.journal().failed().isDone()) {
+            clock.sample(member.name(), report.wallMicros(), nowNs);
+            heard.put(member.name(), new Heard(address, report, host.nowNs()));
+            hear(report);
+          }
+        },
+        loop);
+  }
+
+  private void hear(Report report) {
+    standing.absorb(report.stamp());
+    standing.hear(report);
+    store.chain().commit(report.committed());
+    store.trim(report.trimmedT());
+    standing.review();
+    Group group = store.group();
+    Map<String, Report> votes =
+        Stamp.votes(group, heard.values().stream().map(Heard::report).toList());
+    proveCommits(group, votes);
+    if (group.isChanging()
+        && Group.isMajority(group.next(), n -> votes.containsKey(n) && votes.get(n).tookOver())) {
+      store.adopt(new Group(group.generation() + 1, group.next(), List.of()));
+    }
+    if (!standing.isVoting()) {
+      catchUp();
+    }
+  }
+
+  /** A mark is committed if a quorum held it before promising any later epoch. */
+  private void proveCommits(Group group, Map<String, Report> votes) {
+    for (Report candidate : votes.values()) {
+      Mark mark = candidate.mark();
+      if (group.isQuorum(
+          node -> {
+            Report vote = votes.get(node);
+            return vote != null && vote.promised() == mark.epoch() && !mark.isAfter(vote.mark());
+          })) {
+        store.chain().commit(mark);
+      }
+    }
+  }
+}

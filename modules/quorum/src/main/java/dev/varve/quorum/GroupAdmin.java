@@ -1,0 +1,191 @@
+package dev.varve.quorum;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.Canvass.Electorate;
+import dev.varve.quorum.LogStatus.State;
+import dev.varve.quorum.Protocol.Report;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.Refs;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.Group.Member;
+import dev.varve.storage.tail.GroupView;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's calls. They block. */
+final class GroupAdmin {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
+
+  private record Probed(String name, @Nullable Report report, String failure) {}
+
+  private final Electorate electorate;
+  private final Host host;
+  private final GroupView view;
+  private final Refs refs;
+
+  GroupAdmin(Electorate electorate, Refs refs) {
+    this.electorate = electorate;
+    this.host = electorate.host();
+    this.view = electorate.view();
+    this.refs = refs;
+  }
+
+  LogStatus status() {
+    Group group = view.group();
+    List<Probed> probed = probe(group.everyone());
+    if (probed.stream().allMatch(node -> node.report == null)) {
+      probe(view.outsiders());
+    }
+    if (view.group().generation() > group.generation()) {
+      return status();
+    }
+    Map<String, String> writers = new TreeMap<>();
+    for (Probed node : probed) {
+      String writer = node.report == null ? null : node.report.writer();
+      if (writer != null && !writer.isEmpty()) {
+        writers.put(node.name, writer);
+      }
+    }
+    List<LogStatus.Node> nodes = probed.stream().map(GroupAdmin::describe).toList();
+    return new LogStatus(
+        group,
+        nodes.stream().mapToLong(LogStatus.Node::epoch).max().orElse(0),
+        writers.values().stream()
+            .filter(writer -> group.isQuorum(node -> writer.equals(writers.get(node))))
+            .findFirst()
+            .orElse(null),
+        nodes.stream().mapToLong(LogStatus.Node::committedT).max().orElse(0),
+        nodes);
+  }
+
+  private static LogStatus.Node describe(Probed node) {
+    Report report = node.report;
+    if (report == null) {
+      return new LogStatus.Node(node.name, State.UNREACHABLE, 0, 0, node.failure);
+    }
+    List<String> lost = report.damage().missing(report.mark());
+    State state = report.stamp().voting() ? State.VOTING : State.RECOVERING;
+    String detail = "";
+    if (report.failure() != null) {
+      state = State.DISK_FAILED;
+      detail = report.failure();
+    } else if (!lost.isEmpty()) {
+      state = State.DAMAGED;
+      detail = "bad bytes in " + String.join(", ", lost);
+    }
+    return new LogStatus.Node(node.name, state, report.promised(), report.committed().t(), detail);
+  }
+
+  void recoverWithout(String name) {
+    LogStatus status = status();
+    if (!status.group().includes(name)) {
+      throw VarveException.invalid(name + " is not a member of the log group");
+    }
+    for (LogStatus.Node node : status.nodes()) {
+      if (node.name().equals(name)
+          && (node.state() == State.VOTING || node.state() == State.RECOVERING)) {
+        throw VarveException.invalid(name + " is answering, so there is no need to go without it");
+      }
+    }
+    List<CompletableFuture<Boolean>> told =
+        status.group().everyone().stream()
+            .map(
+                member -> ask(member, Protocol.WAIVE, name).handle((_, failure) -> failure == null))
+            .toList();
+    if (told.stream().noneMatch(host::await)) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "no log node answered");
+    }
+  }
+
+  Group change(List<Member> members) {
+    if (members.isEmpty()
+        || members.stream().map(Member::name).distinct().count() < members.size()) {
+      throw VarveException.invalid("a log group needs at least one member, each named once");
+    }
+    Group from = awaitSteady(0);
+    // A node that stays is listed as it was, so that both lists name it alike.
+    List<Member> next =
+        members.stream()
+            .map(m -> from.members().stream().filter(old -> isSame(old, m)).findAny().orElse(m))
+            .toList();
+    if (next.size() == from.members().size() && next.containsAll(from.members())) {
+      return from;
+    }
+    for (Probed node : probe(next)) {
+      if (node.report == null) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE,
+            "every node of the new group must be up, and "
+                + node.name
+                + " is not: "
+                + node.failure);
+      }
+    }
+    Group joint = new Group(from.generation() + 1, from.members(), next);
+    // Each change takes one version of the ref, and two generations.
+    long version = from.generation() / 2;
+    if (!host.await(
+        refs.compareAndSet(Protocol.GROUP_REF, version, Protocol.GROUP.encode(joint)))) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "another change of the log group came first");
+    }
+    return awaitSteady(joint.generation());
+  }
+
+  private boolean isSame(Member old, Member wanted) {
+    if (old.name().equals(wanted.name()) && !view.address(old).equals(view.address(wanted))) {
+      throw VarveException.invalid(
+          old.name()
+              + " is a member at "
+              + view.address(old)
+              + ": give its replacement a new name");
+    }
+    return old.name().equals(wanted.name());
+  }
+
+  private Group awaitSteady(long generation) {
+    long startNs = host.nowNs();
+    while (true) {
+      // A read finishes any change that was agreed and never announced.
+      host.await(refs.read(Protocol.GROUP_REF));
+      Group group = view.group();
+      if (!group.isChanging() && group.generation() >= generation) {
+        return group;
+      }
+      if (host.nowNs() - startNs > CHANGE_TIMEOUT.toNanos()) {
+        throw new VarveException(
+            ErrorCode.UNKNOWN_OUTCOME,
+            "the log group is still changing, and will finish once its new members catch up");
+      }
+      host.await(host.delay(electorate.config().tick()));
+    }
+  }
+
+  private List<Probed> probe(List<Member> members) {
+    List<CompletableFuture<Probed>> probes = members.stream().map(this::probe).toList();
+    return probes.stream().map(host::await).toList();
+  }
+
+  private CompletableFuture<Probed> probe(Member member) {
+    return ask(member, Protocol.PROBE, Unit.UNIT)
+        .thenApply(report -> {
+          view.learn(report.stamp().group());
+          String found = report.stamp().node();
+          return found.equals(member.name())
+              ? new Probed(found, report, "")
+              : new Probed(member.name(), null, "its address is that of " + found);
+        })
+        .exceptionally(e -> new Probed(member.name(), null, VarveException.from(e).getMessage()));
+  }
+
+  private <Q, R> CompletableFuture<R> ask(Member member, Rpc<Q, R> rpc, Q request) {
+    return host.network().call(view.address(member), rpc, request, PROBE_TIMEOUT);
+  }
+}

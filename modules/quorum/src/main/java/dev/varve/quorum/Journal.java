@@ -1,0 +1,185 @@
+package dev.varve.quorum;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.quorum.JournalFormat.Place;
+import dev.varve.runtime.Disk;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends entries with group commit: those that arrive during one sync share the next. It is called
+ * on the acceptor's loop and writes on another. After one failure it writes nothing more.
+ */
+final class Journal {
+  private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+
+  private record Write(long file, int offset, ByteWriter bytes, CompletableFuture<Unit> synced) {}
+
+  private final Host host;
+  private final Executor loop;
+  private final Executor diskLoop;
+  private final LongConsumer syncTime;
+  private final Deque<Write> waiting = new ArrayDeque<>();
+  private final CompletableFuture<VarveException> failed = new CompletableFuture<>();
+  private CompletableFuture<Unit> durable = Unit.done();
+  private boolean writing;
+  private long file;
+  private int size;
+  private long states;
+  private long unsyncedBytes;
+  private volatile Disk.@Nullable OpenFile open;
+
+  Journal(Host host, Executor loop, Executor diskLoop, long lastFile, long states) {
+    this.host = host;
+    this.loop = loop;
+    this.diskLoop = diskLoop;
+    this.file = lastFile;
+    this.states = states;
+    this.syncTime = host.metrics().timer("log_sync", "Time to write and sync a group of entries");
+  }
+
+  /** Starts the next file, and returns its number. */
+  long roll() {
+    size = 0;
+    return ++file;
+  }
+
+  Place append(Entry entry) {
+    Write write = waiting.peekLast();
+    if (write == null || write.file != file) {
+      write = new Write(file, size, new ByteWriter(4096), new CompletableFuture<>());
+      if (!failed.isDone()) {
+        waiting.add(write);
+        durable = write.synced;
+        loop.execute(this::writeNext);
+      }
+    }
+    states += entry instanceof Entry.State ? 1 : 0;
+    Place place = JournalFormat.write(write.bytes, file, write.offset, states, entry);
+    size = place.end();
+    unsyncedBytes += place.length();
+    return place;
+  }
+
+  /** Completes, on the acceptor's loop, once everything appended so far is durable. */
+  CompletableFuture<Unit> durable() {
+    return durable;
+  }
+
+  CompletableFuture<VarveException> failed() {
+    return failed;
+  }
+
+  int fileSize() {
+    return size;
+  }
+
+  long unsyncedBytes() {
+    return unsyncedBytes;
+  }
+
+  /** Deletes files once everything appended so far is durable. */
+  void delete(List<Long> files) {
+    durable.thenRunAsync(
+        () -> {
+          try {
+            for (long number : files) {
+              host.disk().delete(JournalFormat.path(number));
+            }
+            host.disk().syncDirectory(JournalFormat.DIRECTORY);
+          } catch (IOException e) {
+            loop.execute(() -> fail("cannot delete a log file: " + e));
+          }
+        },
+        diskLoop);
+  }
+
+  void fail(String cause) {
+    VarveException failure =
+        new VarveException(ErrorCode.UNAVAILABLE, host.name() + " stands aside: " + cause);
+    if (failed.complete(failure)) {
+      durable = CompletableFuture.failedFuture(failure);
+      List<Write> dropped = List.copyOf(waiting);
+      waiting.clear();
+      dropped.forEach(write -> write.synced.completeExceptionally(failure));
+      diskLoop.execute(this::closeFile);
+    }
+  }
+
+  void closeFile() {
+    Disk.OpenFile closing = open;
+    if (closing != null) {
+      open = null;
+      closing.close();
+    }
+  }
+
+  private void writeNext() {
+    if (writing || waiting.isEmpty()) {
+      return;
+    }
+    writing = true;
+    Write write = waiting.remove();
+    diskLoop.execute(() -> {
+      try {
+        sync(write);
+        loop.execute(() -> wrote(write));
+      } catch (IOException | RuntimeException e) {
+        discard(write);
+        loop.execute(() -> {
+          fail("cannot write " + JournalFormat.path(write.file) + ": " + e);
+          write.synced.completeExceptionally(failed.resultNow());
+        });
+      }
+    });
+  }
+
+  private void wrote(Write write) {
+    writing = false;
+    unsyncedBytes -= write.bytes.size();
+    writeNext();
+    write.synced.complete(Unit.UNIT);
+  }
+
+  private void sync(Write write) throws IOException {
+    long startNs = host.nowNs();
+    if (write.offset == 0) {
+      closeFile();
+      open = host.disk().create(JournalFormat.path(write.file));
+    }
+    Disk.OpenFile target = open;
+    if (target == null) {
+      throw new IOException("the journal is closed");
+    }
+    target.write(write.offset, write.bytes.buffer(), 0, write.bytes.size());
+    target.sync();
+    if (write.offset == 0) {
+      host.disk().syncDirectory(JournalFormat.DIRECTORY);
+    }
+    syncTime.accept(host.nowNs() - startNs);
+  }
+
+  /** After a failed sync the kernel may go on showing bytes that it will never write. */
+  private void discard(Write write) {
+    Disk.OpenFile target = open;
+    try {
+      if (target != null) {
+        target.truncate(write.offset);
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("cannot cut a failed write off {}", JournalFormat.path(write.file), e);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.varve.quorum;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.tail.GroupView;
+import dev.varve.storage.tail.TailProtocol;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the log tail and refs from a storage node's disk. On a node outside the group it waits to
+ * be added. When the disk fails or shows damage, it stands aside and starts again from that disk.
+ */
+public final class LogNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
+  private static final Duration REOPEN_PAUSE = Duration.ofSeconds(1);
+
+  private final Host host;
+  private final Cluster cluster;
+  private final LogConfig config;
+  private final GroupView view;
+  private final Loop loop;
+  private final Loop diskLoop;
+  private volatile @Nullable Acceptor acceptor;
+  private volatile String trouble = "it is reading its disk";
+  private volatile boolean closed;
+
+  private LogNode(Host host, Cluster cluster, LogConfig config) {
+    this.host = host;
+    this.cluster = cluster;
+    this.config = config;
+    this.view = new GroupView(cluster);
+    this.loop = host.newLoop("log");
+    this.diskLoop = host.newLoop("log-disk");
+  }
+
+  public static LogNode start(Host host, Cluster cluster, LogConfig config) {
+    LogNode node = new LogNode(host, cluster, config);
+    node.serve();
+    node.exportGauges();
+    node.diskLoop.execute(node::load);
+    node.loop.every(config.tick(), node::tick);
+    return node;
+  }
+
+  private void serve() {
+    serveLater(Protocol.PROMISE, Acceptor::promise);
+    serveLater(Protocol.APPEND, Acceptor::append);
+    serveLater(Protocol.TRIM, Acceptor::trim);
+    serveLater(Protocol.REF, Acceptor::ref);
+    serveLater(Protocol.POLL, Acceptor::poll);
+    serveLater(Protocol.COPY, (a, afterT) -> a.reader().copy(afterT, config.copyBytes()));
+    serveLater(TailProtocol.READ, (a, read) -> a.reader().read(read));
+    serveNow(Protocol.BEAT, Acceptor::beat);
+    serveNow(Protocol.COPY_REF, Acceptor::copyRef);
+    serveNow(Protocol.PROBE, (a, _) -> a.report());
+    serveNow(TailProtocol.PEEK, (a, peek) -> a.peek(peek.name()));
+    serveAction(Protocol.RELEASE, Acceptor::release);
+    serveAction(Protocol.WAIVE, (a, node) -> a.standing().waive(node));
+  }
+
+  private <Q> void serveAction(Rpc<Q, Unit> rpc, BiConsumer<Acceptor, Q> action) {
+    serveNow(
+        rpc,
+        (current, request) -> {
+          action.accept(current, request);
+          return Unit.UNIT;
+        });
+  }
+
+  private <Q, R> void serveNow(Rpc<Q, R> rpc, BiFunction<Acceptor, Q, R> handler) {
+    serveLater(rpc, handler.andThen(CompletableFuture::completedFuture));
+  }
+
+  private <Q, R> void serveLater(
+      Rpc<Q, R> rpc, BiFunction<Acceptor, Q, CompletableFuture<R>> handler) {
+    host.network()
+        .serve(
+            rpc,
+            (_, request) -> {
+              current();
+              return Unit.done().thenComposeAsync(_ -> handler.apply(current(), request), loop);
+            });
+  }
+
+  private Acceptor current() {
+    Acceptor current = acceptor;
+    if (closed || current == null) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          host.name() + " is not serving the log: " + (closed ? "it has closed" : trouble));
+    }
+    return current;
+  }
+
+  private void load() {
+    try {
+      Replay.Result disk = Replay.of(host.disk(), cluster, config);
+      loop.execute(() -> begin(disk));
+    } catch (IOException | RuntimeException e) {
+      reopenLater("its disk cannot be used: " + e.getMessage());
+    }
+  }
+
+  private void begin(Replay.Result disk) {
+    if (!disk.damage().parts().isEmpty()) {
+      LOG.warn("{} has damage in {}, and needs another copy", host.name(), disk.damage().parts());
+    }
+    long lastFile = disk.files().isEmpty() ? 0 : disk.files().getLast();
+    Journal journal = new Journal(host, loop, diskLoop, lastFile, disk.states());
+    journal.failed().thenAccept(failure -> reopenLater(failure.getMessage()));
+    acceptor = new Acceptor(host, loop, config, view, new Store(disk, journal, config));
+    tick();
+  }
+
+  private void reopenLater(String cause) {
+    if (!closed && !cause.equals(trouble)) {
+      LOG.error("{} will keep trying to open its log: {}", host.name(), cause);
+    }
+    trouble = cause;
+    host.metrics().counter("log_disk_failures", "Times the log stood aside for its disk").add(1);
+    diskLoop.schedule(REOPEN_PAUSE, this::load);
+  }
+
+  private void tick() {
+    Acceptor current = acceptor;
+    if (current != null) {
+      current.tick();
+    }
+  }
+
+  private void exportGauges() {
+    gauge("log_voting", "1 if this node votes", a -> a.standing().isVoting() ? 1 : 0);
+    gauge("log_epoch", "The highest epoch promised", a -> a.store().promised());
+    gauge("log_committed_t", "The last committed t here", a -> a.store().chain().committed().t());
+    gauge("log_trimmed_t", "The t up to which the tail is trimmed", a -> a.store().trimmedT());
+    gauge("log_index_entries", "Entries in the tail's index", a -> a.store().chain().indexSize());
+  }
+
+  private void gauge(String name, String help, java.util.function.ToLongFunction<Acceptor> figure) {
+    host.metrics()
+        .gauge(
+            name,
+            help,
+            () -> {
+              Acceptor current = acceptor;
+              return current == null ? 0 : (double) figure.applyAsLong(current);
+            });
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    loop.close();
+    diskLoop.close();
+    Acceptor current = acceptor;
+    if (current != null) {
+      current.store().journal().closeFile();
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.varve.quorum;
+
+import dev.varve.model.Batch;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.Chain.Span;
+import dev.varve.quorum.JournalFormat.Found;
+import dev.varve.quorum.JournalFormat.Place;
+import dev.varve.quorum.Protocol.Copy;
+import dev.varve.runtime.Disk;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.TailProtocol;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** Reads records back from the journal, off the acceptor's loop. Damage fails the journal. */
+final class LogReader {
+  private static final int MAX_READ_BYTES = 16 << 20;
+
+  private final Host host;
+  private final Executor loop;
+  private final Store store;
+  private final Chain chain;
+  private boolean scrubbing;
+  private long scrubbedT;
+
+  LogReader(Host host, Executor loop, Store store) {
+    this.host = host;
+    this.loop = loop;
+    this.store = store;
+    this.chain = store.chain();
+  }
+
+  CompletableFuture<TailProtocol.Frames> read(TailProtocol.Read request) {
+    Group group = store.group();
+    Position committed = chain.committed().position();
+    long afterT = request.afterT();
+    if (afterT < store.trimmedT()) {
+      return CompletableFuture.completedFuture(new TailProtocol.Frames(group, null));
+    }
+    if (afterT >= committed.t()) {
+      return CompletableFuture.completedFuture(
+          new TailProtocol.Frames(group, Batch.watermark(committed)));
+    }
+    int maxBytes = Math.min(request.maxBytes(), MAX_READ_BYTES);
+    return records(
+        afterT,
+        chain.spans(afterT, committed.t(), maxBytes),
+        records -> new TailProtocol.Frames(group, batch(records, afterT, maxBytes, committed)));
+  }
+
+  CompletableFuture<Copy> copy(long afterT, int maxBytes) {
+    Mark mark = chain.mark();
+    Mark committed = chain.committed();
+    Mark base = chain.base();
+    return records(
+        afterT,
+        chain.spans(afterT, mark.t(), maxBytes),
+        records -> new Copy(mark, committed, base, records));
+  }
+
+  /** Checks the next span, so that damage is healed before the other copies are needed. */
+  void scrub() {
+    if (scrubbing) {
+      return;
+    }
+    List<Span> next = chain.spans(scrubbedT, chain.committed().t(), 0);
+    scrubbedT = next.isEmpty() ? 0 : next.getLast().last().t();
+    if (!next.isEmpty()) {
+      scrubbing = true;
+      records(0, next, List::size).whenCompleteAsync((_, _) -> scrubbing = false, loop);
+    }
+  }
+
+  private static Batch batch(List<LogRecord> records, long afterT, int maxBytes, Position last) {
+    List<Frame> frames = new ArrayList<>();
+    long bytes = 0;
+    for (LogRecord record : records) {
+      for (Frame frame : record.decode()) {
+        if (frame.t() <= afterT) {
+          continue;
+        }
+        bytes += frame.bytes().length;
+        if (bytes > maxBytes && !frames.isEmpty()) {
+          Frame end = frames.getLast();
+          return new Batch(
+              frames,
+              end.t() == record.after().t()
+                  ? record.after()
+                  : new Position(end.t(), end.instantMicros(), record.after().live()));
+        }
+        frames.add(frame);
+      }
+    }
+    Position end = records.getLast().mark().position();
+    return new Batch(frames, end.t() == last.t() ? last : end);
+  }
+
+  private <T> CompletableFuture<T> records(
+      long afterT, List<Span> spans, Function<List<LogRecord>, T> then) {
+    return store
+        .journal()
+        .durable()
+        // What was written before a failure can still be read.
+        .exceptionally(_ -> Unit.UNIT)
+        .thenCompose(_ -> host.spawn(() -> then.apply(load(afterT, spans))));
+  }
+
+  private List<LogRecord> load(long afterT, List<Span> spans) {
+    List<LogRecord> records = new ArrayList<>();
+    for (Span span : spans) {
+      try {
+        load(span).stream().filter(record -> record.mark().t() > afterT).forEach(records::add);
+      } catch (IOException e) {
+        String cause = "cannot read " + JournalFormat.path(span.place().file()) + ": " + e;
+        loop.execute(() -> {
+          if (chain.filesInUse().contains(span.place().file())) {
+            store.journal().fail(cause);
+          }
+        });
+        throw new VarveException(ErrorCode.UNAVAILABLE, cause, e);
+      }
+    }
+    return records;
+  }
+
+  /** Follows the hashes back from the end of a span, which passes over displaced records. */
+  private List<LogRecord> load(Span span) throws IOException {
+    Place place = span.place();
+    byte[] bytes;
+    try (Disk.OpenFile file = host.disk().open(JournalFormat.path(place.file()))) {
+      bytes = file.read(place.offset(), place.length());
+    }
+    List<LogRecord> records = new ArrayList<>();
+    long wanted = span.last().hash();
+    for (Found found : JournalFormat.scan(place.file(), place.offset(), bytes).reversed()) {
+      if (found.entry() instanceof Entry.Logged(LogRecord record, _)
+          && !record.isWatermark()
+          && record.mark().hash() == wanted) {
+        records.add(record);
+        wanted = record.previousHash();
+        if (record.after().t() == span.afterT()) {
+          return records.reversed();
+        }
+      }
+    }
+    throw new IOException("a record after transaction " + span.afterT() + " fails its checksum");
+  }
+}

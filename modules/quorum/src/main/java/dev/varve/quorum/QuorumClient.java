@@ -1,0 +1,65 @@
+package dev.varve.quorum;
+
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.LogStore;
+import dev.varve.storage.Refs;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.GroupView;
+import dev.varve.storage.tail.TailClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The log and refs as those who write them see them, and an operator's calls. Thread-safe. */
+public final class QuorumClient {
+  private final Host host;
+  private final LogStore log;
+  private final Refs refs;
+  private final GroupAdmin admin;
+
+  public QuorumClient(Host host, Cluster cluster, LogConfig config) {
+    GroupView view = new GroupView(cluster);
+    Canvass.Electorate electorate = new Canvass.Electorate(host, view, config);
+    TailClient tail = new TailClient(host, view);
+    this.host = host;
+    this.log = new QuorumLog(electorate, tail);
+    this.refs = new QuorumRefs(electorate, tail);
+    this.admin = new GroupAdmin(electorate, refs);
+  }
+
+  /** Anyone may read it. Transactors acquire it, and indexers and storage nodes trim it. */
+  public LogStore log() {
+    return log;
+  }
+
+  /** Anyone may peek. Indexers and storage nodes may also read and set. */
+  public Refs refs() {
+    return refs;
+  }
+
+  /** Asks every member, and waits about a second for those that are dead or frozen. */
+  public CompletableFuture<LogStatus> status() {
+    return host.spawn(admin::status);
+  }
+
+  /**
+   * Lets restarted members vote without having heard from one that is gone, or whose damage cannot
+   * be healed. Whatever only that node still held is lost, acknowledged or not, so it must not come
+   * back with its disk. It stays a member until the group is changed.
+   */
+  public CompletableFuture<Unit> recoverWithout(String node) {
+    return host.spawn(() -> {
+      admin.recoverWithout(node);
+      return Unit.UNIT;
+    });
+  }
+
+  /**
+   * Makes these nodes the group, while writes go on. Each must be running a {@link LogNode}. Once
+   * this completes, the others may be shut down.
+   */
+  public CompletableFuture<Group> changeGroup(List<Group.Member> members) {
+    return host.spawn(() -> admin.change(members));
+  }
+}

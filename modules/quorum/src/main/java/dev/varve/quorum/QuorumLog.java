@@ -1,0 +1,110 @@
+package dev.varve.quorum;
+
+import dev.varve.model.Batch;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.Canvass.Electorate;
+import dev.varve.quorum.Canvass.Outcome;
+import dev.varve.quorum.Protocol.Claim;
+import dev.varve.quorum.Protocol.Promise;
+import dev.varve.quorum.Protocol.Report;
+import dev.varve.quorum.Protocol.Vote;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.LogStore;
+import dev.varve.storage.LogTail;
+import dev.varve.storage.LogWriter;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Elects writers. A candidate asks whether the lease is free, which changes nothing; gets a quorum
+ * to promise a new epoch; takes the greatest log among those promises; and commits a watermark of
+ * its own epoch after it.
+ */
+final class QuorumLog implements LogStore {
+  private final Electorate electorate;
+  private final Host host;
+  private final LogTail tail;
+
+  /** The highest epoch that has stood in the way, perhaps on a member too slow for any quorum. */
+  private final AtomicLong obstacle = new AtomicLong();
+
+  QuorumLog(Electorate electorate, LogTail tail) {
+    this.electorate = electorate;
+    this.host = electorate.host();
+    this.tail = tail;
+  }
+
+  @Override
+  public CompletableFuture<Batch> read(long afterT, int maxBytes) {
+    return tail.read(afterT, maxBytes);
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> acquire(String writer, boolean force) {
+    return host.spawn(() -> elect(writer, force));
+  }
+
+  private LogWriter elect(String name, boolean force) {
+    Claim claim = new Claim(nextEpoch(force), name, host.random().nextLong());
+    Outcome<Vote> promises =
+        host.await(electorate.ask(Protocol.PROMISE, new Promise(claim, force), Vote::granted));
+    if (!promises.won()) {
+      release(electorate, claim);
+      throw promises.unavailable("epoch " + claim.epoch());
+    }
+    Mark recovered = promises.ayes().stream().map(Vote::mark).reduce(Mark.ORIGIN, Mark::max);
+    EpochWriter writer = new EpochWriter(electorate, claim, recovered, this::noteObstacle);
+    try {
+      host.await(writer.append(Batch.watermark(writer.start())));
+      // This round tells a quorum of the commit, so that tail reads find it.
+      host.await(writer.confirm());
+    } catch (VarveException e) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
+    }
+    return writer;
+  }
+
+  private long nextEpoch(boolean force) {
+    long generation = electorate.view().group().generation();
+    Outcome<Report> probes =
+        host.await(electorate.ask(Protocol.PROBE, Unit.UNIT, r -> force || r.writer() == null));
+    if (probes.won()) {
+      probes.ayes().forEach(report -> noteObstacle(report.promised()));
+      return obstacle.get() + 1;
+    }
+    if (electorate.view().group().generation() > generation) {
+      return nextEpoch(force);
+    }
+    for (Report report : probes.replies()) {
+      String writer = report.writer();
+      if (!force && writer != null && !writer.isEmpty()) {
+        throw new VarveException(ErrorCode.UNAVAILABLE, writer + " holds the lease on the log");
+      }
+    }
+    throw probes.unavailable("a new writer");
+  }
+
+  private void noteObstacle(long epoch) {
+    obstacle.accumulateAndGet(epoch, Math::max);
+  }
+
+  static void release(Electorate electorate, Claim claim) {
+    electorate.view().group().everyone().forEach(m -> electorate.call(m, Protocol.RELEASE, claim));
+  }
+
+  @Override
+  public CompletableFuture<Unit> trim(long t) {
+    return host.spawn(() -> {
+      Retry retry = new Retry(electorate);
+      while (true) {
+        Outcome<Vote> outcome = host.await(electorate.ask(Protocol.TRIM, t, Vote::granted));
+        if (outcome.won()) {
+          return Unit.UNIT;
+        }
+        retry.pauseOrThrow(outcome.unavailable("trim the log"));
+      }
+    });
+  }
+}

@@ -1,0 +1,113 @@
+package dev.varve.quorum;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.Canvass.Electorate;
+import dev.varve.quorum.Canvass.Outcome;
+import dev.varve.quorum.Protocol.RefCall;
+import dev.varve.quorum.Protocol.RefVote;
+import dev.varve.quorum.Registers.Ballot;
+import dev.varve.quorum.Registers.Value;
+import dev.varve.runtime.Host;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.Refs;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+
+/**
+ * The proposer's half of CASPaxos: prepare a ballot, apply the change to the latest value found,
+ * have it accepted, and tell the members that it was chosen so that they can show it to readers.
+ */
+final class QuorumRefs implements Refs {
+  private final Electorate electorate;
+  private final Host host;
+  private final RefReader reader;
+  private final AtomicLong highestRound = new AtomicLong();
+
+  QuorumRefs(Electorate electorate, RefReader reader) {
+    this.electorate = electorate;
+    this.host = electorate.host();
+    this.reader = reader;
+  }
+
+  @Override
+  public CompletableFuture<Ref> peek(String name) {
+    return reader.peek(name);
+  }
+
+  @Override
+  public CompletableFuture<Ref> read(String name) {
+    return host.spawn(() -> {
+      Outcome<RefVote> outcome = ask(new Protocol.Query(name));
+      // If the latest value that a quorum has is known to be chosen, there is none newer.
+      return outcome.won() && latest(outcome).register().isSettled()
+          ? latest(outcome).accepted().toRef()
+          : change(name, UnaryOperator.identity()).toRef();
+    });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> compareAndSet(String name, long expectedVersion, byte[] bytes) {
+    return host.spawn(() -> swap(name, expectedVersion, bytes));
+  }
+
+  private boolean swap(String name, long expectedVersion, byte[] bytes) {
+    Set<Long> proposed = new HashSet<>();
+    UnaryOperator<Value> swap =
+        current -> {
+          if (current.version() != expectedVersion) {
+            return current;
+          }
+          long id = host.random().nextLong(1, Long.MAX_VALUE);
+          proposed.add(id);
+          return current.next(id, bytes);
+        };
+    Value chosen;
+    try {
+      chosen = change(name, swap);
+    } catch (VarveException e) {
+      throw proposed.isEmpty() ? e : new VarveException(ErrorCode.UNKNOWN_OUTCOME, e.getMessage());
+    }
+    if (!proposed.isEmpty() && chosen.version() - expectedVersion > chosen.lineage().length) {
+      throw new VarveException(
+          ErrorCode.UNKNOWN_OUTCOME, name + " has changed too often to tell who changed it first");
+    }
+    return Arrays.stream(chosen.lineage()).anyMatch(proposed::contains);
+  }
+
+  /** Returns the value that was chosen. The change may be applied to several, one at a time. */
+  private Value change(String name, UnaryOperator<Value> change) {
+    Retry retry = new Retry(electorate);
+    while (true) {
+      Ballot ballot = new Ballot(highestRound.incrementAndGet(), host.random().nextLong());
+      Outcome<RefVote> outcome = ask(new Protocol.Prepare(name, ballot));
+      if (outcome.won()) {
+        Value value = change.apply(latest(outcome).accepted());
+        outcome = ask(new Protocol.Accept(name, ballot, value));
+        if (outcome.won()) {
+          ask(new Protocol.Learn(name, value.id()));
+          return value;
+        }
+      }
+      retry.pauseOrThrow(outcome.unavailable("a value for " + name));
+    }
+  }
+
+  private Outcome<RefVote> ask(RefCall call) {
+    Outcome<RefVote> outcome = host.await(electorate.ask(Protocol.REF, call, RefVote::granted));
+    for (RefVote vote : outcome.replies()) {
+      highestRound.accumulateAndGet(vote.register().promised().round(), Math::max);
+    }
+    return outcome;
+  }
+
+  private static RefVote latest(Outcome<RefVote> outcome) {
+    return outcome.ayes().stream()
+        .reduce((a, b) -> b.register().accepted().isAfter(a.register().accepted()) ? b : a)
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.varve.quorum;
+
+import dev.varve.model.VarveException;
+import dev.varve.quorum.Entry.Logged;
+import dev.varve.quorum.Entry.State;
+import dev.varve.quorum.Entry.Stored;
+import dev.varve.quorum.JournalFormat.Found;
+import dev.varve.quorum.Registers.Register;
+import dev.varve.quorum.Registers.Value;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
+import dev.varve.storage.tail.Group;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads a journal back: cuts off a torn tail, and works out what damage has cost. It blocks. */
+final class Replay {
+  private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
+
+  /**
+   * What the disk held.
+   *
+   * @param states how many states had been written
+   */
+  record Result(
+      State state, Damage damage, Chain chain, Registers refs, List<Long> files, long states) {}
+
+  private final Disk disk;
+  private final Cluster cluster;
+  private final List<Long> files = new ArrayList<>();
+  private final Map<Long, Value> values = new TreeMap<>();
+  private State state;
+  private long stateNumber;
+  private long states;
+  private Mark reached = Mark.ORIGIN;
+  private long committedT;
+
+  private Replay(Disk disk, Cluster cluster) {
+    this.disk = disk;
+    this.cluster = cluster;
+    this.state =
+        new State(
+            cluster.database(),
+            Group.founding(cluster),
+            Map.of(),
+            0,
+            Mark.ORIGIN,
+            0,
+            Map.of(),
+            Damage.NONE);
+  }
+
+  static Result of(Disk disk, Cluster cluster, LogConfig config) throws IOException {
+    return new Replay(disk, cluster).run(config);
+  }
+
+  private Result run(LogConfig config) throws IOException {
+    disk.list(JournalFormat.DIRECTORY).stream()
+        .filter(name -> name.matches("\\d{12}"))
+        .forEach(name -> files.add(Long.parseLong(name)));
+    cutTornTail();
+    for (int i = files.size() - 1; i >= 0 && stateNumber == 0; i--) {
+      for (Found found : scan(files.get(i))) {
+        if (found.entry() instanceof State later) {
+          state = later;
+          stateNumber = found.states();
+        }
+      }
+    }
+    Chain chain = new Chain(state.base(), config.spanBytes());
+    for (long file : files) {
+      scan(file).forEach(found -> replay(found, chain));
+    }
+    Damage damage = state.damage();
+    if (reached.isAfter(chain.mark()) || committedT > chain.mark().t()) {
+      Mark furthest = reached.max(damage.reached());
+      damage =
+          new Damage(damage.parts(), furthest, Math.max(committedT, damage.committedT()))
+              .with(Damage.LOG);
+    }
+    if (states > stateNumber) {
+      damage = damage.with(Damage.PROMISES);
+    }
+    Registers refs = new Registers();
+    for (Map.Entry<String, Register> ref : state.refs().entrySet()) {
+      if (!restore(refs, ref.getKey(), ref.getValue())) {
+        damage = damage.with("the ref " + ref.getKey());
+      }
+    }
+    return new Result(state, damage, chain, refs, files, states);
+  }
+
+  private void replay(Found found, Chain chain) {
+    states = Math.max(states, found.states());
+    switch (found.entry()) {
+      case Logged(LogRecord record, Mark committed) -> {
+        if (chain.fits(record)) {
+          chain.link(record, found.place());
+        } else {
+          chain.orphan(record, found.place());
+        }
+        chain.commit(committed);
+        reached = record.mark().t() < state.base().t() ? Mark.ORIGIN : record.mark();
+        committedT = Math.max(committedT, committed.t());
+      }
+      case Stored(Value value) -> {
+        if (state.refs().values().stream().anyMatch(ref -> Registers.refersTo(ref, value.id()))) {
+          values.put(value.id(), value);
+        }
+      }
+      case State _ -> {}
+    }
+  }
+
+  /** Restores as much of a register as has survived, and tells whether its vote has. */
+  private boolean restore(Registers refs, String name, Register saved) {
+    Value accepted = values.getOrDefault(saved.acceptedId(), Value.ABSENT);
+    Value chosen = values.getOrDefault(saved.chosenId(), Value.ABSENT);
+    Register register = Register.EMPTY.promise(saved.promised()).choose(chosen);
+    boolean intact = accepted.id() == saved.acceptedId();
+    refs.put(
+        name,
+        intact ? register.accept(saved.accepted(), accepted) : register,
+        List.of(accepted, chosen));
+    return intact;
+  }
+
+  /** Only the last write can be torn, so the cut is at the first bad byte after it began. */
+  private void cutTornTail() throws IOException {
+    if (files.isEmpty()) {
+      return;
+    }
+    long last = files.getLast();
+    List<Found> entries = scan(last);
+    int end = entries.isEmpty() ? 0 : entries.getLast().synced();
+    for (Found found : entries) {
+      end = found.place().offset() == end ? found.place().end() : end;
+    }
+    try (Disk.OpenFile file = disk.open(JournalFormat.path(last))) {
+      if (file.size() > end) {
+        LOG.info("cutting {} torn bytes off {}", file.size() - end, JournalFormat.path(last));
+        file.truncate(end);
+      }
+      file.sync();
+    }
+    if (end == 0) {
+      disk.delete(JournalFormat.path(files.removeLast()));
+    }
+    disk.syncDirectory(JournalFormat.DIRECTORY);
+  }
+
+  private List<Found> scan(long file) throws IOException {
+    List<Found> entries = JournalFormat.scan(file, 0, disk.readAll(JournalFormat.path(file)));
+    for (Found found : entries) {
+      if (found.entry() instanceof State saved && !saved.database().equals(cluster.database())) {
+        throw VarveException.invalid(
+            "%s belongs to database %s, not %s"
+                .formatted(JournalFormat.path(file), saved.database(), cluster.database()));
+      }
+    }
+    return entries;
+  }
+}

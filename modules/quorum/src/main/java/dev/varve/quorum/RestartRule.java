@@ -1,0 +1,88 @@
+package dev.varve.quorum;
+
+import dev.varve.quorum.Protocol.Report;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.Group.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Decides when a member holds everything that a quorum may ever have voted for. It does no I/O.
+ *
+ * <p>A report counts once this member has caught up with it, if its sender already knew this
+ * incarnation and this generation. Enough reports are those of voting members without whom there is
+ * no majority, or else those of all members. While the group changes, both of its lists need
+ * enough.
+ */
+final class RestartRule {
+  private final Map<String, Report> owed = new TreeMap<>();
+  private final Map<String, Report> latest = new TreeMap<>();
+  private final Map<String, Report> covered = new TreeMap<>();
+  private final Set<String> waived = new TreeSet<>();
+
+  void hear(Report report) {
+    latest.put(report.stamp().node(), report);
+    owed.putIfAbsent(report.stamp().node(), report);
+  }
+
+  /** Takes an operator's word that a node has nothing that the others lack. */
+  void waive(String node) {
+    waived.add(node);
+  }
+
+  Set<String> waived() {
+    return waived;
+  }
+
+  boolean isMet(Store store) {
+    // Under load the latest report is always ahead, so an earlier one is kept as the goal.
+    latest.forEach((node, report) -> {
+      Report goal = covers(store, report) ? report : owed.getOrDefault(node, report);
+      if (covers(store, goal)) {
+        covered.put(node, goal);
+        owed.put(node, report);
+      }
+    });
+    Group group = store.group();
+    Map<String, Report> heard = Stamp.current(group, covered.values());
+    Mark mark = store.chain().mark();
+    return suffice(group.members(), heard, mark)
+        && (!group.isChanging() || suffice(group.next(), heard, mark));
+  }
+
+  private static boolean covers(Store store, Report report) {
+    return store.promised() >= report.promised()
+        && !report.mark().isAfter(store.chain().mark())
+        && report.refs().entrySet().stream()
+            .noneMatch(ref -> store.refs().get(ref.getKey()).lacks(ref.getValue()));
+  }
+
+  private boolean suffice(List<Member> members, Map<String, Report> heard, Mark mark) {
+    Predicate<String> vouches = node -> heard.containsKey(node) && heard.get(node).stamp().voting();
+    if (!Group.isMajority(members, vouches.negate())) {
+      return true;
+    }
+    Map<String, Set<String>> lostBy = new TreeMap<>();
+    for (Member member : members) {
+      Report report = heard.get(member.name());
+      if (waived.contains(member.name())) {
+        continue;
+      }
+      if (report == null || report.damage().committedT() > mark.t()) {
+        return false;
+      }
+      for (String part : report.damage().missing(mark)) {
+        lostBy.computeIfAbsent(part, _ -> new TreeSet<>()).add(member.name());
+      }
+    }
+    // Lost promises include the votes on every ref.
+    Set<String> forgetful = lostBy.getOrDefault(Damage.PROMISES, Set.of());
+    return lostBy.values().stream()
+        .noneMatch(
+            lost -> Group.isMajority(members, n -> lost.contains(n) || forgetful.contains(n)));
+  }
+}

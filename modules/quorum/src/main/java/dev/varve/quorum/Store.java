@@ -1,0 +1,199 @@
+package dev.varve.quorum;
+
+import dev.varve.quorum.Registers.Register;
+import dev.varve.quorum.Registers.Value;
+import dev.varve.storage.tail.Group;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** An acceptor's lasting state. Each change shows at once, and is durable a sync later. */
+final class Store {
+  private final UUID database;
+  private final int fileBytes;
+  private final Journal journal;
+  private final Chain chain;
+  private final Registers refs;
+  private final List<Long> files;
+  private Group group;
+  private Map<String, Long> incarnations;
+  private long promised;
+  private long trimmedT;
+  private Damage damage;
+  private int checkpointBytes;
+  private Mark savedCommit = Mark.ORIGIN;
+
+  /** Whether the last entry is one that could not be told from a torn write if it were damaged. */
+  private boolean exposed;
+
+  Store(Replay.Result disk, Journal journal, LogConfig config) {
+    this.database = disk.state().database();
+    this.fileBytes = config.fileBytes();
+    this.journal = journal;
+    this.chain = disk.chain();
+    this.refs = disk.refs();
+    this.files = new ArrayList<>(disk.files());
+    this.group = disk.state().group();
+    this.incarnations = disk.state().incarnations();
+    this.damage = disk.damage();
+    this.promised = Math.max(disk.state().promised(), chain.mark().max(damage.reached()).epoch());
+    this.trimmedT = disk.state().trimmedT();
+    checkpoint();
+  }
+
+  Journal journal() {
+    return journal;
+  }
+
+  Chain chain() {
+    return chain;
+  }
+
+  Registers refs() {
+    return refs;
+  }
+
+  Group group() {
+    return group;
+  }
+
+  Map<String, Long> incarnations() {
+    return incarnations;
+  }
+
+  long promised() {
+    return promised;
+  }
+
+  long trimmedT() {
+    return trimmedT;
+  }
+
+  Damage damage() {
+    return damage;
+  }
+
+  void promise(long epoch) {
+    if (epoch > promised) {
+      promised = epoch;
+      saveState();
+    }
+  }
+
+  void adopt(Group heard) {
+    if (heard.generation() > group.generation()) {
+      group = heard;
+      saveState();
+    }
+  }
+
+  void learnIncarnations(Map<String, Long> heard) {
+    Map<String, Long> merged = new TreeMap<>(incarnations);
+    heard.forEach((node, incarnation) -> merged.merge(node, incarnation, Math::max));
+    if (!merged.equals(incarnations)) {
+      incarnations = merged;
+      saveState();
+    }
+  }
+
+  void link(LogRecord record) {
+    promise(record.mark().epoch());
+    savedCommit = chain.committed();
+    chain.link(record, journal.append(new Entry.Logged(record, savedCommit)));
+    exposed = !record.isWatermark();
+    rollIfFull();
+  }
+
+  /** Goes on to the watermark at which the log ended before it was damaged, once that fits. */
+  void regainWatermark() {
+    if (damage.reached().isAfter(chain.mark()) && chain.holds(damage.reached())) {
+      link(LogRecord.watermark(damage.reached()));
+    }
+  }
+
+  void restartAt(Mark base) {
+    chain.restartAt(base);
+    trimmedT = Math.max(trimmedT, base.t());
+    saveState();
+    collect();
+  }
+
+  void trim(long t) {
+    boolean further = t > trimmedT;
+    trimmedT = Math.max(trimmedT, t);
+    if (chain.trim(trimmedT) || further) {
+      saveState();
+      collect();
+    }
+  }
+
+  void put(String name, Register register, Value... offered) {
+    if (register.equals(refs.get(name))) {
+      return;
+    }
+    refs.put(name, register, List.of(offered)).forEach(v -> journal.append(new Entry.Stored(v)));
+    if (name.equals(Protocol.GROUP_REF) && register.chosenVersion() > 0) {
+      adopt(Protocol.GROUP.decode(refs.value(register.chosenId()).bytes()));
+    }
+    saveState();
+    rollIfFull();
+  }
+
+  void healed() {
+    chain.dropOrphans();
+    if (!damage.equals(Damage.NONE)) {
+      damage = Damage.NONE;
+      saveState();
+    }
+  }
+
+  /** Saves what is known to be committed, which also vouches that earlier writes were whole. */
+  void tick() {
+    if (journal.durable().isDone() && (exposed || !savedCommit.equals(chain.committed()))) {
+      link(LogRecord.watermark(chain.mark()));
+    }
+  }
+
+  private void saveState() {
+    journal.append(
+        new Entry.State(
+            database,
+            group,
+            incarnations,
+            promised,
+            chain.base(),
+            trimmedT,
+            refs.snapshot(),
+            damage));
+    exposed = true;
+  }
+
+  private void rollIfFull() {
+    if (journal.fileSize() - checkpointBytes > fileBytes) {
+      checkpoint();
+    }
+  }
+
+  /** Opens a file with all but the records, so that older files are needed only for those. */
+  private void checkpoint() {
+    files.add(journal.roll());
+    refs.values().forEach(value -> journal.append(new Entry.Stored(value)));
+    saveState();
+    journal.append(new Entry.Logged(LogRecord.watermark(chain.mark()), chain.committed()));
+    checkpointBytes = journal.fileSize();
+    collect();
+  }
+
+  private void collect() {
+    Set<Long> inUse = chain.filesInUse();
+    List<Long> unused =
+        files.subList(0, files.size() - 1).stream().filter(file -> !inUse.contains(file)).toList();
+    if (!unused.isEmpty()) {
+      files.removeAll(unused);
+      journal.delete(unused);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package dev.varve.quorum;
+
+import dev.varve.model.Batch;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimDisk;
+import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimWorld;
+import dev.varve.storage.LogWriter;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.TailClient;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A log group and its clients in a simulated world. Nodes are s1, s2 and so on. */
+final class Rig {
+  static final LogConfig SMALL = LogConfig.defaults().withSizes(8 << 10, 1 << 10, 2 << 10);
+
+  final SimWorld world;
+  final Cluster cluster;
+  private final Map<String, SimHost> hosts = new TreeMap<>();
+
+  Rig(long seed, int members, int spares) {
+    world = new SimWorld(seed);
+    List<Cluster.Node> nodes = new ArrayList<>();
+    for (int i = 1; i <= members + spares; i++) {
+      Address address = new Address("s" + i, 1);
+      nodes.add(new Cluster.Node("s" + i, Role.STORAGE, address, address, i <= members, false));
+    }
+    cluster = new Cluster(new UUID(1, 2), nodes);
+    nodes.forEach(node -> start(node.name()));
+  }
+
+  /** Returns a group whose members all vote. */
+  static Rig of(int members) {
+    Rig rig = new Rig(1, members, 0);
+    rig.run(500);
+    return rig;
+  }
+
+  /** Starts a node, or kills it and starts it again. */
+  SimHost start(String name) {
+    SimHost host = world.host(cluster.node(name));
+    hosts.put(name, host);
+    LogNode.start(host, cluster, SMALL);
+    return host;
+  }
+
+  void startEmpty(String name) {
+    host(name).kill();
+    world.disk(name).wipe();
+    start(name);
+  }
+
+  void startFrom(String name, SimDisk.Image image) {
+    host(name).kill();
+    world.disk(name).restore(image);
+    start(name);
+  }
+
+  void restartAll() {
+    cluster.nodes().forEach(node -> host(node.name()).powerLoss());
+    cluster.nodes().forEach(node -> start(node.name()));
+  }
+
+  SimHost host(String name) {
+    return Objects.requireNonNull(hosts.get(name));
+  }
+
+  QuorumClient client(String name, Role role) {
+    SimHost host = world.host(name, role);
+    hosts.put(name, host);
+    return new QuorumClient(host, cluster, SMALL);
+  }
+
+  QuorumClient admin() {
+    return client("admin", Role.ADMIN);
+  }
+
+  LogWriter writer(String name) {
+    return await(client(name, Role.TRANSACTOR).log().acquire(name, true));
+  }
+
+  List<Group.Member> members(String... names) {
+    return Stream.of(names).map(n -> new Group.Member(n, cluster.node(n).address())).toList();
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    return world.await(future);
+  }
+
+  /** Returns the code with which a future fails, or null if it succeeds. */
+  @Nullable ErrorCode failure(CompletableFuture<?> future) {
+    try {
+      await(future);
+      return null;
+    } catch (VarveException e) {
+      return e.code();
+    }
+  }
+
+  void run(long millis) {
+    world.runFor(Duration.ofMillis(millis));
+  }
+
+  long figure(String node, String name) {
+    return host(node).metrics().values().getOrDefault(name, 0.0).longValue();
+  }
+
+  boolean votes(String node) {
+    return figure(node, "log_voting") == 1;
+  }
+
+  /** Appends one transaction at a time, for each t in a range. */
+  void write(LogWriter writer, long fromT, long toT) {
+    for (long t = fromT; t <= toT; t++) {
+      await(writer.append(batch(t, "x")));
+    }
+  }
+
+  /** Returns the text of every transaction after t that a new peer can read. */
+  List<String> read(long afterT) {
+    TailClient tail = new TailClient(world.host("reader", Role.PEER), cluster);
+    List<String> texts = new ArrayList<>();
+    while (true) {
+      Batch batch = await(tail.read(afterT + texts.size(), 1000));
+      if (batch.frames().isEmpty()) {
+        return texts;
+      }
+      batch.frames().forEach(frame -> texts.add((String) frame.datoms().getFirst().v()));
+    }
+  }
+
+  static Frame frame(long t, long instantMicros, String text) {
+    return Frame.of(t, instantMicros, List.of(new Datom(1, 1, text, t, true)), Map.of(), 0);
+  }
+
+  static Batch batch(long t, String text) {
+    return new Batch(List.of(frame(t, t, text)), new Position(t, t, true));
+  }
+
+  static byte[] bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  static String text(RefReader.Ref ref) {
+    return ref.version() + ":" + new String(ref.bytes(), StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.varve.storage.tail;
+
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Role;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The storage nodes that keep the log tail and refs.
+ *
+ * @param generation rises with each change, and names one group for good
+ * @param next the members that are taking over, or nobody. Until they have, a quorum is a majority
+ *     of both lists
+ */
+public record Group(long generation, List<Member> members, List<Member> next) {
+  /** A storage node. Its name is its identity. */
+  public record Member(String name, Address address) {}
+
+  /** Returns the group that a database starts with. */
+  public static Group founding(Cluster cluster) {
+    List<Member> members =
+        cluster.nodes(Role.STORAGE).stream()
+            .filter(Cluster.Node::log)
+            .map(node -> new Member(node.name(), node.address()))
+            .toList();
+    if (members.isEmpty()) {
+      throw VarveException.invalid("no storage node of the cluster keeps the log");
+    }
+    return new Group(0, members, List.of());
+  }
+
+  public boolean isChanging() {
+    return !next.isEmpty();
+  }
+
+  /** Returns the members and those that are taking over, each once. */
+  public List<Member> everyone() {
+    return isChanging()
+        ? Stream.concat(members.stream(), next.stream()).distinct().toList()
+        : members;
+  }
+
+  public boolean includes(String name) {
+    return everyone().stream().anyMatch(member -> member.name().equals(name));
+  }
+
+  /** Tells whether the nodes whose names pass a test make a quorum. */
+  public boolean isQuorum(Predicate<String> nodes) {
+    return isMajority(members, nodes) && (!isChanging() || isMajority(next, nodes));
+  }
+
+  public static boolean isMajority(List<Member> members, Predicate<String> nodes) {
+    int count = 0;
+    for (Member member : members) {
+      count += nodes.test(member.name()) ? 1 : 0;
+    }
+    return count > members.size() / 2;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.varve.storage.tail;
+
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Role;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** The newest group that a client has heard of. Every reply names its sender's. Thread-safe. */
+public final class GroupView {
+  private final Cluster cluster;
+  private final AtomicReference<Group> group;
+
+  public GroupView(Cluster cluster) {
+    this.cluster = cluster;
+    this.group = new AtomicReference<>(Group.founding(cluster));
+  }
+
+  public Group group() {
+    return Objects.requireNonNull(group.get());
+  }
+
+  public void learn(Group heard) {
+    group.updateAndGet(known -> heard.generation() > known.generation() ? heard : known);
+  }
+
+  /** Returns where to reach a member. The cluster file has the last word, so nodes can move. */
+  public Address address(Group.Member member) {
+    for (Cluster.Node node : cluster.nodes()) {
+      if (node.name().equals(member.name())) {
+        return node.address();
+      }
+    }
+    return member.address();
+  }
+
+  /** Returns the cluster's other storage nodes, which may have joined unknown to this client. */
+  public List<Group.Member> outsiders() {
+    Group known = group();
+    return cluster.nodes(Role.STORAGE).stream()
+        .filter(node -> !known.includes(node.name()))
+        .map(node -> new Group.Member(node.name(), node.address()))
+        .toList();
+  }
+}

@@ -1,0 +1,118 @@
+package dev.varve.storage.tail;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Rpc;
+import dev.varve.storage.tail.Group.Member;
+import dev.varve.storage.tail.TailProtocol.Answer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks one member, and the others if it fails, is slow or has nothing. It ends at the first answer
+ * that suffices, and otherwise gives stragglers a little time.
+ */
+final class Search<Q, R extends Answer> {
+  private static final Duration HEDGE = Duration.ofMillis(50);
+  private static final Duration WAIT_FOR_MAJORITY = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final Host host;
+  private final GroupView view;
+  private final Rpc<Q, R> rpc;
+  private final Q request;
+  private final CompletableFuture<List<R>> result = new CompletableFuture<>();
+  private final Set<String> asked = new HashSet<>();
+  private final Map<String, R> answers = new LinkedHashMap<>();
+  private final List<String> failures = new ArrayList<>();
+
+  Search(Host host, GroupView view, Rpc<Q, R> rpc, Q request) {
+    this.host = host;
+    this.view = view;
+    this.rpc = rpc;
+    this.request = request;
+  }
+
+  /** Returns the answers, of which there is at least one. */
+  CompletableFuture<List<R>> run() {
+    List<Member> members = view.group().everyone();
+    ask(List.of(members.get(host.random().nextInt(members.size()))));
+    after(HEDGE, () -> ask(view.group().everyone()));
+    after(WAIT_FOR_MAJORITY, () -> ask(view.outsiders()));
+    return result;
+  }
+
+  private void ask(List<Member> members) {
+    List<Member> fresh;
+    synchronized (this) {
+      fresh = members.stream().filter(member -> asked.add(member.name())).toList();
+    }
+    for (Member member : fresh) {
+      host.network()
+          .call(view.address(member), rpc, request, TIMEOUT)
+          .whenComplete((answer, failure) -> heard(member, answer, failure));
+    }
+  }
+
+  private void heard(Member member, @Nullable R answer, @Nullable Throwable failure) {
+    if (answer != null) {
+      view.learn(answer.group());
+    }
+    boolean majority;
+    synchronized (this) {
+      if (answer != null) {
+        answers.put(member.name(), answer);
+      } else if (failure != null) {
+        failures.add(member.name() + ": " + VarveException.from(failure).getMessage());
+      }
+      majority = view.group().isQuorum(answers::containsKey);
+    }
+    if (answer != null && answer.suffices()) {
+      finish();
+    }
+    if (result.isDone()) {
+      return;
+    }
+    ask(view.group().everyone());
+    if (!majority && allAnswered()) {
+      ask(view.outsiders());
+    }
+    if (allAnswered()) {
+      finish();
+    } else if (answer != null) {
+      after(majority ? HEDGE : WAIT_FOR_MAJORITY, this::finish);
+    }
+  }
+
+  private synchronized boolean allAnswered() {
+    return answers.size() + failures.size() == asked.size();
+  }
+
+  private void finish() {
+    List<R> found;
+    String causes;
+    synchronized (this) {
+      found = List.copyOf(answers.values());
+      causes = String.join("; ", failures);
+    }
+    if (found.isEmpty()) {
+      result.completeExceptionally(
+          new VarveException(ErrorCode.UNAVAILABLE, "no log node answered (" + causes + ")"));
+    } else {
+      result.complete(found);
+    }
+  }
+
+  private void after(Duration delay, Runnable action) {
+    dev.varve.runtime.Timer timer = host.schedule(delay, action);
+    result.whenComplete((_, _) -> timer.cancel());
+  }
+}

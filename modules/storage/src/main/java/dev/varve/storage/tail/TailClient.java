@@ -1,0 +1,78 @@
+package dev.varve.storage.tail;
+
+import dev.varve.model.Batch;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.storage.LogTail;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.tail.TailProtocol.Frames;
+import dev.varve.storage.tail.TailProtocol.Peeked;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads the committed log tail and refs from whichever member has them. Thread-safe. */
+public final class TailClient implements LogTail, RefReader {
+  private final Host host;
+  private final GroupView view;
+
+  public TailClient(Host host, Cluster cluster) {
+    this(host, new GroupView(cluster));
+  }
+
+  public TailClient(Host host, GroupView view) {
+    this.host = host;
+    this.view = view;
+  }
+
+  @Override
+  public CompletableFuture<Batch> read(long afterT, int maxBytes) {
+    return new Search<>(host, view, TailProtocol.READ, new TailProtocol.Read(afterT, maxBytes))
+        .run()
+        .thenApply(answers -> best(afterT, answers));
+  }
+
+  private static Batch best(long afterT, List<Frames> answers) {
+    Position furthest = Position.start(false);
+    boolean trimmed = false;
+    for (Frames answer : answers) {
+      Batch batch = answer.batch();
+      if (batch == null) {
+        trimmed = true;
+      } else if (answer.suffices()) {
+        return batch;
+      } else {
+        furthest = furthest.max(batch.end());
+      }
+    }
+    if (trimmed) {
+      throw new VarveException(
+          ErrorCode.GONE, "transaction " + (afterT + 1) + " has been trimmed from the log tail");
+    }
+    return Batch.watermark(furthest);
+  }
+
+  @Override
+  public CompletableFuture<Ref> peek(String name) {
+    return new Search<>(host, view, TailProtocol.PEEK, new TailProtocol.Peek(name))
+        .run()
+        .thenApply(answers -> newest(name, answers));
+  }
+
+  private static Ref newest(String name, List<Peeked> answers) {
+    Ref newest = null;
+    for (Peeked answer : answers) {
+      Ref ref = answer.ref();
+      if (ref != null && (newest == null || ref.version() > newest.version())) {
+        newest = ref;
+      }
+    }
+    if (newest == null) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "the log nodes are catching up, and none has the ref " + name);
+    }
+    return newest;
+  }
+}

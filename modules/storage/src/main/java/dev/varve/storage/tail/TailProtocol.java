@@ -1,0 +1,49 @@
+package dev.varve.storage.tail;
+
+import dev.varve.model.Batch;
+import dev.varve.runtime.Rpc;
+import dev.varve.storage.RefReader;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that read committed data from one member of the group. */
+public final class TailProtocol {
+  public static final Rpc<Read, Frames> READ = Rpc.open("log.read", Read.class, Frames.class);
+  public static final Rpc<Peek, Peeked> PEEK = Rpc.open("ref.peek", Peek.class, Peeked.class);
+
+  private TailProtocol() {}
+
+  /** What one member has. */
+  public interface Answer {
+    Group group();
+
+    /** Tells whether there is no point in asking another member. */
+    boolean suffices();
+  }
+
+  /** See {@link LogTail#read}. */
+  public record Read(long afterT, int maxBytes) {}
+
+  /**
+   * Committed transactions, or a watermark at the member's committed position.
+   *
+   * @param batch null if the next transaction has been trimmed
+   */
+  public record Frames(Group group, @Nullable Batch batch) implements Answer {
+    @Override
+    public boolean suffices() {
+      return batch != null && !batch.frames().isEmpty();
+    }
+  }
+
+  /** See {@link RefReader#peek}. */
+  public record Peek(String name) {}
+
+  /**
+   * A committed value.
+   *
+   * @param ref null if the member has none, and is catching up, so that it cannot call it absent
+   * @param suffices whether the member is in touch with a quorum and knows of nothing newer
+   */
+  public record Peeked(Group group, RefReader.@Nullable Ref ref, boolean suffices)
+      implements Answer {}
+}
