@@ -1,0 +1,56 @@
+package dev.varve.transactor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.TxResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class BackPressureTest {
+  private static final String LARGE = "{:claim/text \"" + "x".repeat(20_000) + "\"}";
+
+  @Test
+  void aFullQueueRefusesNewKeysButNotThoseInFlightOrSaved() {
+    Rig rig = new Rig(1, false, TransactorConfig.defaults().withMemory(30_000, 100 << 20));
+    rig.a.commit("saved", LARGE);
+    rig.a.link.answers.hold();
+    List<CompletableFuture<TxResult>> replies = new ArrayList<>();
+    for (String key : List.of("first", "second", "first", "saved")) {
+      replies.add(rig.a.send(key, LARGE));
+      rig.run(5);
+    }
+    assertThat(rig.a.figure("transactor_queued_bytes")).isLessThan(30_000);
+    rig.a.link.answers.release();
+    assertThat(replies.stream().map(rig::outcome))
+        .containsExactly("t=3", "overloaded", "t=3", "t=2");
+    assertThat(rig.outcome(rig.a.send("second", LARGE))).isEqualTo("t=4");
+  }
+
+  @Test
+  void withoutAnIndexerWritesSlowThenStopAndWithOneTheyResume() {
+    long limit = 4 << 20;
+    Rig rig = new Rig(1, false, TransactorConfig.defaults().withMemory(1 << 20, limit));
+    List<Long> waitsMs = new ArrayList<>();
+    String outcome;
+    do {
+      Duration sent = rig.world.elapsed();
+      outcome = rig.outcome(rig.a.send("k" + waitsMs.size(), LARGE));
+      waitsMs.add(rig.world.elapsed().minus(sent).toMillis());
+    } while (outcome.startsWith("t="));
+    assertThat(outcome).isEqualTo("overloaded");
+    int count = waitsMs.size();
+    assertThat(waitsMs.get(count / 8)).isLessThan(10);
+    assertThat(waitsMs.get(count * 3 / 4)).isBetween(50L, 500L);
+    assertThat(waitsMs.get(count - 2)).isBetween(900L, 1100L);
+    assertThat(rig.a.figure("db_novelty_bytes")).isLessThan(limit + 100_000);
+    assertThat(rig.outcome(rig.a.send("k0", LARGE))).isEqualTo("t=2");
+
+    rig.startIndexer();
+    rig.world.runUntil(() -> rig.a.figure("unindexed_facts") == 0);
+    rig.run(100);
+    assertThat(rig.outcome(rig.a.send("again", LARGE))).isEqualTo("t=" + (count + 1));
+  }
+}

@@ -1,0 +1,159 @@
+package dev.varve.transactor;
+
+import dev.varve.index.root.Catalog;
+import dev.varve.index.root.StoredReader;
+import dev.varve.index.run.RunConfig;
+import dev.varve.indexer.Indexer;
+import dev.varve.indexer.IndexerConfig;
+import dev.varve.memstore.MemoryLog;
+import dev.varve.memstore.MemoryRefs;
+import dev.varve.memstore.MemorySegments;
+import dev.varve.model.ConflictException;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Datom;
+import dev.varve.model.Position;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimWorld;
+import dev.varve.tx.TxProtocol;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Two transactors, a and b, over storage in memory. It starts with a writing and a schema at t = 1.
+ */
+final class Rig {
+  static final String SCHEMA =
+      """
+      {:db/ident :claim/number :db/valueType :string :db/cardinality :one :db/unique :identity}
+      {:db/ident :claim/count :db/valueType :long :db/cardinality :one}
+      {:db/ident :claim/text :db/valueType :string :db/cardinality :one}
+      {:db/ident :claim/notes :db/valueType :ref :db/cardinality :many :db/isComponent true}
+      """;
+
+  /** One life of one transactor. */
+  final class Node {
+    final SimHost host;
+    final DistantLog link;
+    final Transactor transactor;
+    private final Address address;
+
+    Node(String name) {
+      address = cluster.node(name).address();
+      host = world.host(cluster.node(name));
+      link = new DistantLog(host, peer, log);
+      StoredReader stored = new StoredReader(host, log, refs, segments, RunConfig.defaults());
+      transactor = Transactor.start(host, cluster, link, stored, config);
+    }
+
+    CompletableFuture<TxResult> send(String key, String operations) {
+      return send(peer, key, operations, null);
+    }
+
+    CompletableFuture<TxResult> send(Host from, String key, String operations, String onBehalfOf) {
+      TxRequest request = TxRequest.of(Edn.parseAll(operations)).withKey(key);
+      TxProtocol.Submit submit = new TxProtocol.Submit(request, onBehalfOf);
+      return from.network().call(address, TxProtocol.TRANSACT, submit, Duration.ofSeconds(20));
+    }
+
+    TxResult commit(String key, String operations) {
+      return world.await(send(key, operations));
+    }
+
+    <R> CompletableFuture<R> ask(Rpc<Unit, R> rpc) {
+      return admin.network().call(address, rpc, Unit.UNIT, Duration.ofSeconds(20));
+    }
+
+    long figure(String name) {
+      return host.metrics().values().get(name).longValue();
+    }
+
+    void awaitWriting() {
+      world.runUntil(transactor::active, Duration.ofSeconds(10));
+    }
+  }
+
+  final SimWorld world;
+  final MemoryLog log = new MemoryLog();
+  final SimHost peer;
+  final Node a;
+  final Node b;
+  private final MemoryRefs refs = new MemoryRefs();
+  private final MemorySegments segments = new MemorySegments();
+  private final Cluster cluster = new Cluster(new UUID(0, 1), List.of(node("a"), node("b")));
+  private final TransactorConfig config;
+  private final SimHost admin;
+
+  Rig() {
+    this(1, false, TransactorConfig.defaults());
+  }
+
+  Rig(long seed, boolean importing, TransactorConfig config) {
+    this.config = config;
+    world = new SimWorld(seed);
+    peer = world.host("peer-1", Role.PEER);
+    admin = world.host("admin", Role.ADMIN);
+    a = new Node("a");
+    run(150);
+    world.await(Catalog.create(refs, new DatabaseInfo(cluster.database(), null), importing));
+    a.awaitWriting();
+    b = new Node("b");
+    a.commit("schema", SCHEMA);
+  }
+
+  Node restart(String name) {
+    return new Node(name);
+  }
+
+  void startIndexer() {
+    Host host = world.host("indexer", Role.INDEXER);
+    Indexer.start(host, log, refs, segments, IndexerConfig.defaults().withFlushAfterFacts(50));
+  }
+
+  void run(long millis) {
+    world.runFor(Duration.ofMillis(millis));
+  }
+
+  /** Lets b in, as storage does when a has been silent. */
+  void failOver() {
+    log.expireLease();
+    b.awaitWriting();
+  }
+
+  /** Waits, and returns "t=" and the number, a conflict's reason or an error's code. */
+  String outcome(CompletableFuture<?> call) {
+    try {
+      Object reply = world.await(call);
+      return "t=" + (reply instanceof Position position ? position.t() : ((TxResult) reply).t());
+    } catch (ConflictException e) {
+      return e.detail().reason().label();
+    } catch (VarveException e) {
+      return e.code().label();
+    }
+  }
+
+  /** Returns the values that the log asserts of a built-in attribute. */
+  List<Object> logged(int a) {
+    return log.frames().stream()
+        .flatMap(frame -> frame.datoms().stream())
+        .filter(datom -> datom.a() == a && datom.added())
+        .map(Datom::v)
+        .toList();
+  }
+
+  private static Cluster.Node node(String name) {
+    return new Cluster.Node(
+        name, Role.TRANSACTOR, new Address(name, 1), new Address(name, 2), false, false);
+  }
+}
