@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +93,18 @@ public final class ClaimsSchema {
   /** Pulls a claim with all its components, and the name of everyone that they refer to. */
   public static final List<Object> WHOLE_CLAIM = wholeClaim();
 
+  private static final Set<Object> REFS =
+      definitions().stream()
+          .map(definition -> (Map<?, ?>) definition)
+          .filter(definition -> "ref".equals(definition.get("db/valueType")))
+          .<Object>map(definition -> Objects.requireNonNull(definition.get("db/ident")))
+          .collect(Collectors.toUnmodifiableSet());
+
   private ClaimsSchema() {}
+
+  public static boolean isRef(String attribute) {
+    return REFS.contains(attribute);
+  }
 
   /** Returns the attribute that tells a claim's components apart, or null if this holds none. */
   public static @Nullable String keyUnder(String link) {

@@ -3,8 +3,9 @@ package dev.varve.oracle.load;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fact that a claim's history must show. Entity ids are the database's choice, so a row has none.
+ * A fact that a claim's history must show.
  *
- * @param value null for a ref
+ * @param owner the number of the claim or the key of the component, since ids are the database's
+ * @param value a component's key if it is a link, and null if it is any other ref
  */
-public record Row(String attribute, @Nullable Object value, boolean added) {}
+public record Row(Object owner, String attribute, @Nullable Object value, boolean added) {}

@@ -72,18 +72,19 @@ public final class Stories {
   public List<List<Row>> history(Claim claim, int version) {
     Author author = author(claim);
     Map<Object, Map<String, Object>> held = new HashMap<>();
+    String number = claim.number();
     List<List<Row>> history = new ArrayList<>(version);
     for (int v = 1; v <= version; v++) {
       Step step = author.step(v);
       List<Row> rows = new ArrayList<>();
-      set(held.computeIfAbsent(claim, _ -> new HashMap<>()), step.values(), rows);
+      set(held, number, step.values(), rows);
       for (Child child : step.created()) {
-        rows.add(new Row(child.part().link(), null, true));
-        rows.add(new Row(child.part().key(), child.key(), true));
+        rows.add(new Row(number, child.part().link(), child.key(), true));
+        rows.add(new Row(child.key(), child.part().key(), child.key(), true));
       }
       for (List<Child> children : List.of(step.created(), step.revised())) {
         for (Child child : children) {
-          set(held.computeIfAbsent(child.key(), _ -> new HashMap<>()), child.values(), rows);
+          set(held, child.key(), child.values(), rows);
         }
       }
       history.add(rows);
@@ -126,14 +127,19 @@ public final class Stories {
             }));
   }
 
-  private static void set(Map<String, Object> held, Map<String, Object> values, List<Row> rows) {
+  private static void set(
+      Map<Object, Map<String, Object>> held,
+      Object owner,
+      Map<String, Object> values,
+      List<Row> rows) {
+    Map<String, Object> owned = held.computeIfAbsent(owner, _ -> new HashMap<>());
     values.forEach((attribute, value) -> {
-      Object old = held.put(attribute, value);
+      Object old = owned.put(attribute, value);
       if (old != null) {
-        rows.add(new Row(attribute, old, false));
+        rows.add(new Row(owner, attribute, old, false));
       }
       for (Object one : value instanceof List<?> several ? several : List.of(value)) {
-        rows.add(new Row(attribute, one instanceof Person ? null : one, true));
+        rows.add(new Row(owner, attribute, one instanceof Person ? null : one, true));
       }
     });
   }

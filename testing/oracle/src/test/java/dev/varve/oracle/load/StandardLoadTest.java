@@ -83,7 +83,7 @@ class StandardLoadTest {
         facts.accept(rows.size());
         for (Row row : rows) {
           texts += row.value() instanceof String text && text.length() == 200 ? 1 : 0;
-          uuids += row.value() instanceof UUID ? 1 : 0;
+          uuids += row.value() instanceof UUID && !ClaimsSchema.isRef(row.attribute()) ? 1 : 0;
         }
       }
     }
