@@ -49,6 +49,8 @@ final class Balancer implements AutoCloseable {
   private final AtomicBoolean hurried = new AtomicBoolean();
   private final AtomicInteger misplaced = new AtomicInteger();
   private final LongAdder droppedCount;
+  private List<SegmentId> unconfirmed = List.of();
+  private long nextFullPassNs;
   private @Nullable Timer nextPass;
 
   Balancer(
@@ -79,6 +81,7 @@ final class Balancer implements AutoCloseable {
           config.keepersPoll(),
           () -> {
             hurried.set(false);
+            nextFullPassNs = host.nowNs();
             run();
           });
     }
@@ -104,13 +107,21 @@ final class Balancer implements AutoCloseable {
     }
   }
 
-  /** Returns whether everything is where it belongs. */
+  /**
+   * Returns whether everything is where it belongs. The quick passes between full ones look only at
+   * what was not, so a dead keeper costs the others little.
+   */
   private boolean pass(Keepers keepers, Keeper me) {
     shelf.damaged().forEach(mender::want);
-    List<SegmentId> held = new ArrayList<>(shelf.segments());
+    boolean full = unconfirmed.isEmpty() || host.nowNs() - nextFullPassNs >= 0;
+    if (full) {
+      nextFullPassNs = host.nowNs() + config.repairPause().toNanos();
+    }
+    List<SegmentId> held =
+        (full ? shelf.segments() : unconfirmed).stream().filter(shelf::has).toList();
     Map<Keeper, Map<SegmentId, Holding>> replies = offer(keepers, me, held);
     Set<SegmentId.Job> deleted = new LinkedHashSet<>();
-    int unconfirmed = 0;
+    List<SegmentId> waiting = new ArrayList<>();
     for (SegmentId id : held) {
       boolean mine = false;
       boolean confirmed = true;
@@ -123,19 +134,20 @@ final class Balancer implements AutoCloseable {
         }
       }
       if (!confirmed) {
-        unconfirmed++;
+        waiting.add(id);
       } else if (!mine && host.await(shelf.drop(id, keepers.version()))) {
         droppedCount.increment();
       }
     }
-    misplaced.set(unconfirmed);
+    unconfirmed = waiting;
+    misplaced.set(waiting.size());
     if (!deleted.isEmpty()) {
       host.await(shelf.delete(List.copyOf(deleted)));
     }
     if (me.draining() && shelf.segments().isEmpty()) {
       leave(keepers, me);
     }
-    return unconfirmed == 0 && !me.draining();
+    return waiting.isEmpty() && !me.draining();
   }
 
   /** Offers each segment to its owners, or to stand-ins for those long silent. */

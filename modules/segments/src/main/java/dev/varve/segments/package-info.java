@@ -1,4 +1,12 @@
-/** The node that stores, scrubs and repairs segments. */
+/**
+ * The node that stores, serves, scrubs and repairs segments.
+ *
+ * <p>{@code SegmentNode} answers the calls. {@code Shelf} owns the files and {@code BlockServer}
+ * reads them. In the background, {@code Scrubber} looks for damage, {@code Balancer} offers each
+ * segment to its owners, and {@code Mender} fetches what is offered or damaged. {@code KeeperAdmin}
+ * changes the list of keepers. Formats, placement and the client are in {@code
+ * dev.varve.storage.segment}.
+ */
 @NullMarked
 package dev.varve.segments;
 

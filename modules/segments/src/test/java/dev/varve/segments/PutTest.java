@@ -83,6 +83,27 @@ class PutTest {
   }
 
   @Test
+  void aFrozenKeeperDoesNotHoldUpTheRetryOfAnotherOnesRefusal() {
+    SegmentWorld w = new SegmentWorld(8, 3);
+    w.fill(1);
+    w.hosts.get("s0").pause();
+    w.world.disk("s1").failSyncs(1);
+    Duration start = w.world.elapsed();
+    w.put(2, 2);
+    assertThat(w.world.elapsed().minus(start)).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void putsSoonStopPilingUpForAFrozenKeeper() {
+    SegmentWorld w = new SegmentWorld(9, 3);
+    w.hosts.get("s0").pause();
+    w.put(1, 1);
+    w.world.runFor(Duration.ofSeconds(4));
+    w.put(2, 2);
+    assertThat(w.world.network().calls().get("segments.put")).isEqualTo(3 + 2);
+  }
+
+  @Test
   void aFullDiskIsNamedAndDeletionFreesIt() {
     SegmentWorld w = new SegmentWorld(5, 1);
     SegmentId old = w.fill(1).getFirst();

@@ -14,9 +14,10 @@ public interface SegmentReader {
   /**
    * Reads blocks, with one message to each node involved.
    *
-   * @return a reply for each request, in order. Fails with {@code GONE} if no node that should hold
-   *     a segment has it, {@code CORRUPT} if every copy is damaged, and {@code UNAVAILABLE} if no
-   *     copy could be reached for some seconds. A missing block is never an empty reply
+   * @return a reply for each request, in order. Fails with {@code GONE} if a segment's job was
+   *     deleted or no node at all has it, {@code CORRUPT} if every copy is damaged, and {@code
+   *     UNAVAILABLE} if no copy could be reached for some seconds. A missing block is never an
+   *     empty reply
    */
   CompletableFuture<List<BlockRequest.Reply>> read(List<BlockRequest> requests, Priority priority);
 }

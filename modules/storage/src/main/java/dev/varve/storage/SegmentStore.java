@@ -8,13 +8,18 @@ import java.util.concurrent.CompletableFuture;
 public interface SegmentStore extends SegmentReader {
   /**
    * Stores a segment of a few MB on all its nodes. Completes once two have synced it, or the only
-   * one. Repair makes up the rest. Storing the same blocks again is harmless.
+   * one. Repair makes up the rest. Storing the same blocks again is harmless. Fails with {@code
+   * UNAVAILABLE} if too few nodes take it, and may fail with {@code GONE} if its job has been
+   * deleted.
    *
    * @param blocks in key order, numbered from 0
    */
   CompletableFuture<Unit> put(SegmentId id, List<Block> blocks);
 
-  /** Tells whether every node that should hold these segments has a synced copy of each. */
+  /**
+   * Tells whether each of these segments has all its synced copies: three, or one on every node if
+   * there are fewer. Another node may stand in for one that is down.
+   */
   CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids);
 
   /** Returns the jobs that have a segment on any node that answers. */

@@ -12,12 +12,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,6 @@ final class Upload {
   private final SegmentId id;
   private final CompletableFuture<Unit> result = new CompletableFuture<>();
   private final long startNs;
-  private final Set<String> confirmed = new HashSet<>();
   private final Map<String, String> refusals = new TreeMap<>();
 
   Upload(Host host, Roster roster, SegmentClientConfig config, SegmentId id) {
@@ -54,11 +52,17 @@ final class Upload {
   /** One attempt under one keeper list. */
   private final class Round {
     private final int number;
+    private final long sentNs = host.nowNs();
     private final Keepers keepers = roster.keepers();
     private final SegmentProtocol.Put put;
     private final int needed = Math.min(CONFIRMATIONS, keepers.copies());
     private final Deque<Keeper> untried = new ArrayDeque<>();
-    private int pending;
+    private final List<Keeper> pending = new ArrayList<>();
+    private final CompletableFuture<Unit> allAnswered = new CompletableFuture<>();
+    private int confirmed;
+    private boolean refused;
+    private boolean slow;
+    private boolean abandoned;
 
     Round(int number, byte[] file) {
       this.number = number;
@@ -69,31 +73,64 @@ final class Upload {
       List<Keeper> takers = keepers.takers(id.shard()).toList();
       takers.forEach(roster::probe);
       List<Keeper> up = takers.stream().filter(keeper -> !roster.health(keeper).down()).toList();
-      List<Keeper> first = new ArrayList<>();
-      synchronized (Upload.this) {
-        confirmed.clear();
+      Timer timer = host.schedule(config.standInDelay(), () -> step(this::widen));
+      allAnswered.thenRun(timer::cancel);
+      step(() -> {
         // Megabytes are queued for a keeper that is down only if the put cannot do without it.
         Stream.concat(up.stream(), up.size() < needed ? takers.stream() : Stream.empty())
             .distinct()
             .sorted(Comparator.comparing(keeper -> refusals.containsKey(keeper.name())))
             .limit(2L * keepers.copies())
-            .forEach(keeper -> (first.size() < keepers.copies() ? first : untried).add(keeper));
-        pending = first.size();
-      }
-      Timer slow = host.schedule(config.standInDelay(), this::widen);
-      result.whenComplete((_, _) -> slow.cancel());
-      first.forEach(this::send);
+            .forEach(untried::add);
+        return keepers.copies();
+      });
     }
 
-    private void widen() {
-      List<Keeper> standIns = new ArrayList<>();
-      synchronized (Upload.this) {
-        while (pending > 0 && confirmed.size() + standIns.size() < needed && !untried.isEmpty()) {
-          standIns.add(untried.remove());
-        }
-        pending += standIns.size();
+    private int widen() {
+      slow = true;
+      pending.forEach(keeper -> roster.health(keeper).late(sentNs));
+      return needed - confirmed;
+    }
+
+    private int answered(Keeper keeper, @Nullable String refusal) {
+      pending.remove(keeper);
+      if (refusal == null) {
+        confirmed++;
+        refusals.remove(keeper.name());
+        return 0;
       }
-      standIns.forEach(this::send);
+      refused = true;
+      if (roster.keepers().version() != keepers.version()) {
+        return 0;
+      }
+      refusals.put(keeper.name(), refusal);
+      return 1;
+    }
+
+    /** Makes a change under the lock, and then sends to as many more keepers as it returns. */
+    private void step(IntSupplier change) {
+      List<Keeper> targets = new ArrayList<>();
+      List<Runnable> afterwards = new ArrayList<>();
+      synchronized (Upload.this) {
+        for (int more = change.getAsInt(); more > 0 && !untried.isEmpty(); more--) {
+          targets.add(untried.remove());
+        }
+        pending.addAll(targets);
+        if (pending.isEmpty()) {
+          afterwards.add(() -> allAnswered.complete(Unit.UNIT));
+        }
+        if (confirmed >= needed) {
+          afterwards.add(() -> result.complete(Unit.UNIT));
+        } else if (!abandoned && (pending.isEmpty() || (slow && refused))) {
+          // A keeper that refused may accept long before a slow one answers.
+          abandoned = true;
+          String trouble =
+              "%s needs %d synced copies and has %d: %s".formatted(id, needed, confirmed, refusals);
+          afterwards.add(() -> retry(trouble));
+        }
+      }
+      targets.forEach(this::send);
+      afterwards.forEach(Runnable::run);
     }
 
     private void send(Keeper keeper) {
@@ -105,59 +142,30 @@ final class Upload {
           .whenComplete((receipt, thrown) -> {
             if (thrown == null) {
               roster.learn(receipt.keepers());
-              answered(keeper, receipt.refusal());
+              step(() -> answered(keeper, receipt.refusal()));
               return;
             }
             VarveException failure = VarveException.from(thrown);
             switch (failure.code()) {
               case INVALID, FORBIDDEN, GONE -> result.completeExceptionally(failure);
-              default -> answered(keeper, failure.getMessage());
+              default -> step(() -> answered(keeper, failure.getMessage()));
             }
           });
     }
 
-    private void answered(Keeper keeper, @Nullable String refusal) {
-      boolean outdated = roster.keepers().version() != keepers.version();
-      Keeper standIn = null;
-      boolean enough;
-      boolean exhausted;
-      synchronized (Upload.this) {
-        if (refusal == null) {
-          confirmed.add(keeper.name());
-          refusals.remove(keeper.name());
-        } else if (!outdated) {
-          refusals.put(keeper.name(), refusal);
-          standIn = untried.poll();
-        }
-        pending -= standIn == null ? 1 : 0;
-        enough = confirmed.size() >= needed;
-        exhausted = pending == 0;
-      }
-      if (standIn != null) {
-        send(standIn);
-      }
-      if (enough) {
-        result.complete(Unit.UNIT);
-      } else if (exhausted && !result.isDone()) {
-        retry();
-      }
-    }
-
-    private void retry() {
-      if (host.nowNs() - startNs < config.putPatience().toNanos()) {
-        roster.refresh();
-        host.schedule(
-            roster.backoff(number + 2, MAX_BACKOFF),
-            () -> new Round(number + 1, put.file()).start());
+    private void retry(String trouble) {
+      if (host.nowNs() - startNs >= config.putPatience().toNanos()) {
+        result.completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, trouble));
         return;
       }
-      String message;
-      synchronized (Upload.this) {
-        message =
-            "%s needs %d synced copies and has %d: %s"
-                .formatted(id, needed, confirmed.size(), refusals);
-      }
-      result.completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, message));
+      roster.refresh();
+      host.schedule(
+          roster.backoff(number + 2, MAX_BACKOFF),
+          () -> {
+            if (!result.isDone()) {
+              new Round(number + 1, put.file()).start();
+            }
+          });
     }
   }
 }
