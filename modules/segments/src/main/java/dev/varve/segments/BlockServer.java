@@ -153,7 +153,9 @@ final class BlockServer implements AutoCloseable {
         answers[i] = serve(ranges.get(i));
         long endNs = host.nowNs();
         if (urgent) {
-          meanRangeNs.updateAndGet(mean -> mean + (endNs - startNs - mean) / 64);
+          // Capped, or one pause of a busy processor would pass for a slow disk.
+          long tookNs = Math.min(endNs - startNs, 3 * SLOW_RANGE_NS);
+          meanRangeNs.updateAndGet(mean -> mean + (tookNs - mean) / 64);
         }
         if (finished.incrementAndGet() == answers.length) {
           if (urgent) {
