@@ -1,0 +1,120 @@
+package dev.varve.peer;
+
+import dev.varve.api.Basis;
+import dev.varve.feed.Follower;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Instants;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Timer;
+import java.time.Instant;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Waits until a peer may answer at a basis, and refuses the bases that a restore has lost. */
+final class Bases {
+  private final Host host;
+  private final DatabaseInfo database;
+  private final Follower follower;
+  private final WriterClient writer;
+
+  Bases(Host host, DatabaseInfo database, Follower follower, WriterClient writer) {
+    this.host = host;
+    this.database = database;
+    this.follower = follower;
+    this.writer = writer;
+  }
+
+  /** Returns a view that has reached everything the basis asks for. It is not cut yet. */
+  Follower.View reach(Basis basis) {
+    checkIdentity(basis);
+    long t = Math.max(basis.minT(), basis.asOfT() == null ? 0 : basis.asOfT());
+    long micros = basis.asOfInstant() == null ? Position.NEVER : checkedMicros(basis.asOfInstant());
+    Follower.View view = follower.view();
+    if (!basis.sync() && view.position().t() >= t && view.position().settledMicros() >= micros) {
+      return view;
+    }
+    long startNs = host.nowNs();
+    Position synced =
+        basis.sync() ? host.await(writer.sync(basis.timeout())) : Position.start(false);
+    Position goal = synced.max(new Position(t, micros, false));
+    CompletableFuture<Position> reached = follower.when(position -> !goal.isAfter(position));
+    Timer timer =
+        host.schedule(
+            basis.timeout().minusNanos(host.nowNs() - startNs),
+            () -> reached.completeExceptionally(notReady(follower.position(), goal)));
+    try {
+      host.await(reached);
+    } finally {
+      timer.cancel();
+      reached.cancel(false);
+    }
+    return follower.view();
+  }
+
+  /** Converts a date that is asked about, unless it falls between a fork and its restore. */
+  long checkedMicros(Instant instant) {
+    long micros = Instants.toMicros(instant);
+    DatabaseInfo.Fork fork = database.fork();
+    if (fork != null && micros > fork.settledMicros() && micros <= fork.restoredMicros()) {
+      throw new VarveException(
+          ErrorCode.LOST_HISTORY,
+          Instants.format(instant)
+              + " is lost: this database was restored at "
+              + format(fork.restoredMicros())
+              + " from a backup that ends at transaction "
+              + fork.t());
+    }
+    return micros;
+  }
+
+  static VarveException notReady(Position held, Position goal) {
+    if (goal.t() > held.t()) {
+      return new VarveException(
+          ErrorCode.NOT_READY,
+          "transaction " + goal.t() + " has not been reached: this peer is at " + held.t());
+    }
+    String settled =
+        held.settledMicros() == Position.NEVER
+            ? "no date is settled"
+            : "dates are settled up to " + format(held.settledMicros());
+    return new VarveException(
+        ErrorCode.NOT_READY,
+        format(goal.settledMicros())
+            + " is not settled yet: "
+            + settled
+            + (held.live() ? "" : " while the database is importing"));
+  }
+
+  private void checkIdentity(Basis basis) {
+    UUID given = basis.database();
+    if (given == null || given.equals(database.id())) {
+      return;
+    }
+    DatabaseInfo.Fork fork = database.fork();
+    if (fork == null || !given.equals(fork.parent())) {
+      throw VarveException.invalid(
+          "the request is for database " + given + ", and this is " + database.id());
+    }
+    boolean byNumber = basis.asOfT() != null && basis.asOfT() <= fork.t();
+    boolean byDate =
+        basis.asOfInstant() != null
+            && Instants.toMicros(basis.asOfInstant()) <= fork.settledMicros();
+    if (basis.minT() > fork.t() || !(byNumber || byDate)) {
+      throw new VarveException(
+          ErrorCode.LOST_HISTORY,
+          "database "
+              + given
+              + " was restored as "
+              + database.id()
+              + ", which shares its history only up to transaction "
+              + fork.t());
+    }
+  }
+
+  private static String format(long micros) {
+    return Instants.format(Instants.ofMicros(micros));
+  }
+}

@@ -1,0 +1,96 @@
+package dev.varve.peer;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Change;
+import dev.varve.api.HistoryRequest;
+import dev.varve.api.Provenance;
+import dev.varve.db.Changes;
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Histories and diffs as rows that say who made each change. */
+final class Histories {
+  /** A cursor is the basis, then the transaction at which to go on, then the rows of it to skip. */
+  private static final Pattern CURSOR = Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,9})");
+
+  private Histories() {}
+
+  static HistoryRequest.Page page(Db newest, Bases bases, HistoryRequest request) {
+    Db db = newest;
+    Changes.Start start = Changes.Start.at(request.fromT());
+    if (request.cursor() != null) {
+      Matcher cursor = CURSOR.matcher(request.cursor());
+      if (!cursor.matches()) {
+        throw VarveException.invalid(
+            Coercion.describe(request.cursor()) + " is not a cursor of a history");
+      }
+      long t = Long.parseLong(cursor.group(1));
+      db = (t <= db.t() ? db : bases.reach(Basis.NEWEST.atLeast(t)).db()).asOf(t);
+      start = new Changes.Start(Long.parseLong(cursor.group(2)), Integer.parseInt(cursor.group(3)));
+    }
+    Attribute only = request.attribute() == null ? null : db.attribute(request.attribute());
+    long e = subject(db, request.entity());
+    if (e == Ids.NONE || (request.attribute() != null && only == null)) {
+      return new HistoryRequest.Page(db.t(), List.of(), null);
+    }
+    Changes.Page page =
+        Changes.history(
+            db,
+            e,
+            only == null ? Scan.ANY : only.id(),
+            request.components(),
+            start,
+            request.limit());
+    Changes.Start next = page.next();
+    return new HistoryRequest.Page(
+        db.t(),
+        changes(db, page.datoms()),
+        next == null ? null : db.t() + "-" + next.t() + "-" + next.skipped());
+  }
+
+  static List<Change> diff(Db earlier, Db later, Object entity) {
+    return changes(later, Changes.diff(earlier, later, subject(later, entity)));
+  }
+
+  /** Resolves an entity. A lookup ref that finds nothing now stands for its value's last holder. */
+  private static long subject(Db db, Object entity) {
+    long e = db.resolve(entity);
+    if (e != Ids.NONE || !(entity instanceof List<?> ref)) {
+      return e;
+    }
+    Attribute attribute = db.attribute(Objects.requireNonNull(ref.getFirst()));
+    Object value =
+        attribute == null ? null : db.coerce(attribute, Objects.requireNonNull(ref.getLast()));
+    if (attribute == null || value == null) {
+      return Ids.NONE;
+    }
+    List<Datom> holders = new ArrayList<>();
+    db.history(Scan.value(attribute.id(), value), 0).forEachRemaining(holders::add);
+    return holders.stream().max(Changes.ORDER).map(Datom::e).orElse(Ids.NONE);
+  }
+
+  private static List<Change> changes(Db db, List<Datom> datoms) {
+    Map<Long, Provenance> provenances = new HashMap<>();
+    Changes.stamps(db, datoms.stream().map(Datom::t).toList())
+        .forEach((t, stamp) ->
+            provenances.put(
+                t, new Provenance(stamp.instant(), stamp.author(), stamp.user(), stamp.reason())));
+    return datoms.stream()
+        .map(datom ->
+            new Change(
+                Rows.fact(db.schema(), datom), Objects.requireNonNull(provenances.get(datom.t()))))
+        .toList();
+  }
+}

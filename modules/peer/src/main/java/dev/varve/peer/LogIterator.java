@@ -1,0 +1,79 @@
+package dev.varve.peer;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Transaction;
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+
+/** Streams a stretch of the log that the peer knows to be committed. */
+final class LogIterator implements Iterator<Transaction> {
+  private static final int FIRST_READ_BYTES = 16 << 10;
+  private static final int MAX_READ_BYTES = 1 << 20;
+  private static final Duration RETRY = Duration.ofMillis(10);
+
+  private final Host host;
+  private final StoredDatabase stored;
+  private final Schema schema;
+  private final long lastT;
+  private final Deque<Frame> fetched = new ArrayDeque<>();
+  private long afterT;
+  private int readBytes = FIRST_READ_BYTES;
+
+  /** Takes a schema that is as new as {@code lastT}. */
+  LogIterator(Host host, StoredDatabase stored, Schema schema, long afterT, long lastT) {
+    this.host = host;
+    this.stored = stored;
+    this.schema = schema;
+    this.afterT = afterT;
+    this.lastT = lastT;
+  }
+
+  @Override
+  public boolean hasNext() {
+    return afterT < lastT;
+  }
+
+  @Override
+  public Transaction next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    if (fetched.isEmpty()) {
+      fetch();
+    }
+    Frame frame = fetched.removeFirst();
+    afterT = frame.t();
+    Schema then = schema.asOf(frame.t());
+    List<Datom> datoms = frame.datoms();
+    return new Transaction(
+        frame.t(),
+        Rows.provenance(
+            datoms.stream().filter(datom -> datom.e() == Ids.transaction(frame.t())).toList()),
+        datoms.stream().map(datom -> Rows.fact(then, datom)).toList());
+  }
+
+  /** The feed can be ahead of what storage knows to be committed, for a moment. */
+  private void fetch() {
+    long deadlineNs = host.nowNs() + Basis.DEFAULT_TIMEOUT.toNanos();
+    while (!fetched.addAll(host.await(stored.log(afterT, readBytes)).frames())) {
+      if (host.nowNs() - deadlineNs > 0) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE, "no storage node that answers has transaction " + (afterT + 1));
+      }
+      host.await(host.delay(RETRY));
+    }
+    readBytes = Math.min(MAX_READ_BYTES, readBytes * 4);
+  }
+}

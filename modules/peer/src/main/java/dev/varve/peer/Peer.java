@@ -1,0 +1,224 @@
+package dev.varve.peer;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.api.PeerStatus;
+import dev.varve.api.Subscription;
+import dev.varve.api.Transaction;
+import dev.varve.db.Db;
+import dev.varve.db.LiveDb;
+import dev.varve.db.TieredDb;
+import dev.varve.feed.FeedWriter;
+import dev.varve.feed.Follower;
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.index.root.StoredReader;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Position;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Timer;
+import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.tail.TailClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Connection} on a host of the caller's. Applications use {@link Varve} instead. */
+public final class Peer implements Connection {
+  private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+  private static final Duration CONNECT_RETRY = Duration.ofMillis(100);
+
+  /** How long an acknowledgment waits for its own transaction to come down the feed. */
+  private static final Duration OWN_WRITE_PATIENCE = Duration.ofSeconds(1);
+
+  /** How long a new peer spends catching up before it reads at whatever basis it has. */
+  private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(3);
+
+  private final Host host;
+  private final DatabaseInfo info;
+  private final TailClient tail;
+  private final StoredDatabase stored;
+  private final LiveDb live;
+  private final Follower follower;
+  private final WriterClient writer;
+  private final Bases bases;
+  private final PeerDatabase.Shared shared;
+  private final Runnable onClose;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  private Peer(Host host, Cluster cluster, PeerConfig config, Runnable onClose) {
+    this.host = host;
+    this.onClose = onClose;
+    this.tail = new TailClient(host, cluster);
+    this.stored =
+        new StoredReader(host, tail, tail, new SegmentClient(host, cluster, tail), config.runs());
+    StoredDatabase.Opened root = openRoot(config.connectTimeout());
+    this.info = root.root().database();
+    this.live =
+        new TieredDb(
+            host,
+            root.runs(),
+            () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
+            config.db());
+    this.follower = Follower.start(host, cluster, stored, root, live, config.feed());
+    this.writer = new WriterClient(host, cluster);
+    this.bases = new Bases(host, info, follower, writer);
+    this.shared = new PeerDatabase.Shared(host, bases, new Patterns());
+  }
+
+  /** Starts a peer, and blocks until it can read. Closing it leaves the host running. */
+  public static Peer start(Host host, Cluster cluster, PeerConfig config) {
+    return start(host, cluster, config, () -> {});
+  }
+
+  /** As {@link #start(Host, Cluster, PeerConfig)}, with something more to do when it closes. */
+  public static Peer start(Host host, Cluster cluster, PeerConfig config, Runnable onClose) {
+    Peer peer = new Peer(host, cluster, config, onClose);
+    host.metrics()
+        .gauge(
+            "t",
+            "The last transaction that this node holds",
+            () -> (double) peer.follower.position().t());
+    host.metrics()
+        .gauge("indexed_t", "Where this node's runs end", () -> (double) peer.live.indexedT());
+    host.metrics()
+        .gauge(
+            "unindexed_facts",
+            "Facts after this node's runs",
+            () -> (double) peer.live.noveltyDatoms());
+    peer.catchUp();
+    return peer;
+  }
+
+  @Override
+  public DatabaseInfo info() {
+    return info;
+  }
+
+  @Override
+  public Database db() {
+    requireOpen();
+    return PeerDatabase.of(shared, follower.view());
+  }
+
+  @Override
+  public Database db(Basis basis) {
+    requireOpen();
+    Database reached = PeerDatabase.of(shared, bases.reach(basis));
+    if (basis.asOfT() != null) {
+      return reached.asOf(basis.asOfT());
+    }
+    return basis.asOfInstant() == null ? reached : reached.asOf(basis.asOfInstant());
+  }
+
+  @Override
+  public CompletableFuture<TxResult> transactAsync(
+      TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
+    requireOpen();
+    return writer
+        .transact(request, onBehalfOf, timeout)
+        .thenCompose(saved -> {
+          CompletableFuture<Position> visible =
+              follower.when(position -> position.t() >= saved.t());
+          if (!visible.isDone()) {
+            Timer timer =
+                host.schedule(OWN_WRITE_PATIENCE, () -> visible.complete(follower.position()));
+            visible.thenRun(timer::cancel);
+          }
+          return visible.thenApply(_ -> saved);
+        });
+  }
+
+  @Override
+  public TxResult transact(TxRequest request) {
+    return host.await(transactAsync(request));
+  }
+
+  @Override
+  public TxResult transact(String edn) {
+    if (!(Edn.parse(edn) instanceof List<?> data)) {
+      throw VarveException.invalid("a transaction is a vector of operations");
+    }
+    return transact(data);
+  }
+
+  @Override
+  public Iterable<Transaction> log(long fromT, long toT) {
+    requireOpen();
+    Db newest = follower.view().db();
+    return () ->
+        new LogIterator(
+            host, stored, newest.schema(), Math.max(fromT, 1) - 1, Math.min(toT, newest.t()));
+  }
+
+  @Override
+  public Subscription subscribe(long afterT, Consumer<Transaction> listener) {
+    requireOpen();
+    return new LogSubscription(host, this, follower, Math.max(afterT, 0), listener);
+  }
+
+  @Override
+  public PeerStatus status() {
+    FeedWriter heard = follower.writer();
+    return new PeerStatus(
+        follower.position(),
+        live.indexedT(),
+        live.noveltyDatoms(),
+        heard == null ? null : heard.name());
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      follower.close();
+      onClose.run();
+    }
+  }
+
+  /** Waits a while to reach the end of the log, so that a first read does not start at the root. */
+  private void catchUp() {
+    CompletableFuture<Position> reached =
+        tail.read(Ids.FIRST_TRANSACTION, 1)
+            .thenCompose(end -> follower.when(position -> position.t() >= end.end().t()));
+    host.await(
+        CompletableFuture.anyOf(
+            reached.exceptionally(_ -> follower.position()), host.delay(CATCH_UP_PATIENCE)));
+  }
+
+  private void requireOpen() {
+    if (closed.get()) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "the connection has been closed");
+    }
+  }
+
+  private StoredDatabase.Opened openRoot(Duration timeout) {
+    long startNs = host.nowNs();
+    while (true) {
+      try {
+        return host.await(stored.newest());
+      } catch (VarveException e) {
+        if (Duration.ofNanos(host.nowNs() - startNs).compareTo(timeout) > 0) {
+          throw new VarveException(
+              ErrorCode.UNAVAILABLE,
+              "could not open the database within " + timeout.toSeconds() + " s: " + e.getMessage(),
+              e);
+        }
+        LOG.debug("Cannot open the database yet: {}", e.getMessage());
+        host.await(
+            host.delay(CONNECT_RETRY.plusMillis(host.random().nextLong(CONNECT_RETRY.toMillis()))));
+      }
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package dev.varve.peer;
+
+import dev.varve.api.Change;
+import dev.varve.api.Database;
+import dev.varve.api.Entity;
+import dev.varve.api.Fact;
+import dev.varve.api.HistoryRequest;
+import dev.varve.db.Db;
+import dev.varve.db.Pull;
+import dev.varve.db.PullPattern;
+import dev.varve.feed.Follower;
+import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Keyword;
+import dev.varve.model.Position;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Database} over the engine's {@link Db}.
+ *
+ * <p>A value as of a date learns its t in the background, so that a cold read looks up its date and
+ * its claim number in the same round trip.
+ */
+final class PeerDatabase implements Database {
+  /** What all of one peer's values have in common. */
+  record Shared(Host host, Bases bases, Patterns patterns) {}
+
+  private static final long NOT_SINCE = -1;
+
+  private final Shared shared;
+
+  /** The value that this one was cut from, with the dates that were settled then. */
+  private final Follower.View origin;
+
+  private final CompletableFuture<Db> cut;
+  private final long sinceT;
+  private final boolean history;
+
+  private PeerDatabase(
+      Shared shared,
+      Follower.View origin,
+      CompletableFuture<Db> cut,
+      long sinceT,
+      boolean history) {
+    this.shared = shared;
+    this.origin = origin;
+    this.cut = cut;
+    this.sinceT = sinceT;
+    this.history = history;
+  }
+
+  static PeerDatabase of(Shared shared, Follower.View view) {
+    return new PeerDatabase(
+        shared, view, CompletableFuture.completedFuture(view.db()), NOT_SINCE, false);
+  }
+
+  @Override
+  public long t() {
+    return db().t();
+  }
+
+  @Override
+  public Schema schema() {
+    return db().schema();
+  }
+
+  @Override
+  public Database asOf(long t) {
+    return new PeerDatabase(
+        shared, origin, CompletableFuture.completedFuture(db().asOf(t)), sinceT, history);
+  }
+
+  @Override
+  public Database asOf(Instant instant) {
+    long micros = shared.bases().checkedMicros(instant);
+    if (micros > origin.position().settledMicros()) {
+      throw Bases.notReady(origin.position(), new Position(0, micros, false));
+    }
+    Db db = db();
+    return new PeerDatabase(shared, origin, db.tAt(micros).thenApply(db::asOf), sinceT, history);
+  }
+
+  @Override
+  public Database history() {
+    return new PeerDatabase(shared, origin, cut, sinceT, true);
+  }
+
+  @Override
+  public Database since(long t) {
+    if (t < 0) {
+      throw VarveException.invalid("since cannot be negative");
+    }
+    return new PeerDatabase(shared, origin, cut, t, history);
+  }
+
+  @Override
+  public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
+    return pullMany(pattern, List.of(entity)).getFirst();
+  }
+
+  @Override
+  public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
+    PullPattern parsed = shared.patterns().parse(pattern);
+    if (entities.size() > 1 || !cut.isDone()) {
+      shared.host().await(origin.db().prefetch(lookups(entities)));
+    }
+    Db db = db();
+    long[] ids = new long[entities.size()];
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = db.resolve(Objects.requireNonNull(entities.get(i)));
+    }
+    return Pull.pullMany(present("pull"), parsed, ids);
+  }
+
+  @Override
+  public @Nullable Entity entity(Object entity) {
+    Db db = present("read an entity");
+    long e = db.resolve(entity);
+    return e == Ids.NONE || db.facts(e).isEmpty() ? null : new PeerEntity(db, e);
+  }
+
+  @Override
+  public Iterable<Fact> datoms(Index index, Object... components) {
+    return facts(Scans.of(db(), index, components));
+  }
+
+  @Override
+  public Iterable<Fact> indexRange(Object attribute, @Nullable Object start, @Nullable Object end) {
+    return facts(Scans.range(db(), attribute, start, end));
+  }
+
+  @Override
+  public HistoryRequest.Page history(HistoryRequest request) {
+    return Histories.page(
+        db(), shared.bases(), request.from(Math.max(request.fromT(), sinceT + 1)));
+  }
+
+  @Override
+  public List<Change> diff(Object entity, Database earlier) {
+    return Histories.diff(
+        earlier.t() > t() ? ((PeerDatabase) earlier).db() : db().asOf(earlier.t()), db(), entity);
+  }
+
+  @Override
+  public String toString() {
+    return "database as of " + t();
+  }
+
+  private Db db() {
+    return shared.host().await(cut);
+  }
+
+  /** Returns what holds, which a history view does not say. */
+  private Db present(String purpose) {
+    if (history) {
+      throw VarveException.invalid("a history view cannot " + purpose);
+    }
+    return visible();
+  }
+
+  private Db visible() {
+    return sinceT == NOT_SINCE ? db() : new SinceDb(db(), sinceT);
+  }
+
+  private Iterable<Fact> facts(Scans.@Nullable Narrowed narrowed) {
+    if (narrowed == null) {
+      return List.of();
+    }
+    Db db = visible();
+    return () -> {
+      Iterator<Datom> datoms =
+          history ? db.history(narrowed.scan(), NOT_SINCE) : db.scan(narrowed.scan());
+      return StreamSupport.stream(
+              Spliterators.spliteratorUnknownSize(datoms, Spliterator.ORDERED), false)
+          .filter(narrowed::admits)
+          .map(datom -> Rows.fact(db.schema(), datom))
+          .iterator();
+    };
+  }
+
+  /** Returns the scans behind the well-formed lookup refs. The others get their error later. */
+  private List<Scan> lookups(List<?> entities) {
+    List<Scan> scans = new ArrayList<>();
+    for (Object entity : entities) {
+      if (entity instanceof List<?> ref && ref.size() == 2 && ref.getFirst() != null) {
+        Attribute attribute = origin.db().attribute(ref.getFirst());
+        if (attribute != null
+            && attribute.isUnique()
+            && !attribute.isRef()
+            && attribute.type() != ValueType.TUPLE) {
+          scans.add(Scan.value(attribute.id(), Coercion.to(attribute.type(), ref.getLast())));
+        }
+      }
+    }
+    return scans;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.varve.peer;
+
+import dev.varve.api.Entity;
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
+import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link Entity} that reads its database value on each call. */
+record PeerEntity(Db db, long id) implements Entity {
+  @Override
+  public @Nullable Object get(Object attribute) {
+    Keyword name = (Keyword) Coercion.to(ValueType.KEYWORD, attribute);
+    if (name.text().equals("db/id")) {
+      return id;
+    }
+    boolean reverse = name.name().startsWith("_");
+    Attribute known =
+        db.attribute(reverse ? new Keyword(name.text().replaceFirst("(^|/)_", "$1")) : name);
+    if (known == null) {
+      return null;
+    }
+    List<Object> values = new ArrayList<>();
+    if (reverse) {
+      if (!known.isRef()) {
+        throw VarveException.invalid(
+            name + " follows " + known.ident() + " backwards, but that is not a ref");
+      }
+      db.scan(Scan.refsTo(id, known.id()))
+          .forEachRemaining(datom -> values.add(new PeerEntity(db, datom.e())));
+    } else {
+      db.facts(id, known.id())
+          .forEach(datom -> values.add(known.isRef() ? target((Long) datom.v()) : datom.v()));
+    }
+    boolean several = reverse ? !known.component() : known.many();
+    return values.isEmpty() ? null : several ? List.copyOf(values) : values.getFirst();
+  }
+
+  @Override
+  public List<Keyword> attributes() {
+    return db.facts(id).stream()
+        .map(datom -> db.schema().attributeOf(datom.a()).ident())
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PeerEntity that && id == that.id && db.t() == that.db.t();
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(id);
+  }
+
+  @Override
+  public String toString() {
+    return "entity " + id + " as of " + db.t();
+  }
+
+  private Object target(long e) {
+    Keyword ident = db.schema().ident(e);
+    return ident == null ? new PeerEntity(db, e) : ident;
+  }
+}

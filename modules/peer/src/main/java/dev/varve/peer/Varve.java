@@ -1,0 +1,46 @@
+package dev.varve.peer;
+
+import dev.varve.api.Connection;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.ClusterFile;
+import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.SystemHost;
+import java.nio.file.Path;
+
+/** Connects an application to a cluster. */
+public final class Varve {
+  private Varve() {}
+
+  /** Connects to the cluster that {@code varve up} or {@code varve init} made in a directory. */
+  public static Connection connect(Path clusterDirectory) {
+    return connect(
+        clusterDirectory.resolve("cluster.json"),
+        clusterDirectory.resolve("credentials").resolve("peer.pem"));
+  }
+
+  /**
+   * Connects with a cluster file and a peer's credentials, whose name becomes the author of writes.
+   */
+  public static Connection connect(Path clusterFile, Path credentials) {
+    return connect(clusterFile, credentials, PeerConfig.defaults());
+  }
+
+  /**
+   * Connects, and returns once this peer can read. That needs one storage node with the log and the
+   * segments' nodes, but no writer.
+   *
+   * @throws dev.varve.model.VarveException unavailable, if storage did not answer in time
+   */
+  public static Connection connect(Path clusterFile, Path credentials, PeerConfig config) {
+    Cluster cluster = ClusterFile.read(clusterFile);
+    Credentials own = Credentials.load(credentials);
+    Host host = SystemHost.start(own.holder().name(), cluster, null, null, own);
+    try {
+      return Peer.start(host, cluster, config, host::close);
+    } catch (RuntimeException e) {
+      host.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package dev.varve.peer;
+
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Timer;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.TxProtocol;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to whichever transactor is writing, across failovers. Thread-safe.
+ *
+ * <p>A request that is refused or goes unanswered starts a search for the writer, and is sent again
+ * with the same key. Once one attempt may have been saved, no later refusal is passed on as such:
+ * the first attempt could still arrive.
+ */
+public final class WriterClient {
+  private static final int MAX_PENDING = 20_000;
+  private static final Duration SUSPICION = Duration.ofMillis(150);
+  private static final Duration SEARCH_PACE = Duration.ofMillis(50);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration MIN_ATTEMPT = Duration.ofSeconds(1);
+
+  private final Host host;
+  private final List<Address> transactors;
+  private final AtomicInteger pending = new AtomicInteger();
+  private volatile Address writer;
+  private long nextSearchNs;
+
+  public WriterClient(Host host, Cluster cluster) {
+    this.host = host;
+    this.transactors = cluster.nodes(Role.TRANSACTOR).stream().map(Cluster.Node::address).toList();
+    if (transactors.isEmpty()) {
+      throw VarveException.invalid("the cluster lists no transactor");
+    }
+    this.writer = transactors.getFirst();
+    this.nextSearchNs = host.nowNs();
+  }
+
+  /** Commits a transaction, giving it a key if it has none. */
+  public CompletableFuture<TxResult> transact(
+      TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
+    String key = request.key() == null ? freshKey() : request.key();
+    return new Exchange<>(
+            TxProtocol.TRANSACT,
+            new TxProtocol.Submit(request.withKey(key), onBehalfOf),
+            key,
+            timeout)
+        .start();
+  }
+
+  /** Returns a position that covers everything acknowledged before this call. */
+  public CompletableFuture<Position> sync(Duration timeout) {
+    return new Exchange<>(TxProtocol.SYNC, Unit.UNIT, null, timeout).start();
+  }
+
+  /** Ends importing. Needs an operator's credentials. */
+  public CompletableFuture<Position> goLive(Duration timeout) {
+    return new Exchange<>(TxProtocol.GO_LIVE, Unit.UNIT, null, timeout).start();
+  }
+
+  /**
+   * Starts with the time, so that fresh keys sort together and compress. Uniqueness rests on
+   * chance.
+   */
+  private String freshKey() {
+    byte[] chance =
+        new ByteWriter(12)
+            .writeLong(host.random().nextLong())
+            .writeInt(host.random().nextInt())
+            .toArray();
+    return Long.toString(host.wallMicros() / 1000, 36)
+        + Base64.getUrlEncoder().encodeToString(chance);
+  }
+
+  /** Asks every other transactor to prove that it is writing, at a pace shared by all requests. */
+  private void search() {
+    synchronized (this) {
+      if (host.nowNs() - nextSearchNs < 0) {
+        return;
+      }
+      nextSearchNs = host.nowNs() + SEARCH_PACE.toNanos();
+    }
+    for (Address candidate : transactors) {
+      if (!candidate.equals(writer)) {
+        host.network()
+            .call(candidate, TxProtocol.SYNC, Unit.UNIT, PROBE_TIMEOUT)
+            .thenRun(() -> writer = candidate);
+      }
+    }
+  }
+
+  /** One request, from its first attempt to its answer. */
+  private final class Exchange<Q, R> {
+    private final Rpc<Q, R> rpc;
+    private final Q request;
+    private final @Nullable String key;
+    private final long deadlineNs;
+    private final CompletableFuture<R> answer = new CompletableFuture<>();
+    private final Set<Address> waitingOn = new HashSet<>();
+    private boolean uncertain;
+    private String lastFailure = "no transactor answered";
+    private @Nullable Timer timer;
+
+    /**
+     * Takes the key of a request that changes something, and null for one that is harmless to lose.
+     */
+    Exchange(Rpc<Q, R> rpc, Q request, @Nullable String key, Duration timeout) {
+      this.rpc = rpc;
+      this.request = request;
+      this.key = key;
+      this.deadlineNs =
+          host.nowNs() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 4);
+    }
+
+    CompletableFuture<R> start() {
+      answer.whenComplete((_, _) -> finished());
+      if (pending.incrementAndGet() > MAX_PENDING) {
+        answer.completeExceptionally(
+            new VarveException(
+                ErrorCode.OVERLOADED,
+                "this peer has " + MAX_PENDING + " requests waiting for the transactor"));
+      } else if (remainingNs() <= 0) {
+        answer.completeExceptionally(
+            new VarveException(
+                ErrorCode.UNAVAILABLE, "a timeout of 0 leaves no time to reach the transactor"));
+      } else {
+        checkAfter(SUSPICION);
+        attempt();
+      }
+      return answer;
+    }
+
+    private void attempt() {
+      Address target = writer;
+      synchronized (this) {
+        if (answer.isDone() || remainingNs() <= 0 || !waitingOn.add(target)) {
+          return;
+        }
+      }
+      Duration limit = Duration.ofNanos(Math.max(MIN_ATTEMPT.toNanos(), remainingNs() / 2));
+      try {
+        host.network()
+            .call(target, rpc, request, limit)
+            .whenComplete((reply, failure) -> {
+              if (failure == null) {
+                answer.complete(reply);
+              } else {
+                failed(target, VarveException.from(failure));
+              }
+            });
+      } catch (VarveException e) {
+        answer.completeExceptionally(e);
+      }
+    }
+
+    private void failed(Address target, VarveException failure) {
+      VarveException verdict;
+      synchronized (this) {
+        waitingOn.remove(target);
+        lastFailure = failure.getMessage();
+        verdict =
+            switch (failure.code()) {
+              case UNAVAILABLE -> null;
+              case UNKNOWN_OUTCOME, FENCED, TIMEOUT -> {
+                uncertain = true;
+                yield null;
+              }
+              case OVERLOADED -> mayBeSaved() ? null : failure;
+              case INTERNAL -> key == null ? failure : unknownOutcome();
+              default -> mayBeSaved() && !isKeyReused(failure) ? unknownOutcome() : failure;
+            };
+      }
+      if (verdict != null) {
+        answer.completeExceptionally(verdict);
+      } else {
+        search();
+        checkAfter(SEARCH_PACE.dividedBy(2));
+      }
+    }
+
+    private void check() {
+      if (remainingNs() <= 0) {
+        answer.completeExceptionally(outOfTime());
+        return;
+      }
+      checkAfter(SEARCH_PACE);
+      search();
+      attempt();
+    }
+
+    private synchronized void checkAfter(Duration delay) {
+      if (timer != null) {
+        timer.cancel();
+      }
+      if (!answer.isDone()) {
+        timer =
+            host.schedule(
+                Duration.ofNanos(Math.clamp(remainingNs(), 0, delay.toNanos())), this::check);
+      }
+    }
+
+    private synchronized void finished() {
+      pending.decrementAndGet();
+      if (timer != null) {
+        timer.cancel();
+      }
+    }
+
+    private synchronized VarveException outOfTime() {
+      return mayBeSaved()
+          ? unknownOutcome()
+          : new VarveException(ErrorCode.UNAVAILABLE, "no transactor is writing: " + lastFailure);
+    }
+
+    private boolean mayBeSaved() {
+      return key != null && (uncertain || !waitingOn.isEmpty());
+    }
+
+    private VarveException unknownOutcome() {
+      return new VarveException(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "the transaction may have been saved, so send it again with its key, \""
+              + key
+              + "\". Last heard: "
+              + lastFailure);
+    }
+
+    private long remainingNs() {
+      return deadlineNs - host.nowNs();
+    }
+  }
+
+  /** Another transaction holds the key for good, so no attempt of this one can ever commit. */
+  private static boolean isKeyReused(VarveException failure) {
+    return failure instanceof ConflictException conflict
+        && conflict.detail().reason() == ConflictException.Reason.KEY_REUSED;
+  }
+}
