@@ -1,0 +1,118 @@
+package dev.varve.node;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Connection;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.peer.Peer;
+import dev.varve.peer.PeerConfig;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.ClusterFile;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.LocalNetwork;
+import dev.varve.runtime.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole database inside one process, on one directory: the same storage node, transactor, indexer
+ * and peer as in a cluster, with no sockets. It keeps one copy of the data, synced before each
+ * acknowledgment.
+ */
+public final class Embedded {
+  private static final String CLUSTER_FILE = "embedded.json";
+  private static final String CREATED = "created";
+
+  private final LocalNetwork network = new LocalNetwork();
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+
+  private Embedded() {}
+
+  /**
+   * Opens the database in a directory, creating it if there is none. One process may have it open.
+   */
+  public static Connection open(Path directory) {
+    return open(directory, NodeConfig.defaults(), PeerConfig.defaults());
+  }
+
+  /** As {@link #open(Path)}, with other settings. */
+  public static Connection open(Path directory, NodeConfig nodes, PeerConfig peer) {
+    Embedded embedded = new Embedded();
+    try {
+      return embedded.start(directory, nodes, peer);
+    } catch (RuntimeException e) {
+      embedded.close();
+      throw e;
+    }
+  }
+
+  private Connection start(Path directory, NodeConfig config, PeerConfig peerConfig) {
+    if (Files.exists(directory.resolve("cluster.json"))) {
+      throw VarveException.invalid(
+          directory + " holds a cluster: start it with varve up, and use Varve.connect");
+    }
+    Host storage = host(node(Role.STORAGE), directory);
+    Cluster cluster = cluster(directory.resolve(CLUSTER_FILE));
+    run(storage, cluster, Role.STORAGE, config);
+    if (!Files.exists(directory.resolve(CREATED))) {
+      Nodes.create(host(node(Role.ADMIN), null), cluster, false);
+      try {
+        storage.disk().replace(CREATED, new byte[0]);
+      } catch (IOException e) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE, "cannot write to " + directory + ": " + e, e);
+      }
+    }
+    run(host(node(Role.TRANSACTOR), null), cluster, Role.TRANSACTOR, config);
+    run(host(node(Role.INDEXER), null), cluster, Role.INDEXER, config);
+    Connection connection =
+        Peer.start(host(node(Role.PEER), null), cluster, peerConfig, this::close);
+    connection.db(Basis.NEWEST.synced().within(peerConfig.connectTimeout()));
+    return connection;
+  }
+
+  private static Cluster cluster(Path file) {
+    if (!Files.exists(file)) {
+      ClusterFile.write(
+          file,
+          new Cluster(
+              UUID.randomUUID(),
+              Stream.of(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER).map(Embedded::node).toList()));
+    }
+    return ClusterFile.read(file);
+  }
+
+  private static Cluster.Node node(Role role) {
+    Address address = new Address(role.label(), 0);
+    return new Cluster.Node(
+        role == Role.PEER ? "embedded" : role.label(),
+        role,
+        address,
+        address,
+        role == Role.STORAGE,
+        role == Role.STORAGE);
+  }
+
+  private Host host(Cluster.Node node, @Nullable Path directory) {
+    Host host = network.host(node.name(), node.role(), node.address(), directory);
+    closers.push(host::close);
+    return host;
+  }
+
+  private void run(Host host, Cluster cluster, Role role, NodeConfig config) {
+    closers.push(Nodes.start(host, cluster, role, config)::close);
+  }
+
+  private void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+}

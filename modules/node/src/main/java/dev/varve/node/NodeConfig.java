@@ -1,0 +1,33 @@
+package dev.varve.node;
+
+import dev.varve.feed.FeedConfig;
+import dev.varve.index.run.RunConfig;
+import dev.varve.indexer.IndexerConfig;
+import dev.varve.quorum.LogConfig;
+import dev.varve.segments.SegmentConfig;
+import dev.varve.transactor.TransactorConfig;
+
+/** The settings of every role that is not a peer. */
+public record NodeConfig(
+    LogConfig log,
+    SegmentConfig segments,
+    TransactorConfig transactor,
+    IndexerConfig indexer,
+    RunConfig transactorRuns,
+    FeedConfig feed) {
+  public static NodeConfig defaults() {
+    return new NodeConfig(
+        LogConfig.defaults(),
+        SegmentConfig.defaults(),
+        TransactorConfig.defaults(),
+        IndexerConfig.defaults(),
+        RunConfig.forTransactor(),
+        FeedConfig.defaults());
+  }
+
+  /** Makes the indexer flush as soon as so many facts are unindexed. */
+  public NodeConfig withIndexAfter(long facts) {
+    return new NodeConfig(
+        log, segments, transactor, indexer.withFlushAfterFacts(facts), transactorRuns, feed);
+  }
+}

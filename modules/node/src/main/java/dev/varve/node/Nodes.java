@@ -1,0 +1,104 @@
+package dev.varve.node;
+
+import dev.varve.feed.Relay;
+import dev.varve.index.root.Catalog;
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.index.root.StoredReader;
+import dev.varve.index.run.RunConfig;
+import dev.varve.indexer.Indexer;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.LogNode;
+import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.segments.SegmentNode;
+import dev.varve.storage.Refs;
+import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.tail.TailClient;
+import dev.varve.transactor.Transactor;
+import java.time.Duration;
+
+/** Puts each role together from its parts. */
+public final class Nodes {
+  private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration CREATE_RETRY = Duration.ofMillis(50);
+
+  /** A running role. Closing it stops the role gracefully and leaves its host running. */
+  public interface Running extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  private Nodes() {}
+
+  /** Starts a storage node, transactor, indexer or relay, without waiting for other nodes. */
+  public static Running start(Host host, Cluster cluster, Role role, NodeConfig config) {
+    return switch (role) {
+      case STORAGE -> storage(host, cluster, config);
+      case TRANSACTOR -> {
+        QuorumClient quorum = new QuorumClient(host, cluster, config.log());
+        StoredDatabase stored = stored(host, cluster, config.transactorRuns());
+        yield Transactor.start(host, cluster, quorum.log(), stored, config.transactor())::close;
+      }
+      case INDEXER -> {
+        QuorumClient quorum = new QuorumClient(host, cluster, config.log());
+        yield Indexer.start(
+                host,
+                quorum.log(),
+                quorum.refs(),
+                new SegmentClient(host, cluster, quorum.refs()),
+                config.indexer())
+            ::close;
+      }
+      case RELAY ->
+          Relay.start(host, cluster, stored(host, cluster, RunConfig.defaults()), config.feed())
+              ::close;
+      case PEER, ADMIN ->
+          throw new IllegalArgumentException(
+              role.label() + " is not a role that runs as a node of its own");
+    };
+  }
+
+  /**
+   * Creates the database in storage, unless it is there already. Blocks until storage answers.
+   * Until this has been done the other nodes wait, so that lost disks never pass for an empty
+   * database.
+   */
+  public static void create(Host admin, Cluster cluster, boolean importing) {
+    Refs refs = new QuorumClient(admin, cluster, LogConfig.defaults()).refs();
+    long deadlineNs = admin.nowNs() + CREATE_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        admin.await(Catalog.create(refs, new DatabaseInfo(cluster.database(), null), importing));
+        return;
+      } catch (VarveException e) {
+        if (e.code() == ErrorCode.INVALID
+            || e.code() == ErrorCode.FORBIDDEN
+            || admin.nowNs() - deadlineNs > 0) {
+          throw e;
+        }
+        admin.await(admin.delay(CREATE_RETRY));
+      }
+    }
+  }
+
+  private static StoredDatabase stored(Host host, Cluster cluster, RunConfig config) {
+    TailClient tail = new TailClient(host, cluster);
+    return new StoredReader(host, tail, tail, new SegmentClient(host, cluster, tail), config);
+  }
+
+  private static Running storage(Host host, Cluster cluster, NodeConfig config) {
+    LogNode log = LogNode.start(host, cluster, config.log());
+    SegmentNode segments =
+        SegmentNode.start(
+            host, cluster, new QuorumClient(host, cluster, config.log()).refs(), config.segments());
+    return () -> {
+      segments.close();
+      log.close();
+    };
+  }
+}

@@ -1,0 +1,208 @@
+package dev.varve.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.LocalNetwork;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.SystemHost;
+import dev.varve.runtime.Unit;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsNetworkTest {
+  private static final Rpc<String, String> WHO = Rpc.open("who", String.class, String.class);
+  private static final Rpc<Unit, Unit> APPEND =
+      Rpc.restricted("append", Unit.class, Unit.class, Role.TRANSACTOR);
+  private static final Rpc<Unit, Unit> HANG = Rpc.open("hang", Unit.class, Unit.class);
+  private static final Rpc<byte[], byte[]> ECHO = Rpc.open("echo", byte[].class, byte[].class);
+  private static final Duration PATIENT = Duration.ofSeconds(30);
+
+  private final CertificateAuthority authority = CertificateAuthority.create();
+  private final Cluster cluster = new Cluster(UUID.randomUUID(), List.of());
+  private final List<Host> hosts = new ArrayList<>();
+  private final CompletableFuture<Unit> hanging = new CompletableFuture<>();
+  private Address address;
+  private Host server;
+
+  @BeforeEach
+  void serve() throws IOException {
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", free.getLocalPort());
+    }
+    server = serve(Role.STORAGE);
+  }
+
+  @AfterEach
+  void close() {
+    hosts.forEach(Host::close);
+  }
+
+  @Test
+  void theCallerIsWhoItsCertificateSays(@TempDir Path directory) {
+    authority.save(directory.resolve("authority.pem"));
+    CertificateAuthority.load(directory.resolve("authority.pem"))
+        .issue("claims, east", Role.PEER, directory.resolve("peer.pem"));
+    Host peer =
+        track(
+            SystemHost.start(
+                "anything", cluster, null, null, Credentials.load(directory.resolve("peer.pem"))));
+    assertThat(call(peer, WHO, "hello")).isEqualTo("hello claims, east PEER");
+  }
+
+  @Test
+  void largeMessagesArriveWhole() {
+    byte[] bytes = new byte[20 << 20];
+    new Random(1).nextBytes(bytes);
+    assertThat(Arrays.equals(call(client(Role.PEER), ECHO, bytes), bytes)).isTrue();
+  }
+
+  @Test
+  void aPeerMayNotMakeATransactorsCall() {
+    assertThat(call(client(Role.TRANSACTOR), APPEND, Unit.UNIT)).isEqualTo(Unit.UNIT);
+    assertFails(
+        () -> call(client(Role.PEER), APPEND, Unit.UNIT),
+        ErrorCode.FORBIDDEN,
+        "a peer may not call append");
+  }
+
+  @Test
+  void anotherAuthoritysCertificateIsRefused() {
+    Credentials foreign = CertificateAuthority.create().issue("stranger", Role.ADMIN, List.of());
+    Credentials trusting =
+        new Credentials(
+            foreign.certificate(),
+            authority.issue("x", Role.PEER, List.of()).authority(),
+            foreign.key());
+    assertFails(
+        () -> call(track(SystemHost.start("stranger", cluster, null, null, trusting)), WHO, ""),
+        ErrorCode.UNAVAILABLE,
+        "cannot reach");
+  }
+
+  @Test
+  void plainTextGetsNoAnswer() throws IOException {
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
+          .doesNotContain("VRVE");
+    }
+  }
+
+  @Test
+  void anotherDatabaseIsRefused() {
+    Host old =
+        track(
+            SystemHost.start(
+                "old",
+                new Cluster(UUID.randomUUID(), List.of()),
+                null,
+                null,
+                authority.issue("old", Role.PEER, List.of())));
+    assertFails(
+        () -> call(old, WHO, ""),
+        ErrorCode.UNAVAILABLE,
+        "it belongs to database " + cluster.database());
+  }
+
+  @Test
+  void aPeerCannotPoseAsAServer() {
+    server.close();
+    serve(Role.PEER);
+    assertFails(
+        () -> call(client(Role.TRANSACTOR), WHO, ""),
+        ErrorCode.UNAVAILABLE,
+        "holds a peer's credentials");
+  }
+
+  @Test
+  void onlyARequestThatWasSentHasAnUnknownOutcome() {
+    Host peer = client(Role.PEER);
+    CompletableFuture<Unit> sent = peer.network().call(address, HANG, Unit.UNIT, PATIENT);
+    peer.await(hanging);
+    server.close();
+    assertFails(() -> peer.await(sent), ErrorCode.UNKNOWN_OUTCOME, "no reply to hang");
+    assertFails(() -> call(peer, WHO, ""), ErrorCode.UNAVAILABLE, "cannot reach");
+  }
+
+  @Test
+  void oneHostAtATimeUsesADirectory(@TempDir Path directory) throws IOException {
+    LocalNetwork network = new LocalNetwork();
+    try (Host first = network.host("a", Role.STORAGE, address, directory)) {
+      first.disk().replace("log/meta", new byte[] {7});
+      assertFails(
+          () -> network.host("b", Role.STORAGE, address, directory),
+          ErrorCode.INVALID,
+          "already open");
+    }
+    assertThat(
+            track(network.host("b", Role.STORAGE, address, directory)).disk().readAll("log/meta"))
+        .containsExactly(7);
+  }
+
+  private Host serve(Role role) {
+    Host host =
+        track(
+            SystemHost.start(
+                "server", cluster, address, null, authority.issue("server", role, List.of())));
+    host.network()
+        .serve(
+            WHO,
+            (caller, text) ->
+                CompletableFuture.completedFuture(
+                    text + " " + caller.name() + " " + caller.role()));
+    host.network().serve(APPEND, (_, _) -> Unit.done());
+    host.network().serve(ECHO, (_, bytes) -> CompletableFuture.completedFuture(bytes));
+    host.network()
+        .serve(
+            HANG,
+            (_, _) -> {
+              hanging.complete(Unit.UNIT);
+              return new CompletableFuture<>();
+            });
+    return host;
+  }
+
+  private Host client(Role role) {
+    return track(
+        SystemHost.start(
+            "client", cluster, null, null, authority.issue("client", role, List.of())));
+  }
+
+  private Host track(Host host) {
+    hosts.add(host);
+    return host;
+  }
+
+  private <Q, R> R call(Host from, Rpc<Q, R> rpc, Q request) {
+    return from.await(from.network().call(address, rpc, request, PATIENT));
+  }
+
+  private static void assertFails(Runnable action, ErrorCode code, String message) {
+    assertThatThrownBy(action::run)
+        .hasMessageContaining(message)
+        .isInstanceOfSatisfying(VarveException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+}
