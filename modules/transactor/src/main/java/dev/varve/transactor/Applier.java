@@ -11,6 +11,7 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
+import dev.varve.runtime.Unit;
 import dev.varve.tx.Plan;
 import dev.varve.tx.Stamp;
 import dev.varve.tx.TxRules;
@@ -147,6 +148,7 @@ final class Applier implements AutoCloseable {
         break;
       }
       apply(attempt, group);
+      attempt.judged.complete(Unit.UNIT);
     }
     position = group.end;
     busyNs.add(host.nowNs() - startNs);

@@ -2,6 +2,7 @@ package dev.varve.transactor;
 
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.Plan;
 import java.util.OptionalLong;
@@ -10,9 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One sending of a request, on its way through the pipeline. One stage at a time owns it. */
 final class Attempt {
+  /** Rises in order of arrival. */
+  final long number;
+
   final EncodedRequest request;
   final String author;
-  final CompletableFuture<TxResult> reply;
+  final CompletableFuture<TxResult> reply = new CompletableFuture<>();
+
+  /** Completes once it has been applied or refused, which is before it commits. */
+  final CompletableFuture<Unit> judged = new CompletableFuture<>();
 
   /** The request as it was read against a recent database, unless that failed. */
   @Nullable Plan plan;
@@ -23,18 +30,18 @@ final class Attempt {
   /** Set if the request's body was let go. */
   private final OptionalLong keptDigest;
 
-  Attempt(EncodedRequest request, String author, CompletableFuture<TxResult> reply) {
+  Attempt(long number, EncodedRequest request, String author) {
+    this.number = number;
     this.request = request;
     this.author = author;
-    this.reply = reply;
     this.keptDigest = OptionalLong.empty();
   }
 
   /** Makes an attempt that keeps only what it takes to recognise a retry. */
-  Attempt(EncodedRequest request, VarveException refusal, CompletableFuture<TxResult> reply) {
+  Attempt(long number, EncodedRequest request, VarveException refusal) {
+    this.number = number;
     this.request = new EncodedRequest(request.key(), new byte[0]);
     this.author = "";
-    this.reply = reply;
     this.refusal = refusal;
     this.keptDigest = OptionalLong.of(request.digest());
   }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Attempts with the same key go one after another, each once the one before is answered. So no
  * attempt is refused while another that may yet commit is in the pipeline.
+ *
+ * <p>Other attempts may overtake one another, except that one which names an earlier arrival by a
+ * lookup ref on its key is applied after it. That lets a loader keep many in flight, in order.
  */
 @SuppressWarnings("UndefinedEquals") // Replies are told apart by identity.
 final class Term {
@@ -50,12 +54,13 @@ final class Term {
   private final Applier applier;
   private final Admission admission;
   private final LongConsumer replyNs;
-  private final LongAdder overloaded;
+  private final LongAdder notAdmitted;
+  private final AtomicLong arrivals = new AtomicLong();
 
   // Guarded by this.
   private final Map<CompletableFuture<?>, Function<String, VarveException>> unanswered =
       new LinkedHashMap<>();
-  private final Map<String, CompletableFuture<TxResult>> lastByKey = new HashMap<>();
+  private final Map<String, Attempt> lastByKey = new HashMap<>();
   private boolean open = true;
 
   Term(
@@ -75,7 +80,7 @@ final class Term {
     this.admission = new Admission(config, host.nowNs());
     Metrics metrics = host.metrics();
     this.replyNs = metrics.timer("transactor_reply", "From a request's arrival to its answer");
-    this.overloaded = metrics.counter("transactor_shed", "Requests that were not admitted");
+    this.notAdmitted = metrics.counter("transactor_shed", "Requests that were not admitted");
     metrics.gauge(
         "transactor_queued_bytes", "Bytes of unanswered requests", admission::queuedBytes);
   }
@@ -87,38 +92,29 @@ final class Term {
   CompletableFuture<TxResult> transact(EncodedRequest request, String author) {
     long arrivedNs = host.nowNs();
     String key = request.key();
-    CompletableFuture<TxResult> reply = new CompletableFuture<>();
-    CompletableFuture<TxResult> earlier;
-    Admission.Verdict verdict;
-    synchronized (this) {
-      if (!open) {
-        throw key != null && lastByKey.containsKey(key)
-            ? Retries.unknown(stopped())
-            : unavailable(stopped());
-      }
-      verdict = admission.admit(request.body().length, live.noveltyBytes(), arrivedNs);
-      if (verdict instanceof Admission.Drop) {
-        overloaded.increment();
-        throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
-      }
-      unanswered.put(reply, Retries::unknown);
-      earlier = key == null ? null : lastByKey.put(key, reply);
+    Admission.Verdict verdict =
+        admission.admit(request.body().length, live.noveltyBytes(), arrivedNs);
+    long number = arrivals.incrementAndGet();
+    if (!(verdict instanceof Admission.Admit)) {
+      notAdmitted.increment();
     }
-    Attempt attempt;
-    if (verdict instanceof Admission.Shed shed) {
-      overloaded.increment();
-      attempt = new Attempt(request, shed.refusal(), reply);
-    } else {
-      attempt = new Attempt(request, author, reply);
-    }
+    Attempt attempt =
+        switch (verdict) {
+          case Admission.Admit _ -> new Attempt(number, request, author);
+          case Admission.Shed shed -> new Attempt(number, request, shed.refusal());
+          case Admission.Drop _ ->
+              throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
+        };
+    Attempt earlier = enter(attempt);
     long delayNs = verdict instanceof Admission.Admit admit ? admit.delayNs() : 0;
     if (earlier != null) {
-      earlier.whenComplete((_, _) -> start(attempt, delayNs));
+      earlier.reply.whenComplete((_, _) -> start(attempt, delayNs));
     } else {
       start(attempt, delayNs);
     }
-    return reply.whenComplete((_, _) -> {
-      forget(reply, key);
+    return attempt.reply.whenComplete((_, _) -> {
+      attempt.judged.complete(Unit.UNIT);
+      leave(attempt, key);
       admission.release(verdict);
       replyNs.accept(host.nowNs() - arrivedNs);
     });
@@ -168,15 +164,43 @@ final class Term {
     }
     CompletableFuture<Position> reply = new CompletableFuture<>();
     unanswered.put(reply, ifEnded);
-    reply.whenComplete((_, _) -> forget(reply, null));
+    reply.whenComplete((_, _) -> forget(reply));
     return reply;
   }
 
-  /** The key of an abandoned attempt stays, so that it is not called unsaved. */
-  private synchronized void forget(CompletableFuture<?> reply, @Nullable String key) {
-    if (unanswered.remove(reply) != null && key != null) {
-      lastByKey.remove(key, reply);
+  /** Returns the unanswered attempt that came last with the same key. */
+  private synchronized @Nullable Attempt enter(Attempt attempt) {
+    String key = attempt.request.key();
+    if (!open) {
+      throw key != null && lastByKey.containsKey(key)
+          ? Retries.unknown(stopped())
+          : unavailable(stopped());
     }
+    unanswered.put(attempt.reply, Retries::unknown);
+    return key == null ? null : lastByKey.put(key, attempt);
+  }
+
+  /** The key of an abandoned attempt stays, so that it is not called unsaved. */
+  private synchronized void leave(Attempt attempt, @Nullable String key) {
+    if (forget(attempt.reply) && key != null) {
+      lastByKey.remove(key, attempt);
+    }
+  }
+
+  private synchronized boolean forget(CompletableFuture<?> reply) {
+    return unanswered.remove(reply) != null;
+  }
+
+  /** Completes once the attempts with these keys are judged. Only earlier ones count: no cycles. */
+  private synchronized CompletableFuture<Unit> judged(List<String> keys, long before) {
+    List<CompletableFuture<Unit>> awaited = new ArrayList<>();
+    for (String key : keys) {
+      Attempt named = lastByKey.get(key);
+      if (named != null && named.number < before) {
+        awaited.add(named.judged);
+      }
+    }
+    return Unit.all(awaited);
   }
 
   private void start(Attempt attempt, long delayNs) {
@@ -210,7 +234,12 @@ final class Term {
     if (plan != null) {
       rehearse(attempt, () -> rules.warm(host, db, plan));
     }
-    applier.offer(attempt);
+    List<String> named = plan == null ? List.of() : plan.keysReferredTo();
+    if (named.isEmpty()) {
+      applier.offer(attempt);
+    } else {
+      judged(named, attempt.number).thenRun(() -> applier.offer(attempt));
+    }
     return Unit.UNIT;
   }
 

@@ -7,6 +7,7 @@ import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +82,29 @@ class PipelineTest {
       outcomes.add(racing.outcome(one) + " " + racing.outcome(two));
     }
     assertThat(outcomes).containsExactly("contradiction t=3", "t=3 invalid");
+  }
+
+  @Test
+  void aRequestThatNamesTheKeyOfOneInFlightIsAppliedAfterIt() {
+    List<String> keys = IntStream.range(0, 200).mapToObj(i -> "k" + i).toList();
+    List<CompletableFuture<TxResult>> replies = new ArrayList<>();
+    rig.world.network().delay(Duration.ZERO, Duration.ZERO);
+    String previous = "schema";
+    for (String key : keys) {
+      replies.add(
+          rig.a.send(
+              key,
+              "[:db/unchangedSince [:db/txKey \"%s\"] %d]"
+                  .formatted(previous, replies.size() + 1)));
+      previous = key;
+    }
+    rig.world.await(Unit.all(replies));
+    assertThat(rig.logged(BuiltIns.TX_KEY)).endsWith("schema", keys.toArray());
+    CompletableFuture<TxResult> hen =
+        rig.a.send("hen", "[:db/add [:db/txKey \"egg\"] :db/doc \"\"]");
+    CompletableFuture<TxResult> egg =
+        rig.a.send("egg", "[:db/add [:db/txKey \"hen\"] :db/doc \"\"]");
+    assertThat(List.of(rig.outcome(hen), rig.outcome(egg))).containsExactly("lookup", "lookup");
   }
 
   @Test

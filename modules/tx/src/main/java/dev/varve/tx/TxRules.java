@@ -1,6 +1,7 @@
 package dev.varve.tx;
 
 import dev.varve.db.Db;
+import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Bytes;
 import dev.varve.model.Datom;
@@ -92,23 +93,27 @@ public final class TxRules {
    * @throws VarveException a refusal, which a later database may not repeat, or a failure to read
    */
   public void warm(Host host, Db db, Plan plan) {
-    Resolver resolver = new Resolver(db, plan);
     BitSet read = (BitSet) plan.subjects.clone();
     plan.retracts.forEach(retract -> read.set(retract.entity().slot()));
     plan.ensures.forEach(ensure -> read.set(ensure.entity().slot()));
+    // What is not found may be in flight, and must not keep the rest from being fetched.
     List<Scan> scans = new ArrayList<>();
-    for (int slot = 0; (slot = read.nextSetBit(slot)) >= 0; slot++) {
-      Ref ref = plan.refs.get(slot);
-      if (resolver.id(ref) != Ids.NONE && !(ref instanceof Ref.Tx)) {
-        scans.add(Scan.entity(resolver.id(ref), Scan.ANY));
+    for (Ref ref : plan.refs) {
+      if (read.get(ref.slot()) && ref instanceof Ref.Lookup lookup) {
+        addHolder(scans, db, lookup.attribute(), lookup.value());
+      } else if (read.get(ref.slot()) && ref instanceof Ref.Id id) {
+        scans.add(Scan.entity(id.e(), Scan.ANY));
       }
     }
-    if (!scans.isEmpty()) {
-      host.await(db.prefetch(scans));
+    for (Plan.Assert unique : plan.uniques) {
+      if (Resolver.upserts(unique)) {
+        addHolder(scans, db, unique.attribute(), unique.value());
+      }
     }
+    host.await(db.prefetch(scans));
     Composites composites = composites(db.schema());
     if (readsFurther(plan, composites)) {
-      Changes.of(db, plan, resolver, composites);
+      Changes.of(db, plan, new Resolver(db, plan), composites);
     }
   }
 
@@ -154,10 +159,20 @@ public final class TxRules {
     return new Outcome(frame, new TxResult(t, instant, tempids), !toSchema.isEmpty());
   }
 
+  private static void addHolder(List<Scan> scans, Db db, Attribute attribute, Object value) {
+    long e = Ref.within(value).isEmpty() ? db.lookup(attribute.id(), value) : Ids.NONE;
+    if (e != Ids.NONE) {
+      scans.add(Scan.entity(e, Scan.ANY));
+    }
+  }
+
   /** Tells whether a plan's reads depend on what it finds, so that only a rehearsal can tell. */
   private static boolean readsFurther(Plan plan, Composites composites) {
     return !plan.retractEntities.isEmpty()
         || !plan.unchanged.isEmpty()
+        || plan.refs.stream()
+            .anyMatch(
+                ref -> ref instanceof Ref.Lookup lookup && !Ref.within(lookup.value()).isEmpty())
         || plan.uniques.stream().anyMatch(unique -> !Ref.within(unique.value()).isEmpty())
         || (!composites.isEmpty()
             && plan.asserts.stream().anyMatch(add -> composites.involves(add.attribute().id())));
