@@ -72,8 +72,8 @@ final class Acceptor {
     this.chain = store.chain();
     this.standing = new Standing(host, store);
     this.clock = new MedianClock(host);
-    boolean alone = store.group().everyone().size() == 1;
-    this.lease = new Lease(config.lease(), !alone || store.promised() > 0, host.nowNs());
+
+    this.lease = new Lease(config.lease(), host.nowNs());
     this.reader = new LogReader(host, loop, store);
     this.gossip =
         new Gossip(
@@ -88,15 +88,19 @@ final class Acceptor {
     return standing;
   }
 
+  Gossip gossip() {
+    return gossip;
+  }
+
   LogReader reader() {
     return reader;
   }
 
   void tick() {
     lease.tick(host.nowNs());
-    if (!store.journal().failed().isDone()) {
+    gossip.tick();
+    if (!store.hasFailed()) {
       store.tick();
-      gossip.tick();
       reader.scrub();
     }
     retryEarly();
@@ -130,6 +134,7 @@ final class Acceptor {
     if (store.journal().unsyncedBytes() > config.windowBytes()) {
       throw new VarveException(ErrorCode.OVERLOADED, host.name() + " is waiting for its disk");
     }
+    store.promise(append.record().mark().epoch());
     Early entry = new Early(append, host.nowNs(), new CompletableFuture<>());
     early.add(entry);
     earlyBytes += append.record().frames().length;

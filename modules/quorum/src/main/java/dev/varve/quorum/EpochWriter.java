@@ -239,7 +239,7 @@ final class EpochWriter implements LogWriter {
         && !group.isQuorum(node -> links.containsKey(node) && !links.get(node).refusesClock)) {
       end(
           new VarveException(
-              ErrorCode.UNAVAILABLE,
+              ErrorCode.INVALID,
               "storage refused an instant more than %d ms ahead of its clocks: check the clock of %s"
                   .formatted(config.maxClockLead().toMillis(), claim.writer())));
       return;

@@ -3,6 +3,7 @@ package dev.varve.quorum;
 import dev.varve.quorum.Protocol.Report;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
@@ -18,6 +19,7 @@ import java.util.function.Function;
 /** Polls every member, this one included, and acts on what the reports show together. */
 final class Gossip {
   private static final int TICKS_UNTIL_SILENT = 6;
+  private static final int TICKS_BETWEEN_LOOKS = 100;
 
   private record Heard(Address from, Report report, long atNs) {}
 
@@ -32,6 +34,8 @@ final class Gossip {
   private final Function<Stamp, CompletableFuture<Report>> self;
   private final Map<String, Heard> heard = new TreeMap<>();
   private final Map<String, Long> askedNs = new HashMap<>();
+  private long ticksOutside;
+  private long trimmedElsewhereT;
 
   Gossip(Acceptor.Parts parts, Function<Stamp, CompletableFuture<Report>> self, Runnable onCopy) {
     this.host = parts.host();
@@ -49,6 +53,10 @@ final class Gossip {
     long nowNs = host.nowNs();
     long silentNs = config.tick().toNanos() * TICKS_UNTIL_SILENT;
     heard.values().removeIf(last -> nowNs - last.atNs > silentNs);
+    if (!store.group().includes(host.name())) {
+      watchFromOutside();
+      return;
+    }
     // Reports that are a tick old show a real gap, and not an append on its way.
     catchUp();
     for (Member member : store.group().everyone()) {
@@ -67,6 +75,22 @@ final class Gossip {
             .noneMatch(last -> mine.lacks(last.report.refs().getOrDefault(ref, mine)));
   }
 
+  /** Returns the highest t up to which another member has durably trimmed its log. */
+  long trimmedElsewhereT() {
+    return trimmedElsewhereT;
+  }
+
+  /** A node that is no member only keeps track of the group, so that it can direct clients. */
+  private void watchFromOutside() {
+    if (ticksOutside++ % TICKS_BETWEEN_LOOKS == 0) {
+      for (Member member : store.group().everyone()) {
+        host.network()
+            .call(view.address(member), Protocol.PROBE, Unit.UNIT, config.patience())
+            .thenAcceptAsync(report -> store.adopt(report.stamp().group()), loop);
+      }
+    }
+  }
+
   private void catchUp() {
     Map<Address, Report> reports = new LinkedHashMap<>();
     heard.forEach((node, last) -> {
@@ -74,7 +98,9 @@ final class Gossip {
         reports.put(last.from, last.report);
       }
     });
-    catchUp.consider(reports);
+    if (!store.hasFailed()) {
+      catchUp.consider(reports);
+    }
   }
 
   private void poll(Member member, long nowNs) {
@@ -89,7 +115,9 @@ final class Gossip {
           askedNs.remove(member.name(), nowNs);
           if (report == null || !report.stamp().node().equals(member.name())) {
             heard.remove(member.name());
-          } else if (!store.journal().failed().isDone()) {
+          } else if (store.hasFailed()) {
+            trimmedElsewhereT = Math.max(trimmedElsewhereT, report.trimmedT());
+          } else {
             clock.sample(member.name(), report.wallMicros(), nowNs);
             heard.put(member.name(), new Heard(address, report, host.nowNs()));
             hear(report);

@@ -15,9 +15,9 @@ final class Lease {
   private long expiresNs;
   private long awakeNs;
 
-  Lease(Duration term, boolean everHeld, long nowNs) {
+  Lease(Duration term, long nowNs) {
     this.termNs = term.toNanos();
-    this.expiresNs = everHeld ? nowNs + termNs : nowNs;
+    this.expiresNs = nowNs + termNs;
     this.awakeNs = nowNs;
   }
 

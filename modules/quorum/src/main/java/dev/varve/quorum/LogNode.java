@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class LogNode implements AutoCloseable {
   private final Loop diskLoop;
   private volatile @Nullable Acceptor acceptor;
   private volatile String trouble = "it is reading its disk";
+  private volatile long trimmedElsewhereT;
   private volatile boolean closed;
 
   private LogNode(Host host, Cluster cluster, LogConfig config) {
@@ -107,6 +109,7 @@ public final class LogNode implements AutoCloseable {
   private void load() {
     try {
       Replay.Result disk = Replay.of(host.disk(), cluster, config);
+      disk.shed(host.disk(), trimmedElsewhereT);
       loop.execute(() -> begin(disk));
     } catch (IOException | RuntimeException e) {
       reopenLater("its disk cannot be used: " + e.getMessage());
@@ -137,6 +140,7 @@ public final class LogNode implements AutoCloseable {
     Acceptor current = acceptor;
     if (current != null) {
       current.tick();
+      trimmedElsewhereT = current.gossip().trimmedElsewhereT();
     }
   }
 
@@ -148,7 +152,7 @@ public final class LogNode implements AutoCloseable {
     gauge("log_index_entries", "Entries in the tail's index", a -> a.store().chain().indexSize());
   }
 
-  private void gauge(String name, String help, java.util.function.ToLongFunction<Acceptor> figure) {
+  private void gauge(String name, String help, ToLongFunction<Acceptor> figure) {
     host.metrics()
         .gauge(
             name,

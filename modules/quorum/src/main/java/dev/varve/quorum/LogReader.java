@@ -24,6 +24,7 @@ import java.util.function.Function;
 /** Reads records back from the journal, off the acceptor's loop. Damage fails the journal. */
 final class LogReader {
   private static final int MAX_READ_BYTES = 16 << 20;
+  private static final int SCRUB_BYTES_PER_TICK = 64 << 10;
 
   private final Host host;
   private final Executor loop;
@@ -31,6 +32,7 @@ final class LogReader {
   private final Chain chain;
   private boolean scrubbing;
   private long scrubbedT;
+  private long scrubDebtBytes;
 
   LogReader(Host host, Executor loop, Store store) {
     this.host = host;
@@ -69,13 +71,15 @@ final class LogReader {
 
   /** Checks the next span, so that damage is healed before the other copies are needed. */
   void scrub() {
-    if (scrubbing) {
+    scrubDebtBytes = Math.max(0, scrubDebtBytes - SCRUB_BYTES_PER_TICK);
+    if (scrubbing || scrubDebtBytes > 0) {
       return;
     }
     List<Span> next = chain.spans(scrubbedT, chain.committed().t(), 0);
     scrubbedT = next.isEmpty() ? 0 : next.getLast().last().t();
     if (!next.isEmpty()) {
       scrubbing = true;
+      scrubDebtBytes = next.getLast().place().length();
       records(0, next, List::size).whenCompleteAsync((_, _) -> scrubbing = false, loop);
     }
   }

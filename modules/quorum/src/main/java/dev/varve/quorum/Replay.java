@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,22 @@ final class Replay {
    * @param states how many states had been written
    */
   record Result(
-      State state, Damage damage, Chain chain, Registers refs, List<Long> files, long states) {}
+      State state, Damage damage, Chain chain, Registers refs, List<Long> files, long states) {
+    /**
+     * Deletes the files that hold nothing after t, before the trim is recorded, since a full disk
+     * cannot record it. If it never is, the gap counts as damage and another member fills it.
+     */
+    void shed(Disk disk, long t) throws IOException {
+      if (chain.trim(t)) {
+        Set<Long> inUse = chain.filesInUse();
+        for (long file : files.subList(0, files.size() - 1)) {
+          if (!inUse.contains(file)) {
+            disk.delete(JournalFormat.path(file));
+          }
+        }
+      }
+    }
+  }
 
   private final Disk disk;
   private final Cluster cluster;

@@ -34,7 +34,7 @@ final class Standing {
   }
 
   boolean isVoting() {
-    return recovered && store.group().includes(host.name()) && !store.journal().failed().isDone();
+    return recovered && store.group().includes(host.name()) && !store.hasFailed();
   }
 
   boolean tookOver() {

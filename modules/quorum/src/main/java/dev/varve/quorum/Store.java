@@ -40,12 +40,16 @@ final class Store {
     this.incarnations = disk.state().incarnations();
     this.damage = disk.damage();
     this.promised = Math.max(disk.state().promised(), chain.mark().max(damage.reached()).epoch());
-    this.trimmedT = disk.state().trimmedT();
+    this.trimmedT = Math.max(disk.state().trimmedT(), chain.base().t());
     checkpoint();
   }
 
   Journal journal() {
     return journal;
+  }
+
+  boolean hasFailed() {
+    return journal.failed().isDone();
   }
 
   Chain chain() {

@@ -4,6 +4,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Timer;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.TailProtocol.Answer;
 import java.time.Duration;
@@ -112,7 +113,7 @@ final class Search<Q, R extends Answer> {
   }
 
   private void after(Duration delay, Runnable action) {
-    dev.varve.runtime.Timer timer = host.schedule(delay, action);
+    Timer timer = host.schedule(delay, action);
     result.whenComplete((_, _) -> timer.cancel());
   }
 }

@@ -1,0 +1,173 @@
+package dev.varve.quorum;
+
+import static dev.varve.quorum.Rig.batch;
+import static dev.varve.quorum.Rig.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.runtime.Cluster;
+import dev.varve.simhost.SimDisk;
+import dev.varve.storage.LogWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class DiskTest {
+  private static Rig filled(int members, int transactions) {
+    Rig rig = Rig.of(members);
+    rig.await(rig.admin().refs().compareAndSet("r", 0, bytes("value")));
+    try (LogWriter writer = rig.writer("a")) {
+      rig.write(writer, 1, transactions);
+    }
+    rig.run(300);
+    return rig;
+  }
+
+  /** Flips the first byte of some content, in each file that holds it. */
+  private static void damage(Rig rig, String node, byte[] content) {
+    String wanted = new String(content, StandardCharsets.ISO_8859_1);
+    rig.world
+        .disk(node)
+        .copy()
+        .files()
+        .forEach((path, bytes) -> {
+          int at = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(wanted);
+          if (at >= 0) {
+            rig.world.disk(node).flipByte(path, at);
+          }
+        });
+  }
+
+  private static void damage(Rig rig, String node, long t) {
+    damage(rig, node, Rig.frame(t, t, "x").bytes());
+  }
+
+  @Test
+  void noFlippedByteOnALoneNodeLosesAnythingUnnoticed() {
+    Rig rig = filled(1, 3);
+    SimDisk.Image sound = rig.world.disk("s1").copy();
+    String path = List.copyOf(sound.files().keySet()).getLast();
+    int refusals = 0;
+    for (int at = 0; at < Objects.requireNonNull(sound.files().get(path)).length; at++) {
+      rig.startFrom("s1", sound);
+      rig.world.disk("s1").flipByte(path, at);
+      rig.run(60);
+      if (rig.votes("s1")) {
+        assertThat(rig.read(0)).as("byte %d", at).hasSize(3);
+        assertThat(rig.figure("s1", "log_epoch")).isEqualTo(1);
+        assertThat(Rig.text(rig.await(rig.admin().refs().read("r")))).isEqualTo("1:value");
+      } else {
+        refusals++;
+        assertThat(rig.await(rig.admin().status()).nodes().getFirst().state())
+            .isEqualTo(LogStatus.State.DAMAGED);
+      }
+    }
+    assertThat(refusals).isPositive();
+  }
+
+  @Test
+  void aTornWriteIsCutOffWithNoOperator() {
+    for (int micros = 0; micros < 2500; micros += 100) {
+      Rig rig = new Rig(micros, 1, 0);
+      rig.run(100);
+      LogWriter writer = rig.writer("a");
+      rig.write(writer, 1, 2);
+      LongStream.rangeClosed(3, 9).forEach(t -> writer.append(batch(t, "x".repeat(600))));
+      rig.world.runFor(Duration.ofNanos(micros * 1000L));
+      rig.host("a").kill();
+      rig.restartAll();
+      rig.run(100);
+      assertThat(rig.writer("b").start().t()).isBetween(2L, 9L);
+    }
+  }
+
+  @Test
+  void membersDamagedInDifferentPlacesHealEachOther() {
+    Rig rig = filled(3, 100);
+    damage(rig, "s1", 10);
+    damage(rig, "s2", 50);
+    damage(rig, "s3", 90);
+    rig.restartAll();
+    rig.run(1000);
+    assertThat(rig.writer("b").start().t()).isEqualTo(100);
+    rig.run(200);
+    rig.restartAll();
+    rig.host("s2").kill();
+    rig.host("s3").kill();
+    rig.run(200);
+    assertThat(rig.read(0)).hasSize(100);
+  }
+
+  @Test
+  void aRecordDamagedOnEveryMemberStopsWrites() {
+    Rig rig = filled(3, 20);
+    List.of("s1", "s2", "s3").forEach(node -> damage(rig, node, 20));
+    rig.restartAll();
+    rig.run(2000);
+    rig.restartAll();
+    rig.run(2000);
+    assertThat(rig.await(rig.admin().status()).nodes())
+        .allMatch(node -> node.state() == LogStatus.State.DAMAGED);
+  }
+
+  @Test
+  void damageOnARunningMemberIsFoundAndHealedWithNoReader() {
+    Rig rig = filled(3, 100);
+    damage(rig, "s1", 50);
+    damage(rig, "s1", bytes("value"));
+    rig.run(4000);
+    assertThat(rig.figure("s1", "log_disk_failures")).isEqualTo(1);
+    rig.host("s2").kill();
+    rig.host("s3").kill();
+    assertThat(rig.read(0)).hasSize(100);
+    assertThat(Rig.text(rig.await(rig.admin().refs().peek("r")))).isEqualTo("1:value");
+  }
+
+  @Test
+  void aFullDiskOrAFailedSyncMakesAMemberStandAsideAndComeBack() {
+    Rig rig = Rig.of(3);
+    LogWriter writer = rig.writer("a");
+    rig.world.disk("s1").capacity(rig.world.disk("s1").usedBytes() + 500);
+    rig.write(writer, 1, 50);
+    rig.run(2500);
+    assertThat(rig.await(rig.admin().status()).nodes().getFirst().detail()).contains("No space");
+    rig.world.disk("s1").capacity(Long.MAX_VALUE);
+    rig.run(1500);
+    rig.world.disk("s2").failSyncs(1);
+    rig.write(writer, 51, 100);
+    assertThat(rig.votes("s2")).isFalse();
+    rig.run(1500);
+    rig.host("s3").kill();
+    rig.write(writer, 101, 110);
+  }
+
+  @Test
+  void aMemberWhoseOwnTailFilledItsDiskComesBackOnceTheOthersTrim() {
+    Rig rig = Rig.of(3);
+    LogWriter writer = rig.writer("a");
+    rig.world.disk("s1").capacity(40_000);
+    rig.write(writer, 1, 500);
+    rig.run(2500);
+    assertThat(rig.votes("s1")).isFalse();
+    rig.await(rig.admin().log().trim(490));
+    rig.run(3000);
+    rig.host("s2").kill();
+    rig.write(writer, 501, 510);
+  }
+
+  @Test
+  void theDiskOfAnotherDatabaseIsRefusedAndLeftAlone() {
+    Rig rig = filled(1, 3);
+    Map<String, Integer> before = rig.world.disk("s1").files();
+    Cluster other = new Cluster(new UUID(3, 4), rig.cluster.nodes());
+    LogNode.start(rig.world.host(other.node("s1")), other, Rig.SMALL);
+    rig.run(3000);
+    assertThat(rig.await(rig.admin().status()).nodes().getFirst().detail())
+        .contains("belongs to database " + rig.cluster.database());
+    assertThat(rig.world.disk("s1").files()).isEqualTo(before);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.varve.quorum;
+
+import static dev.varve.quorum.Rig.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimNetwork;
+import dev.varve.storage.LogStore;
+import dev.varve.storage.LogWriter;
+import dev.varve.storage.tail.Group;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class GroupChangeTest {
+  private static Rig filled(int members) {
+    Rig rig = new Rig(1, members, 3);
+    rig.run(500);
+    rig.await(rig.admin().refs().compareAndSet("r", 0, bytes("kept")));
+    return rig;
+  }
+
+  @Test
+  void aWriterCarriesOnWhileEveryMemberIsReplaced() {
+    Rig rig = filled(3);
+    LogWriter writer = rig.writer("a");
+    rig.write(writer, 1, 100);
+    CompletableFuture<Group> change = rig.admin().changeGroup(rig.members("s4", "s5", "s6"));
+    rig.write(writer, 101, 300);
+    assertThat(rig.await(change)).isEqualTo(new Group(2, rig.members("s4", "s5", "s6"), List.of()));
+    Stream.of("s1", "s2", "s3").forEach(node -> rig.host(node).kill());
+    rig.write(writer, 301, 310);
+    assertThat(rig.read(0)).hasSize(310);
+    assertThat(Rig.text(rig.await(rig.admin().refs().read("r")))).isEqualTo("1:kept");
+  }
+
+  @Test
+  void aDeadMemberIsReplacedAndAnOldClusterFileStillWorks() {
+    Rig rig = filled(3);
+    rig.host("s3").kill();
+    rig.write(rig.writer("a"), 1, 50);
+    rig.await(rig.admin().changeGroup(rig.members("s1", "s2", "s4")));
+    rig.run(500);
+    rig.host("s1").kill();
+    Cluster old = new Cluster(rig.cluster.database(), rig.cluster.nodes().subList(0, 3));
+    LogStore log = new QuorumClient(rig.world.host("b", Role.TRANSACTOR), old, Rig.SMALL).log();
+    assertThat(rig.await(log.acquire("b", true)).start().t()).isEqualTo(50);
+  }
+
+  @Test
+  void aLoneNodeGrowsToThreeAndShrinksToAnother() {
+    Rig rig = filled(1);
+    LogWriter writer = rig.writer("a");
+    rig.write(writer, 1, 50);
+    rig.await(rig.admin().changeGroup(rig.members("s1", "s2", "s3")));
+    rig.write(writer, 51, 60);
+    assertThat(rig.await(rig.admin().changeGroup(rig.members("s3"))).generation()).isEqualTo(4);
+    rig.host("s1").kill();
+    rig.host("s2").kill();
+    rig.start("s3");
+    rig.run(200);
+    assertThat(rig.read(0)).hasSize(60);
+  }
+
+  @Test
+  void aChangeOutlivesItsOperatorAndWaitsForTheNewMembersToCatchUp() {
+    Rig rig = filled(3);
+    rig.write(rig.writer("a"), 1, 50);
+    SimNetwork.Trap copies = rig.world.network().hold(SimNetwork.requests("log.copy"));
+    rig.admin().changeGroup(rig.members("s4", "s5", "s6"));
+    rig.run(1000);
+    assertThat(rig.await(rig.admin().status()).group().isChanging()).isTrue();
+    copies.close();
+    rig.run(1000);
+    assertThat(rig.await(rig.admin().status()).group().generation()).isEqualTo(2);
+  }
+
+  @Test
+  void aNodeOutsideTheGroupKeepsNoLog() {
+    Rig rig = filled(3);
+    rig.write(rig.writer("a"), 1, 50);
+    rig.run(6000);
+    assertThat(rig.figure("s4", "log_committed_t")).isZero();
+  }
+
+  @Test
+  void aGroupWithANodeThatIsDownIsRefused() {
+    Rig rig = filled(3);
+    rig.host("s4").kill();
+    assertThatThrownBy(() -> rig.await(rig.admin().changeGroup(rig.members("s1", "s2", "s4"))))
+        .hasMessageContaining("s4 is not");
+    assertThat(rig.await(rig.admin().status()).group().generation()).isZero();
+  }
+}

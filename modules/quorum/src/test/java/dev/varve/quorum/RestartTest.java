@@ -1,0 +1,126 @@
+package dev.varve.quorum;
+
+import static dev.varve.quorum.Rig.batch;
+import static dev.varve.quorum.Rig.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import dev.varve.simhost.SimDisk;
+import dev.varve.simhost.SimNetwork;
+import dev.varve.storage.LogWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RestartTest {
+  private final Rig rig = Rig.of(3);
+  private final SimNetwork network = rig.world.network();
+
+  @Test
+  void anOldDiskAndALaggingMemberMakeNoQuorum() {
+    LogWriter writer = rig.writer("a");
+    SimDisk.Image old = rig.world.disk("s1").copy();
+    network.isolate("s3");
+    rig.write(writer, 1, 5);
+    rig.await(rig.admin().refs().compareAndSet("r", 0, bytes("kept")));
+    rig.host("a").kill();
+    rig.host("s2").pause();
+    rig.startFrom("s1", old);
+    network.heal();
+    rig.run(2000);
+    assertThat(rig.failure(rig.client("b", Role.TRANSACTOR).log().acquire("b", true)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(rig.failure(rig.admin().refs().read("r"))).isEqualTo(ErrorCode.UNAVAILABLE);
+    rig.host("s2").resume();
+    rig.run(500);
+    rig.host("s2").kill();
+    assertThat(rig.writer("b").start().t()).isEqualTo(5);
+    assertThat(Rig.text(rig.await(rig.admin().refs().read("r")))).isEqualTo("1:kept");
+  }
+
+  @Test
+  void aRestartedMemberDoesNotFollowADeposedWriter() {
+    LogWriter deposed = rig.writer("a");
+    network.partition(List.of("a", "s3"), List.of("b", "s1", "s2"));
+    rig.await(rig.writer("b").append(batch(1, "new")));
+    network.heal();
+    network.partition(List.of("a", "s3", "s1"), List.of("b", "s2"));
+    rig.startEmpty("s1");
+    assertThat(rig.failure(deposed.append(batch(1, "old")))).isNotNull();
+    network.heal();
+    rig.run(500);
+    assertThat(rig.read(0)).containsExactly("new");
+  }
+
+  @Test
+  void anAckGivenBeforeARestartIsNotCountedAfterIt() {
+    LogWriter writer = rig.writer("a");
+    SimNetwork.Trap toS2 = network.hold(m -> m.to().equals("s2") && m.rpc().equals("log.append"));
+    network.cut("a", "s3");
+    network.drop(SimNetwork.requests("log.copy").and(m -> m.to().equals("s1")));
+    CompletableFuture<Unit> append = writer.append(batch(1, "x"));
+    rig.run(10);
+    network.cut("a", "s1");
+    rig.startEmpty("s1");
+    rig.world.runUntil(() -> rig.votes("s1"));
+    toS2.close();
+    rig.run(500);
+    assertThat(append).as("only s2 holds the record").isNotDone();
+  }
+
+  @Test
+  void aPromiseGivenBeforeARestartIsNotCountedAfterIt() {
+    LogWriter writer = rig.writer("a");
+    network.cut("a", "s1");
+    SimNetwork.Trap toS2 = network.hold(m -> m.to().equals("s2") && m.rpc().equals("log.promise"));
+    network.cut("b", "s3");
+    CompletableFuture<LogWriter> rival = rig.client("b", Role.TRANSACTOR).log().acquire("b", true);
+    rig.run(10);
+    rig.startEmpty("s1");
+    rig.world.runUntil(() -> rig.votes("s1"));
+    network.heal();
+    network.isolate("s2");
+    rig.await(writer.append(batch(1, "x")));
+    rig.host("a").kill();
+    network.heal();
+    network.partition(List.of("s2"), List.of("s1", "s3"));
+    toS2.close();
+    assertThat(rig.failure(rival)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(rig.figure("s1", "log_epoch")).isEqualTo(writer.epoch());
+  }
+
+  @Test
+  void allRestartAtOnceAndOneDiskIsEmpty() {
+    LogWriter writer = rig.writer("a");
+    network.isolate("s3");
+    rig.write(writer, 1, 50);
+    rig.host("a").kill();
+    rig.restartAll();
+    rig.startEmpty("s1");
+    network.heal();
+    rig.run(1000);
+    assertThat(rig.read(0)).hasSize(50);
+    assertThat(rig.writer("b").epoch()).isGreaterThan(writer.epoch());
+  }
+
+  @Test
+  void anOperatorGivesUpAMemberThatWentMissingDuringARestart() {
+    rig.write(rig.writer("a"), 1, 5);
+    rig.restartAll();
+    rig.host("s3").kill();
+    rig.run(3000);
+    QuorumClient admin = rig.admin();
+    assertThat(rig.await(admin.status()).nodes().stream().map(node -> node.state().name()))
+        .containsExactly("RECOVERING", "RECOVERING", "UNREACHABLE");
+    assertThat(rig.failure(admin.recoverWithout("s2"))).isEqualTo(ErrorCode.INVALID);
+    rig.await(admin.recoverWithout("s3"));
+    rig.run(500);
+    LogWriter writer = rig.writer("b");
+    LogStatus status = rig.await(admin.status());
+    assertThat(List.of(status.hasQuorum(), status.epoch(), status.committedT()))
+        .containsExactly(true, writer.epoch(), 5L);
+    assertThat(status.writer()).isEqualTo("b");
+  }
+}
