@@ -3,14 +3,18 @@ package dev.varve.index.root;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.index.log.SealedLog;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.run.RunRef;
 import dev.varve.memstore.MemoryRefs;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Position;
+import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
@@ -60,6 +64,25 @@ class CatalogTest {
       assertThatThrownBy(() -> Catalog.decode(new RefReader.Ref(1, bytes)))
           .hasMessageContaining("damaged");
     }
+  }
+
+  @Test
+  void itStaysSmallAtFiveBillionFacts() {
+    // The most runs and stretches that the default tiers leave, over 230 million transactions.
+    List<RunRef> runs = new ArrayList<>();
+    List<Stretch> stretches = new ArrayList<>();
+    long lastT = 45L * 126 * 40_000;
+    for (long t = 0; t < lastT; t += lastT / 45) {
+      runs.add(new RunRef(job(1L << 27), t, t + lastT / 45, 1 << 28, Long.MIN_VALUE, 1L << 32));
+    }
+    for (long t = 0; t < lastT; t += lastT / 126) {
+      stretches.add(new Stretch(job(1L << 27), t, t + lastT / 126, 1 << 30, 150));
+    }
+    Frontier tree = new Frontier(lastT, Collections.nCopies(Long.bitCount(lastT), Hash.EMPTY));
+    Root root = new Root(DATABASE, 1L << 27, new Position(lastT, 1L << 50, true), runs);
+    Catalog catalog =
+        new Catalog(root, new SealedLog(stretches, tree), 0, empty.lease(), empty.tombstones());
+    assertThat(catalog.encode().length).isLessThan(5000);
   }
 
   @Test
