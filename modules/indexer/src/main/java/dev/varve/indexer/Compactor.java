@@ -10,6 +10,7 @@ import dev.varve.storage.SegmentId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -31,11 +32,15 @@ final class Compactor<T> {
       Tiering tiering,
       Function<Catalog, List<T>> listed,
       ToLongFunction<T> size,
+      Function<Catalog, Optional<T>> outdated,
       Merger<T> merger) {}
 
   private record Running<T>(List<T> neighbours, int tier, CompletableFuture<Unit> done) {}
 
   private static final int MERGES_PER_TIER = 2;
+
+  /** Stands for the tier of a piece that is written again alone, to add an index to it. */
+  private static final int REWRITE = -1;
 
   private final Host host;
   private final Term term;
@@ -64,7 +69,13 @@ final class Compactor<T> {
         host,
         term,
         pacer,
-        new Pieces<>(Term.Kind.RUN, tiering, c -> c.root().runs(), RunRef::datoms, merger));
+        new Pieces<>(
+            Term.Kind.RUN,
+            tiering,
+            c -> c.root().runs(),
+            RunRef::datoms,
+            c -> workshop.lackingAnIndex(c.root()),
+            merger));
   }
 
   static Compactor<Stretch> ofStretches(
@@ -79,7 +90,12 @@ final class Compactor<T> {
         term,
         pacer,
         new Pieces<>(
-            Term.Kind.STRETCH, tiering, c -> c.log().stretches(), Stretch::frameBytes, merger));
+            Term.Kind.STRETCH,
+            tiering,
+            c -> c.log().stretches(),
+            Stretch::frameBytes,
+            _ -> Optional.empty(),
+            merger));
   }
 
   /** Starts the merges that are due and have a place. For one thread. */
@@ -98,13 +114,23 @@ final class Compactor<T> {
     hurry = !live || pieces.tiering().isBehind(sizes);
     for (Tiering.Merge due : (live ? pieces.tiering() : pieces.tiering().forImport()).due(sizes)) {
       if (running.stream().filter(merge -> merge.tier() == due.tier()).count() < MERGES_PER_TIER) {
-        List<T> neighbours = listed.subList(due.from(), due.to());
-        CompletableFuture<Unit> done =
-            host.spawnHeavy("merge", () -> term.retry("a merge", () -> merge(neighbours)));
-        term.watch(done);
-        running.add(new Running<>(neighbours, due.tier(), done));
+        start(listed.subList(due.from(), due.to()), due.tier());
       }
     }
+    if (running.stream().noneMatch(merge -> merge.tier() == REWRITE)) {
+      pieces
+          .outdated()
+          .apply(catalog)
+          .filter(piece -> running.stream().noneMatch(m -> m.neighbours().contains(piece)))
+          .ifPresent(piece -> start(List.of(piece), REWRITE));
+    }
+  }
+
+  private void start(List<T> neighbours, int tier) {
+    CompletableFuture<Unit> done =
+        host.spawnHeavy("merge", () -> term.retry("a merge", () -> merge(neighbours)));
+    term.watch(done);
+    running.add(new Running<>(neighbours, tier, done));
   }
 
   private Unit merge(List<T> neighbours) {

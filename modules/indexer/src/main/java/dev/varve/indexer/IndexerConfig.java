@@ -38,7 +38,8 @@ public record IndexerConfig(
    * @param readBytes the size of a read from the log
    * @param flushBytes the frames in one flush, give or take a read
    * @param parallelFlushes how many flushes may be under way when the indexer is behind
-   * @param mergeBytesPerSecond what merges write, unless they are behind or an import is running
+   * @param mergeBytesPerSecond what merges write and read back, unless they are behind or an import
+   *     is running
    */
   public record Limits(
       int readBytes, long flushBytes, int parallelFlushes, long mergeBytesPerSecond) {}
@@ -63,7 +64,7 @@ public record IndexerConfig(
             4 << 20,
             Math.min(64 << 20, heapBytes / 32),
             Math.clamp(heapBytes >> 30, 1, 8),
-            24 << 20),
+            40 << 20),
         new Tiering(6, 500_000, 200_000_000),
         new Tiering(16, 16 << 20, 1L << 30),
         RunConfig.defaults(),

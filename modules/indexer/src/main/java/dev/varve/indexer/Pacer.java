@@ -4,7 +4,7 @@ import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Shares a rate of writing between merges, first come, first served. Thread-safe. */
+/** Shares a rate of traffic between merges, first come, first served. Thread-safe. */
 final class Pacer {
   private final Host host;
   private final long bytesPerSecond;
@@ -14,11 +14,12 @@ final class Pacer {
   Pacer(Host host, long bytesPerSecond) {
     this.host = host;
     this.bytesPerSecond = bytesPerSecond;
-    written = host.metrics().counter("indexer_merged_bytes", "Bytes written by merges");
+    written =
+        host.metrics().counter("indexer_merged_bytes", "Bytes written and read back by merges");
     freeAtNs = host.nowNs();
   }
 
-  /** Counts bytes about to be written and, unless there is a hurry, blocks until their turn. */
+  /** Counts bytes and, unless there is a hurry, blocks until their turn. */
   void pass(long bytes, boolean hurry) {
     written.add(bytes);
     long waitNs = hurry ? 0 : reserve(bytes);

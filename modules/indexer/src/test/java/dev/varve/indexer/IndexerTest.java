@@ -1,0 +1,207 @@
+package dev.varve.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.index.log.Stretch;
+import dev.varve.index.root.Catalog;
+import dev.varve.index.root.StoredReader;
+import dev.varve.index.run.RunOpener;
+import dev.varve.index.run.RunRef;
+import dev.varve.model.Batch;
+import dev.varve.model.Frame;
+import dev.varve.model.Keyword;
+import dev.varve.model.Position;
+import dev.varve.model.Schema;
+import dev.varve.model.merkle.Frontier;
+import dev.varve.model.merkle.Hash;
+import dev.varve.model.merkle.Proofs;
+import dev.varve.model.merkle.Subtree;
+import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimNetwork;
+import dev.varve.simhost.SimWorld;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.SegmentId;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class IndexerTest {
+  private final Rig rig = new Rig(1, false);
+  private final SimWorld world = rig.world;
+
+  private void trickle(int rounds) {
+    for (int i = 0; i < rounds; i++) {
+      rig.write(8);
+      rig.awaitIndexed();
+    }
+  }
+
+  @Test
+  void flushesMergesTrimsAndCollects() {
+    rig.start("a");
+    trickle(100);
+    rig.settleAndCheck();
+    assertThat(rig.catalog().root().runs()).hasSizeBetween(2, 10);
+    assertThat(rig.catalog().log().stretches()).hasSizeBetween(2, 10).anyMatch(s -> s.parts() > 1);
+    assertThat(world.await(rig.reader.newest()).runs().schema().attributeOf(Rig.AMOUNT).ident())
+        .isEqualTo(new Keyword("claim/amount"));
+  }
+
+  @Test
+  void aFinalRunIsWrittenAgainForANewIndex() {
+    SimHost host = rig.start("a").host();
+    trickle((Rig.INDEX_T - 1) / 8);
+    rig.settleAndCheck();
+    RunRef before = rig.catalog().root().runs().getFirst();
+    assertThat(before.datoms()).isGreaterThan(rig.config.runTiers().finalSize());
+    trickle(1);
+    rig.settleAndCheck();
+    Schema schema = world.await(rig.reader.newest()).runs().schema();
+    RunOpener opener = new RunOpener(host, rig.segments, rig.config.runs());
+    assertThat(world.await(opener.needsIndexing(rig.catalog().root().runs().getFirst(), schema)))
+        .isFalse();
+    assertThat(rig.catalog().root().runs().getFirst().job()).isNotEqualTo(before.job());
+  }
+
+  @Test
+  void aBacklogIsFlushedInLargePiecesSideBySide() {
+    rig.write(600);
+    SimNetwork.Trap puts = world.network().hold(SimNetwork.requests("put"));
+    SimHost host = rig.start("a").host();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(host.metrics().values().get("indexer_unindexed_facts"))
+        .as("three pieces of about 90 facts, and no more, are in memory")
+        .isBetween(200.0, 450.0);
+    puts.close();
+    rig.settleAndCheck();
+  }
+
+  @Test
+  void anIdleRootCarriesTheWatermarkAndGoingLive() {
+    Rig importing = new Rig(1, true);
+    importing.start("a");
+    importing.write(30);
+    importing.awaitIndexed();
+    importing.watermark(500, true);
+    importing.world.runFor(Duration.ofMillis(200));
+    assertThat(importing.catalog().root().indexed()).isEqualTo(new Position(30, 800, true));
+    importing.watermark(100, true);
+    importing.world.runFor(Duration.ofSeconds(2));
+    assertThat(importing.world.await(importing.reader.log(28, 1)).end())
+        .isEqualTo(new Position(29, 290, false));
+    assertThat(importing.world.await(importing.reader.log(29, 1)).end())
+        .isEqualTo(new Position(30, 900, true));
+  }
+
+  @Test
+  void anEmptyTailDoesNotHideThatTheDatabaseIsLive() {
+    assertThat(world.await(rig.reader.log(0, 100)))
+        .isEqualTo(Batch.watermark(Position.start(true)));
+  }
+
+  @Test
+  void noCopyOfATransactionGoesBeforeItsStretchIsFullyCopied() {
+    rig.copying = false;
+    rig.start("a");
+    trickle(20);
+    List<Stretch> first = rig.catalog().log().stretches();
+    trickle(60);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(rig.log.trimmedT()).isZero();
+    assertThat(rig.catalog().log().stretches()).doesNotContainAnyElementsOf(first);
+    assertThat(rig.segments.jobs().join()).containsAll(first.stream().map(Stretch::job).toList());
+    rig.copying = true;
+    rig.settleAndCheck();
+  }
+
+  @Test
+  void aReplacedRunLastsForTheGracePeriod() {
+    rig.start("a");
+    trickle(1);
+    SegmentId.Job job = rig.catalog().root().runs().getFirst().job();
+    while (rig.listed().contains(job)) {
+      trickle(1);
+    }
+    world.runFor(Duration.ofMillis(1500));
+    assertThat(rig.segments.jobs().join()).contains(job);
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(rig.segments.jobs().join()).doesNotContain(job);
+  }
+
+  @Test
+  void whatStorageGarblesIsNotPublished() {
+    for (Term.Kind kind : Term.Kind.values()) {
+      Rig garbling = new Rig(1, false);
+      garbling.damage =
+          (id, blocks) ->
+              Term.Kind.of(id.job()) == kind ? blocks.subList(0, blocks.size() - 1) : blocks;
+      garbling.start("a");
+      garbling.write(20);
+      garbling.world.runFor(Duration.ofSeconds(3));
+      assertThat(garbling.catalog().root().indexed().t()).isZero();
+      garbling.damage = (_, blocks) -> blocks;
+      garbling.settleAndCheck();
+    }
+  }
+
+  @Test
+  void aLargeMergeDelaysNoFlush() {
+    IndexerConfig tiny = rig.config;
+    rig.config =
+        new IndexerConfig(
+            tiny.flushAfterFacts(),
+            tiny.timing(),
+            new IndexerConfig.Limits(512, 2048, 3, 1),
+            tiny.runTiers(),
+            tiny.logTiers(),
+            tiny.runs(),
+            tiny.stretches());
+    SimHost host = rig.start("a").host();
+    trickle(12);
+    assertThat(world.elapsed()).isLessThan(Duration.ofSeconds(5));
+    assertThat(host.metrics().values().get("indexer_merges")).isLessThan(2);
+  }
+
+  @Test
+  void aReaderOnAnOldCatalogOutlastsTrimsAndCollection() {
+    rig.start("a");
+    trickle(2);
+    StoredReader early = rig.reader("early");
+    long version = world.await(early.newest()).root().version();
+    RefReader.Ref old = rig.refs.read(Catalog.REF).join();
+    trickle(30);
+    rig.settleAndCheck();
+    rig.staleRef = old;
+    assertThat(world.await(rig.reader.newest()).root().version()).isGreaterThan(version);
+    world.schedule(Duration.ofSeconds(2), () -> rig.staleRef = null);
+    assertThat(rig.readLog(early)).isEqualTo(rig.log.frames());
+  }
+
+  @Test
+  void theSealedLogProvesInclusionAndConsistency() {
+    rig.start("a");
+    trickle(60);
+    List<Frame> frames = rig.log.frames();
+    for (int i = 0; i < 100; i++) {
+      int size = 1 + world.random().nextInt(frames.size());
+      int leaf = world.random().nextInt(size);
+      Hash root = Frontier.EMPTY.plus(frames.subList(0, size)).root();
+      Hash oldRoot = Frontier.EMPTY.plus(frames.subList(0, leaf)).root();
+      assertThat(hashes(List.of(new Subtree(0, size)))).containsExactly(root);
+      List<Hash> inclusion = hashes(Proofs.inclusionPath(leaf, size));
+      assertThat(Proofs.includes(root, size, leaf, Hash.leaf(frames.get(leaf).bytes()), inclusion))
+          .isTrue();
+      assertThat(
+              Proofs.consistent(
+                  oldRoot, leaf, root, size, hashes(Proofs.consistencyPath(leaf, size))))
+          .isTrue();
+    }
+    assertThatThrownBy(() -> hashes(List.of(new Subtree(0, 481))))
+        .hasMessageContaining("not sealed");
+  }
+
+  private List<Hash> hashes(List<Subtree> subtrees) {
+    return world.await(rig.reader.hashes(subtrees));
+  }
+}
