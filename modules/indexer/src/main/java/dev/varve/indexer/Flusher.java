@@ -52,6 +52,8 @@ final class Flusher {
   private long waitingSinceNs;
   private long publishedNs;
   private volatile long progressNs;
+  private volatile boolean readPending;
+  private volatile boolean flushFailed;
   private Position position;
   private @Nullable Schema schema;
   private Frontier tree;
@@ -77,9 +79,12 @@ final class Flusher {
         () -> term.ended().isDone() ? 0 : unindexedFacts.doubleValue());
   }
 
-  /** Returns how long ago it last published a flush, or found none under way. Thread-safe. */
-  Duration stalledFor() {
-    return Duration.ofNanos(host.nowNs() - progressNs);
+  /**
+   * Tells whether reading or flushing has been failing, with no progress for a while. A flush that
+   * is only slow does not count: a successor would start it again, and be as slow. Thread-safe.
+   */
+  boolean isStuck(Duration limit) {
+    return (readPending || flushFailed) && host.nowNs() - progressNs > limit.toNanos();
   }
 
   /** Reads once from the log, starts whatever is due, and returns how long to rest. */
@@ -89,8 +94,10 @@ final class Flusher {
       host.await(flushes.element());
       flushes.remove();
     }
+    readPending = flushes.isEmpty();
     Batch batch = host.await(tail.read(position.t(), config.limits().readBytes()));
     take(batch);
+    readPending = false;
     if (flushes.isEmpty()) {
       progressNs = host.nowNs();
     }
@@ -184,11 +191,15 @@ final class Flusher {
       host.await(previous);
       term.update(catalog -> catalog.flushed(run, stretch, piece.after(), piece.end()));
       progressNs = host.nowNs();
+      flushFailed = false;
       unindexedFacts.addAndGet(-run.datoms());
       flushedFacts.add(run.datoms());
       flushedBytes.add(run.bytes());
       flushTime.accept(host.nowNs() - startNs);
       return Unit.UNIT;
+    } catch (RuntimeException e) {
+      flushFailed = true;
+      throw e;
     } finally {
       term.finish(runJob);
       term.finish(logJob);

@@ -150,7 +150,7 @@ public final class Indexer implements AutoCloseable {
     current.repeat(
         "renewing the lease",
         () -> {
-          if (flusher.stalledFor().compareTo(stallLimit) < 0) {
+          if (!flusher.isStuck(stallLimit)) {
             current.update(catalog -> catalog);
           }
           return beat;

@@ -52,6 +52,7 @@ public record IndexerConfig(
 
   public static IndexerConfig defaults() {
     long heapBytes = Runtime.getRuntime().maxMemory();
+    long room = Math.min(heapBytes >> 30, 1 + Runtime.getRuntime().availableProcessors() / 4);
     return new IndexerConfig(
         250_000,
         new Timing(
@@ -60,11 +61,7 @@ public record IndexerConfig(
             Duration.ofSeconds(10),
             Duration.ofSeconds(3),
             Duration.ofMinutes(5)),
-        new Limits(
-            4 << 20,
-            Math.min(64 << 20, heapBytes / 32),
-            Math.clamp(heapBytes >> 30, 1, 8),
-            40 << 20),
+        new Limits(4 << 20, Math.min(64 << 20, heapBytes / 32), Math.clamp(room, 1, 8), 40 << 20),
         new Tiering(6, 500_000, 200_000_000),
         new Tiering(16, 16 << 20, 1L << 30),
         RunConfig.defaults(),

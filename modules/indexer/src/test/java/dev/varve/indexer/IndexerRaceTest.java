@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexerRaceTest {
   private static final Duration TAKEOVER = Duration.ofSeconds(2);
@@ -77,15 +79,9 @@ class IndexerRaceTest {
     assertThat(first.host().metrics().values()).containsEntry("indexer_flushed_facts", flushed);
   }
 
-  @Test
-  void aPausedIndexerWakesAndCollects() {
-    for (String step : List.of("jobs", "delete", "trim")) {
-      IndexerRaceTest test = new IndexerRaceTest();
-      test.collectLate(step);
-    }
-  }
-
-  private void collectLate(String step) {
+  @ParameterizedTest
+  @ValueSource(strings = {"jobs", "delete", "trim"})
+  void aPausedIndexerWakesAndCollects(String step) {
     SimNetwork.Trap call = pauseFirstAt(step);
     rig.write(100);
     rig.awaitIndexed();
@@ -125,12 +121,23 @@ class IndexerRaceTest {
     assertThat(rig.catalog().lease().epoch()).isEqualTo(1);
   }
 
-  @Test
-  void anIndexerThatCannotFlushMakesWay() {
-    world.network().drop(SimNetwork.requests("put").and(m -> m.from().equals("first")));
+  @ParameterizedTest
+  @ValueSource(strings = {"put", "tail"})
+  void anIndexerThatCannotFlushMakesWay(String rpc) {
+    world.network().drop(SimNetwork.requests(rpc).and(m -> m.from().equals("first")));
     rig.write(20);
     rig.settleAndCheck();
     assertThat(second.indexer().active()).isTrue();
+  }
+
+  @Test
+  void aSlowFlushCausesNoFailover() {
+    rig.putTime = Duration.ofSeconds(15);
+    rig.write(20);
+    world.runFor(Duration.ofSeconds(14));
+    rig.putTime = Duration.ZERO;
+    rig.settleAndCheck();
+    assertThat(rig.catalog().lease().epoch()).isEqualTo(1);
   }
 
   @Test

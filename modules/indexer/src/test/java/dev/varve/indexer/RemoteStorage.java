@@ -102,7 +102,8 @@ final class RemoteStorage implements LogStore, Refs, SegmentStore {
 
   @Override
   public CompletableFuture<Unit> put(SegmentId id, List<Block> blocks) {
-    return call("put", () -> rig.segments.put(id, rig.damage.apply(id, blocks)));
+    return host.delay(rig.putTime)
+        .thenCompose(_ -> call("put", () -> rig.segments.put(id, rig.damage.apply(id, blocks))));
   }
 
   @Override
