@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One admitted request: its body as it arrives, and then its fields. */
 final class Call {
+  private static final int BYTES_PER_VALUE = 8;
+
   final Route route;
   final Format replyFormat;
 
@@ -94,7 +96,7 @@ final class Call {
     }
     byte[] bytes = bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes);
     body = new byte[0];
-    List<Object> values = bodyFormat.read(bytes);
+    List<Object> values = bodyFormat.read(bytes, maxBodyBytes / BYTES_PER_VALUE);
     if (values.size() == 1 && values.getFirst() instanceof Map<?, ?> fields) {
       return fields;
     }

@@ -35,8 +35,13 @@ public enum Format {
 
   /** Reads every top-level value of UTF-8, or of UTF-16 that begins with a byte order mark. */
   public List<Object> read(byte[] bytes) {
+    return read(bytes, Long.MAX_VALUE);
+  }
+
+  /** Tiny values take many times their size in memory, so their number has a limit of its own. */
+  List<Object> read(byte[] bytes, long maxValues) {
     String text = decode(bytes);
-    return this == JSON ? Json.parseAll(text) : Edn.parseAll(text);
+    return this == JSON ? Json.parseAll(text, maxValues) : Edn.parseAll(text, maxValues);
   }
 
   /** Writes data as one line of UTF-8. */

@@ -30,7 +30,6 @@ import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
@@ -51,18 +50,25 @@ final class Json {
           .streamWriteConstraints(
               StreamWriteConstraints.builder().maxNestingDepth(MAX_REPLY_DEPTH).build())
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.AUTO_CLOSE_CONTENT)
-          .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
           .recyclerPool(JsonRecyclerPools.newBoundedPool(64))
           .build();
 
-  private Json() {}
+  private final JsonParser in;
+  private final long maxValues;
+  private long values;
 
-  static List<Object> parseAll(String text) {
+  private Json(JsonParser in, long maxValues) {
+    this.in = in;
+    this.maxValues = maxValues;
+  }
+
+  static List<Object> parseAll(String text, long maxValues) {
     try (JsonParser in = FACTORY.createParser(ObjectReadContext.empty(), text)) {
       try {
+        Json reader = new Json(in, maxValues);
         List<Object> values = new ArrayList<>();
         while (in.nextToken() != null) {
-          Object value = read(in);
+          Object value = reader.read();
           if (value == null) {
             throw invalid(in, "null stands where data belongs");
           }
@@ -89,7 +95,13 @@ final class Json {
     }
   }
 
-  private static @Nullable Object read(JsonParser in) {
+  private @Nullable Object read() {
+    if (++values > maxValues) {
+      throw error(
+          ErrorCode.TOO_LARGE,
+          in.currentTokenLocation(),
+          "there are more than " + maxValues + " values");
+    }
     return switch (in.currentToken()) {
       case VALUE_STRING -> in.getString();
       case VALUE_TRUE -> true;
@@ -102,7 +114,7 @@ final class Json {
       case START_ARRAY -> {
         List<@Nullable Object> items = new ArrayList<>();
         while (in.nextToken() != JsonToken.END_ARRAY) {
-          items.add(read(in));
+          items.add(read());
         }
         yield items;
       }
@@ -113,7 +125,7 @@ final class Json {
             throw invalid(in, "the object has the key " + Coercion.describe(key) + " twice");
           }
           in.nextToken();
-          map.put(key, read(in));
+          map.put(key, read());
         }
         yield map;
       }

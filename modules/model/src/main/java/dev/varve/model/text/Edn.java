@@ -33,12 +33,17 @@ public final class Edn {
 
   /** Reads a text that holds exactly one form, which is not {@code nil}. */
   public static Object parse(String text) {
-    return new EdnReader(text).only();
+    return new EdnReader(text, Long.MAX_VALUE).only();
   }
 
   /** Reads every form of a text. None may be {@code nil}. */
   public static List<Object> parseAll(String text) {
-    return new EdnReader(text).all();
+    return parseAll(text, Long.MAX_VALUE);
+  }
+
+  /** As {@link #parseAll(String)}, refusing more than so many forms, nested ones included. */
+  public static List<Object> parseAll(String text, long maxForms) {
+    return new EdnReader(text, maxForms).all();
   }
 
   /** Writes data on one line, so that {@link #parse} reads it back. */

@@ -73,11 +73,14 @@ final class EdnReader {
   private final Scanner scanner = Scanners.newScanner();
   private final Cursor cursor = new Cursor();
   private final String text;
+  private final long maxForms;
+  private long forms;
   private int position;
   private int tokenStart;
 
-  EdnReader(String text) {
+  EdnReader(String text, long maxForms) {
     this.text = text;
+    this.maxForms = maxForms;
   }
 
   Object only() {
@@ -89,11 +92,11 @@ final class EdnReader {
   }
 
   List<Object> all() {
-    List<Object> forms = new ArrayList<>();
+    List<Object> all = new ArrayList<>();
     for (Object token = token(0); token != Token.END_OF_INPUT; token = token(0)) {
-      forms.add(topLevel(token));
+      all.add(topLevel(token));
     }
-    return forms;
+    return all;
   }
 
   private Object topLevel(Object token) {
@@ -156,6 +159,9 @@ final class EdnReader {
 
   private @Nullable Object form(Object token, int depth) {
     int start = tokenStart;
+    if (++forms > maxForms) {
+      throw error(ErrorCode.TOO_LARGE, start, "there are more than " + maxForms + " values");
+    }
     return switch (token) {
       case Token.NIL -> null;
       case Token.BEGIN_VECTOR -> items(Token.END_VECTOR, depth);
