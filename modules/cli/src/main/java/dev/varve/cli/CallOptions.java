@@ -1,0 +1,35 @@
+package dev.varve.cli;
+
+import dev.varve.server.Format;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What every command that makes an HTTP call takes. */
+final class CallOptions {
+  @Mixin final DirOption dir = new DirOption();
+
+  @Option(
+      names = "--timeout-ms",
+      paramLabel = "MS",
+      description = "How long to wait. Default: 30000.")
+  private @Nullable Long timeoutMs;
+
+  @Option(names = "--edn", description = "Print EDN instead of JSON.")
+  private boolean edn;
+
+  Format format() {
+    return edn ? Format.EDN : Format.JSON;
+  }
+
+  /** Puts the time limit among a request's fields, unless they have their own, and returns it. */
+  Duration limit(Map<String, @Nullable Object> fields) {
+    if (timeoutMs != null || fields.get("timeoutMs") == null) {
+      fields.put("timeoutMs", timeoutMs == null ? 30_000L : timeoutMs);
+    }
+    return Duration.ofMillis(
+        fields.get("timeoutMs") instanceof Long ms ? Math.clamp(ms, 0, Integer.MAX_VALUE) : 0);
+  }
+}

@@ -1,0 +1,280 @@
+package dev.varve.cli;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Keyword;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Role;
+import dev.varve.server.Format;
+import dev.varve.server.Server;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Calls a cluster's nodes over HTTP, with its admin token or the one in {@code VARVE_TOKEN}. */
+final class Client {
+  static final Comparator<Health> BY_T =
+      Comparator.comparingLong(node -> Objects.requireNonNullElse(node.number("t"), -1L));
+
+  private static final Duration HEALTH_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration REPLY_MARGIN = Duration.ofSeconds(10);
+
+  /**
+   * What a node said of itself.
+   *
+   * @param answered whether any reply came
+   * @param report empty unless it is up
+   */
+  record Health(Cluster.Node node, boolean answered, Map<?, ?> report, String problem) {
+    boolean isUp() {
+      return !report.isEmpty();
+    }
+
+    @Nullable Long number(String name) {
+      return (Long) report.get(name);
+    }
+  }
+
+  /** A successful reply, as it came. */
+  record Answer(Format format, byte[] body) {
+    @Nullable Object field(String name) {
+      return Client.field(format.read(body).getFirst(), name);
+    }
+  }
+
+  private final ClusterDir dir;
+  private final Cluster cluster;
+  private final Set<Cluster.Node> seenUp = ConcurrentHashMap.newKeySet();
+  private Cluster.@Nullable Node peer;
+
+  Client(ClusterDir dir) {
+    this.dir = dir;
+    this.cluster = dir.cluster();
+  }
+
+  /** Returns a field of an object that was read from JSON or EDN. */
+  static @Nullable Object field(@Nullable Object object, String name) {
+    return object instanceof Map<?, ?> map
+        ? map.get(map.containsKey(name) ? name : new Keyword(name))
+        : null;
+  }
+
+  /** Returns the writing transactor. One that has just been deposed may still claim to be it. */
+  static @Nullable Health writer(List<Health> nodes) {
+    return nodes.stream()
+        .filter(node -> Objects.equals(node.report().get("active"), true))
+        .max(BY_T)
+        .orElse(null);
+  }
+
+  Health health(Cluster.Node node) {
+    try {
+      Map<?, ?> report =
+          (Map<?, ?>)
+              Format.JSON
+                  .read(send(node, "/health", null, Format.JSON, HEALTH_PATIENCE).body())
+                  .getFirst();
+      return node.name().equals(report.get("name"))
+              && cluster.database().toString().equals(report.get("db"))
+          ? new Health(node, true, report, node.name() + " is up")
+          : new Health(node, false, Map.of(), "another program has the port of " + node.name());
+    } catch (VarveException e) {
+      return new Health(node, e.code() == ErrorCode.NOT_READY, Map.of(), e.getMessage());
+    } catch (IOException | ClassCastException | NoSuchElementException e) {
+      return new Health(node, false, Map.of(), silence(node, e));
+    }
+  }
+
+  /** Asks all the nodes at once. */
+  List<Health> health(List<Cluster.Node> nodes) {
+    return nodes.stream()
+        .map(node -> CompletableFuture.supplyAsync(() -> health(node), Thread::startVirtualThread))
+        .toList()
+        .stream()
+        .map(CompletableFuture::join)
+        .toList();
+  }
+
+  /** Says why one of the nodes has not been seen up yet, or returns null. */
+  @Nullable String firstUnhealthy(List<Cluster.Node> nodes) {
+    for (Cluster.Node node : nodes) {
+      if (!seenUp.contains(node)) {
+        Health health = health(node);
+        if (!health.isUp()) {
+          return health.problem();
+        }
+        seenUp.add(node);
+      }
+    }
+    return null;
+  }
+
+  /** Says why some peer cannot get a confirmation from a writer, or returns null. */
+  @Nullable String whyNoWrites() {
+    for (Cluster.Node node : cluster.nodes(Role.PEER)) {
+      try {
+        send(
+            node,
+            "/v1/log?sync=true&timeoutMs=1000&from=" + Long.MAX_VALUE,
+            null,
+            Format.JSON,
+            REPLY_MARGIN);
+      } catch (VarveException e) {
+        if (e.code() == ErrorCode.UNAUTHORIZED && System.getenv("VARVE_TOKEN") != null) {
+          throw e;
+        }
+        return node.name() + " reaches no writer: " + e.getMessage();
+      } catch (IOException e) {
+        return silence(node, e);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Makes a call on a peer that is up, and on the next if that one fails without a verdict. A write
+   * must therefore have a key.
+   *
+   * @param body the request's fields, or null for a GET
+   * @param timeout the request's own limit
+   */
+  Answer call(String path, @Nullable Map<String, ?> body, Format reply, Duration timeout) {
+    List<String> problems = new ArrayList<>();
+    boolean sent = false;
+    List<Cluster.Node> peers = new ArrayList<>(cluster.nodes(Role.PEER));
+    if (peer != null) {
+      Collections.rotate(peers, -peers.indexOf(peer));
+    }
+    for (Cluster.Node node : peers) {
+      if (!node.equals(peer)) {
+        Health health = health(node);
+        if (!health.isUp()) {
+          problems.add(health.problem());
+          continue;
+        }
+      }
+      try {
+        Answer answer = send(node, path, body, reply, timeout.plus(REPLY_MARGIN));
+        peer = node;
+        return answer;
+      } catch (IOException e) {
+        problems.add(silence(node, e));
+        sent = true;
+      } catch (VarveException e) {
+        boolean refused =
+            EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.NOT_READY)
+                .contains(e.code());
+        if (!(sent && refused)) {
+          throw e;
+        }
+        problems.add(e.getMessage());
+      }
+    }
+    throw new VarveException(
+        sent ? ErrorCode.UNKNOWN_OUTCOME : ErrorCode.UNAVAILABLE,
+        "no peer of %s answered (%s). \"varve up\" starts them"
+            .formatted(
+                dir.root(), peers.isEmpty() ? "none is listed" : String.join("; ", problems)));
+  }
+
+  /** The body goes as EDN, which keeps apart every kind of value that either format can hold. */
+  private Answer send(
+      Cluster.Node node,
+      String path,
+      @Nullable Map<String, ?> body,
+      Format reply,
+      Duration patience)
+      throws IOException {
+    HttpURLConnection http =
+        (HttpURLConnection)
+            URI.create(Server.url(node.http()) + path).toURL().openConnection(Proxy.NO_PROXY);
+    if (http instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(trustingTheAuthority());
+    }
+    http.setInstanceFollowRedirects(false);
+    http.setConnectTimeout((int) HEALTH_PATIENCE.toMillis());
+    http.setReadTimeout((int) Math.min(Integer.MAX_VALUE, patience.toMillis()));
+    http.setRequestProperty("Accept", reply.mediaType());
+    if (path.startsWith("/v1/")) {
+      http.setRequestProperty("Authorization", "Bearer " + token());
+    }
+    if (body != null) {
+      http.setDoOutput(true);
+      http.setRequestProperty("Content-Type", Format.EDN.mediaType());
+      try (OutputStream out = http.getOutputStream()) {
+        Format.EDN.write(body, out);
+      }
+    }
+    boolean ok = http.getResponseCode() == HttpURLConnection.HTTP_OK;
+    try (InputStream in = ok ? http.getInputStream() : http.getErrorStream()) {
+      Answer answer = new Answer(reply, in == null ? new byte[0] : in.readAllBytes());
+      if (ok) {
+        return answer;
+      }
+      if (reply.mediaType().equals(http.getContentType())
+          && answer.field("error") instanceof Map<?, ?> error) {
+        for (ErrorCode code : ErrorCode.values()) {
+          if (code.label().equals(field(error, "code"))) {
+            throw new VarveException(code, String.valueOf(field(error, "message")));
+          }
+        }
+      }
+      throw new IOException("HTTP status " + http.getResponseCode());
+    }
+  }
+
+  private String token() {
+    String token = System.getenv("VARVE_TOKEN");
+    try {
+      return (token != null ? token : Files.readString(dir.adminToken())).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private SSLSocketFactory trustingTheAuthority() {
+    try (InputStream in = Files.newInputStream(dir.authorityCertificate())) {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      trusted.setCertificateEntry(
+          "authority", CertificateFactory.getInstance("X.509").generateCertificate(in));
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (IOException | GeneralSecurityException e) {
+      throw new VarveException(
+          ErrorCode.INVALID, "cannot read " + dir.authorityCertificate() + ": " + e, e);
+    }
+  }
+
+  private static String silence(Cluster.Node node, Exception e) {
+    return node.name() + " at " + node.http() + " does not answer: " + e.getMessage();
+  }
+}

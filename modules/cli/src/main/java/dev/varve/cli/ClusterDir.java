@@ -1,0 +1,222 @@
+package dev.varve.cli;
+
+import dev.varve.model.VarveException;
+import dev.varve.node.CertificateAuthority;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.ClusterFile;
+import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.SystemHost;
+import dev.varve.server.Access;
+import dev.varve.server.TokenFile;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Properties;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory of one cluster. Logs and pid files are outside the nodes' own folders, which may be
+ * emptied or put back from a copy.
+ */
+record ClusterDir(Path root) {
+  /** The setting that says, until the database has been created, whether it will be importing. */
+  static final String CREATE_IMPORTING = "createImporting";
+
+  static final String INDEX_AFTER = "indexAfter";
+  private static final String RETIRED = "retired.";
+  private static final String ADMIN = "admin";
+
+  ClusterDir {
+    root = root.toAbsolutePath().normalize();
+  }
+
+  Path clusterFile() {
+    return root.resolve("cluster.json");
+  }
+
+  Path credentials(String name) {
+    return root.resolve("credentials").resolve(name + ".pem");
+  }
+
+  /** The authority's certificate alone, for HTTPS clients. */
+  Path authorityCertificate() {
+    return root.resolve("credentials").resolve("authority.crt");
+  }
+
+  Path adminToken() {
+    return root.resolve("token");
+  }
+
+  TokenFile tokens() {
+    return new TokenFile(root.resolve("token-hashes"));
+  }
+
+  Path data(String name) {
+    return root.resolve(name);
+  }
+
+  Path log(String name) {
+    return root.resolve("logs").resolve(name + ".log");
+  }
+
+  PidFile pidFile(String name) {
+    return new PidFile(root.resolve("run").resolve(name + ".pid"));
+  }
+
+  boolean exists() {
+    return Files.exists(clusterFile());
+  }
+
+  Cluster cluster() {
+    if (!exists()) {
+      throw VarveException.invalid(
+          root + " holds no cluster: there is no cluster.json. \"varve up --dir D\" makes one");
+    }
+    return ClusterFile.read(clusterFile());
+  }
+
+  /** Returns the listed nodes that have not been retired. */
+  List<Cluster.Node> nodes() {
+    Properties settings = settings();
+    return cluster().nodes().stream()
+        .filter(node -> !settings.containsKey(RETIRED + node.name()))
+        .toList();
+  }
+
+  List<Cluster.Node> nodes(Role role) {
+    return nodes().stream().filter(node -> node.role() == role).toList();
+  }
+
+  Cluster.Node node(String name) {
+    Cluster.Node node = cluster().node(name);
+    if (setting(RETIRED + name) != null) {
+      throw VarveException.invalid(name + " has been retired");
+    }
+    return node;
+  }
+
+  void retire(String name) throws IOException {
+    set(RETIRED + name, true);
+  }
+
+  /** Checks a name that will get credentials and, beside this directory's own, perhaps a folder. */
+  void checkNewName(String name) {
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
+      throw VarveException.invalid(
+          "\"" + name + "\" cannot name a node: use up to 64 letters, digits and . _ -");
+    }
+    if (Files.exists(credentials(name)) || Files.exists(data(name))) {
+      throw VarveException.invalid("the name " + name + " is taken in " + root);
+    }
+  }
+
+  /** Writes a new cluster's files. The cluster file comes last, so a crash leaves no cluster. */
+  void initialise(List<Cluster.Node> nodes, boolean importing) throws IOException {
+    for (Cluster.Node node : nodes) {
+      if (node.role() == Role.STORAGE && Files.exists(data(node.name()))) {
+        throw VarveException.invalid(
+            root
+                + " has the folder "
+                + node.name()
+                + " but no cluster.json: put that file back, or use another directory");
+      }
+    }
+    CertificateAuthority authority = CertificateAuthority.create();
+    authority.save(credentials("authority"));
+    authority.issue(ADMIN, Role.ADMIN, credentials(ADMIN));
+    authority.issue("peer", Role.PEER, credentials("peer"));
+    try {
+      String pem = Credentials.load(credentials("authority")).toPem();
+      Files.writeString(authorityCertificate(), pem.substring(0, pem.indexOf("-----BEGIN", 1)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+    nodes.forEach(node -> issue(authority, node));
+    ensureAdminToken();
+    set(CREATE_IMPORTING, importing);
+    ClusterFile.write(clusterFile(), new Cluster(UUID.randomUUID(), nodes));
+  }
+
+  /** Writes the cluster file anew, with credentials for the nodes that it adds. */
+  Cluster update(List<Cluster.Node> nodes) {
+    Cluster before = cluster();
+    for (Cluster.Node node : nodes) {
+      if (before.nodes().stream().noneMatch(old -> old.name().equals(node.name()))) {
+        issue(CertificateAuthority.load(credentials("authority")), node);
+      }
+    }
+    Cluster after = new Cluster(before.database(), nodes);
+    if (!after.equals(before)) {
+      ClusterFile.write(clusterFile(), after);
+    }
+    return after;
+  }
+
+  /** Makes a new admin token unless the file holds one that is still accepted. */
+  void ensureAdminToken() throws IOException {
+    List<TokenFile.Token> known = tokens().read();
+    if (Files.exists(adminToken())
+        && TokenFile.find(known, Files.readString(adminToken()).strip()) != null) {
+      return;
+    }
+    if (known.stream().anyMatch(token -> token.name().equals(ADMIN))) {
+      tokens().revoke(ADMIN);
+    }
+    replace(adminToken(), tokens().add(ADMIN, Access.ADMIN) + "\n");
+  }
+
+  /** Starts a host that makes calls as the operator. */
+  Host admin() {
+    return SystemHost.start(ADMIN, cluster(), null, null, Credentials.load(credentials(ADMIN)));
+  }
+
+  @Nullable String setting(String name) {
+    return settings().getProperty(name);
+  }
+
+  /** Remembers a setting, or forgets it if the value is null. */
+  void set(String name, @Nullable Object value) throws IOException {
+    Properties settings = settings();
+    settings.compute(name, (_, _) -> value == null ? null : value.toString());
+    StringWriter text = new StringWriter();
+    settings.store(text, "Written by the varve command");
+    replace(settingsFile(), text.toString());
+  }
+
+  private Properties settings() {
+    Properties settings = new Properties();
+    if (Files.exists(settingsFile())) {
+      try (Reader in = Files.newBufferedReader(settingsFile())) {
+        settings.load(in);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return settings;
+  }
+
+  private Path settingsFile() {
+    return root.resolve("settings.properties");
+  }
+
+  private void issue(CertificateAuthority authority, Cluster.Node node) {
+    authority.issue(node.name(), node.role(), credentials(node.name()), node.http().host());
+  }
+
+  /** Replaces a file at once. Like any temporary file, the new one has mode 600. */
+  private void replace(Path file, String content) throws IOException {
+    Path draft = Files.createTempFile(root, ".draft", "");
+    Files.writeString(draft, content, StandardOpenOption.SYNC);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.varve.cli;
+
+import dev.varve.model.Coercion;
+import dev.varve.model.Keyword;
+import dev.varve.model.VarveException;
+import dev.varve.server.Format;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A JSON or EDN file of requests. The name {@code -} stands for standard input. */
+record DataFile(String name) {
+  private static final Set<String> REQUEST_FIELDS = Set.of("data", "key", "user", "reason");
+
+  /** Tells whether an argument names such a file. */
+  static boolean isNamedBy(String argument) {
+    return argument.equals("-") || argument.matches("(?i)[^\\[:=][^=]*\\.(json|edn)");
+  }
+
+  /** Reads text whose format nothing names: as JSON if it is that, and otherwise as EDN. */
+  static List<Object> readEither(byte[] bytes) {
+    try {
+      return Format.JSON.read(bytes);
+    } catch (VarveException asJson) {
+      try {
+        return Format.EDN.read(bytes);
+      } catch (VarveException asEdn) {
+        throw asEdn.getMessage().equals(asJson.getMessage())
+            ? asEdn
+            : VarveException.invalid(
+                "neither JSON nor EDN. " + asJson.getMessage() + ". " + asEdn.getMessage());
+      }
+    }
+  }
+
+  /** Returns the top-level values, of which there is at least one. */
+  List<Object> values() throws IOException {
+    if (Files.isDirectory(Path.of(name))) {
+      throw invalid("this is a directory, not a file");
+    }
+    byte[] bytes = name.equals("-") ? System.in.readAllBytes() : Files.readAllBytes(Path.of(name));
+    List<Object> values;
+    try {
+      values =
+          switch (name.substring(name.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT)) {
+            case "json", "jsonl", "ndjson" -> Format.JSON.read(bytes);
+            case "edn" -> Format.EDN.read(bytes);
+            default -> readEither(bytes);
+          };
+    } catch (VarveException e) {
+      throw new VarveException(e.code(), name + ": " + e.getMessage(), e);
+    }
+    if (values.isEmpty()) {
+      throw invalid("the file is empty");
+    }
+    return values;
+  }
+
+  /** Returns the fields of the file's one request. */
+  Map<String, @Nullable Object> request() throws IOException {
+    List<Object> values = values();
+    if (values.size() == 1 && values.getFirst() instanceof Map<?, ?> request) {
+      return fields(request);
+    }
+    throw invalid("the file must hold one object, with the fields of the request");
+  }
+
+  /**
+   * Returns the fields of each transaction. A transaction is a list of operations or an object with
+   * {@code data}. A file holds one, several in a row, or a list of them.
+   */
+  List<Map<String, @Nullable Object>> transactions() throws IOException {
+    List<Map<String, @Nullable Object>> transactions = new ArrayList<>();
+    for (Object value : values()) {
+      List<?> group =
+          value instanceof List<?> items
+                  && !items.isEmpty()
+                  && items.stream().allMatch(DataFile::isTransaction)
+              ? items
+              : List.of(value);
+      for (Object item : group) {
+        Map<String, @Nullable Object> request =
+            fields(item instanceof Map<?, ?> object ? object : Map.of("data", item));
+        if (!(request.get("data") instanceof List)) {
+          throw invalid(
+              "a transaction is a list of operations, or an object with that list as \"data\", not "
+                  + Coercion.describe(item));
+        }
+        transactions.add(request);
+      }
+    }
+    return transactions;
+  }
+
+  /** An operation is a list that starts with a name, or a map of attributes. This is neither. */
+  private static boolean isTransaction(@Nullable Object item) {
+    return switch (item) {
+      case List<?> list ->
+          !list.isEmpty() && (list.getFirst() instanceof List || list.getFirst() instanceof Map);
+      case Map<?, ?> map ->
+          Client.field(map, "data") instanceof List
+              && map.keySet().stream().allMatch(key -> REQUEST_FIELDS.contains(fieldName(key)));
+      case null, default -> false;
+    };
+  }
+
+  private Map<String, @Nullable Object> fields(Map<?, ?> object) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    object.forEach((key, value) -> fields.put(fieldName(key), value));
+    if (fields.size() < object.size()) {
+      throw invalid("a field is given twice, as a string and as a keyword");
+    }
+    return fields;
+  }
+
+  private static String fieldName(Object key) {
+    return key instanceof Keyword keyword ? keyword.text() : key.toString();
+  }
+
+  private VarveException invalid(String problem) {
+    return VarveException.invalid(name + ": " + problem);
+  }
+}

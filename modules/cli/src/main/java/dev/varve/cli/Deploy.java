@@ -1,0 +1,172 @@
+package dev.varve.cli;
+
+import dev.varve.model.VarveException;
+import dev.varve.node.CertificateAuthority;
+import dev.varve.node.Nodes;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that set up a cluster across machines. */
+final class Deploy {
+
+  private Deploy() {}
+
+  /**
+   * Creates the database, once. Were it repeated, storage that had lost every disk would come back
+   * as an empty database under the old identity.
+   */
+  static void create(ClusterDir dir) throws IOException {
+    Cluster cluster = dir.cluster();
+    String importing = dir.setting(ClusterDir.CREATE_IMPORTING);
+    if (importing == null) {
+      throw VarveException.invalid("the database of " + dir.root() + " has already been created");
+    }
+    try (Host host = dir.admin()) {
+      Nodes.create(host, cluster, Boolean.parseBoolean(importing));
+    }
+    dir.set(ClusterDir.CREATE_IMPORTING, null);
+  }
+
+  @Command(
+      name = "init",
+      description = "Write the cluster file, credentials and admin token for a list of hosts.")
+  static final class Init implements Callable<Integer> {
+    @Mixin private final DirOption dirOption = new DirOption();
+
+    @Option(
+        names = "--storage",
+        required = true,
+        split = ",",
+        paramLabel = "HOST",
+        description = "Storage nodes. The first three, or five if there are as many, keep the log.")
+    private List<String> storage = new ArrayList<>();
+
+    @Option(
+        names = "--segments",
+        split = ",",
+        paramLabel = "HOST",
+        description = "Storage nodes for segments alone. With these, the others keep only the log.")
+    private List<String> segments = new ArrayList<>();
+
+    @Option(names = "--transactors", required = true, split = ",", paramLabel = "HOST")
+    private List<String> transactors = new ArrayList<>();
+
+    @Option(names = "--indexers", required = true, split = ",", paramLabel = "HOST")
+    private List<String> indexers = new ArrayList<>();
+
+    @Option(names = "--relays", split = ",", paramLabel = "HOST")
+    private List<String> relays = new ArrayList<>();
+
+    @Option(names = "--peers", split = ",", paramLabel = "HOST")
+    private List<String> peers = new ArrayList<>();
+
+    @Option(
+        names = "--port",
+        paramLabel = "P",
+        description = "Each host's first port. A node takes two. Default: 7400.")
+    private int port = Ports.USUAL;
+
+    @Option(names = "--importing", description = "As for \"varve up\".")
+    private boolean importing;
+
+    private final Map<String, Integer> nextPorts = new HashMap<>();
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterDir dir = dirOption.get();
+      if (dir.exists()) {
+        throw VarveException.invalid(dir.root() + " already holds a cluster");
+      }
+      List<Cluster.Node> nodes = new ArrayList<>();
+      peers.forEach(host -> nodes.add(Layout.next(nodes, Role.PEER, on(host))));
+      transactors.forEach(host -> nodes.add(Layout.next(nodes, Role.TRANSACTOR, on(host))));
+      indexers.forEach(host -> nodes.add(Layout.next(nodes, Role.INDEXER, on(host))));
+      relays.forEach(host -> nodes.add(Layout.next(nodes, Role.RELAY, on(host))));
+      for (int i = 0; i < storage.size(); i++) {
+        boolean log = i < Layout.logMembers(storage.size());
+        nodes.add(
+            Layout.next(nodes, Role.STORAGE, on(storage.get(i)), log, segments.isEmpty() || !log));
+      }
+      segments.forEach(host -> nodes.add(Layout.next(nodes, Role.STORAGE, on(host), false, true)));
+      dir.initialise(Layout.sorted(nodes), importing);
+      Console.note(
+          "Copy cluster.json, token-hashes and each node's own credentials to its host, and run there:");
+      Console.table(
+          Layout.sorted(nodes).stream()
+              .map(node ->
+                  List.of(
+                      node.address().host(),
+                      "varve " + node.role().label() + " --dir D --name " + node.name()))
+              .toList());
+      Console.note("Once storage is up, run here: varve create --dir " + dir.root());
+      return 0;
+    }
+
+    private Supplier<Address> on(String host) {
+      if (!host.matches("[A-Za-z0-9._-]+")) {
+        throw VarveException.invalid(
+            "\"" + host + "\" is not a host name or an IPv4 address; ports come from --port");
+      }
+      return () -> Address.parse(host + ":" + (port - 1 + nextPorts.merge(host, 1, Integer::sum)));
+    }
+  }
+
+  @Command(
+      name = "create",
+      description = "Create the database on the storage nodes that \"varve init\" listed.")
+  static final class Create implements Callable<Integer> {
+    @Mixin private final DirOption dirOption = new DirOption();
+
+    @Override
+    public Integer call() throws IOException {
+      create(dirOption.get());
+      Console.print("Created database " + dirOption.get().cluster().database());
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "credentials",
+      description = "Issue credentials for a node or an application that is not listed.")
+  static final class Issue implements Callable<Integer> {
+    @Mixin private final DirOption dirOption = new DirOption();
+
+    @Parameters(paramLabel = "NAME", description = "Recorded in the author of its transactions.")
+    private String name = "";
+
+    @Option(names = "--role", paramLabel = "ROLE", description = "Default: peer.")
+    private Role role = Role.PEER;
+
+    @Option(
+        names = "--host",
+        split = ",",
+        paramLabel = "HOST",
+        description = "The names under which HTTPS clients reach it.")
+    private List<String> hosts = new ArrayList<>();
+
+    @Override
+    public Integer call() {
+      ClusterDir dir = dirOption.get();
+      dir.checkNewName(name);
+      Path pem = dir.credentials(name);
+      CertificateAuthority.load(dir.credentials("authority"))
+          .issue(name, role, pem, hosts.toArray(String[]::new));
+      Console.print(pem.toString());
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.varve.cli;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. It exits with 0 on success, 1 on failure and 2 on a mistake in the usage. */
+@Command(
+    name = "varve",
+    description = "An immutable fact database.",
+    mixinStandardHelpOptions = true,
+    version = "varve 0.1.0",
+    scope = ScopeType.INHERIT,
+    usageHelpWidth = 100,
+    sortOptions = false,
+    subcommands = {
+      Demo.class,
+      Up.class,
+      Down.class,
+      Start.class,
+      Status.class,
+      Transact.class,
+      Reads.Pull.class,
+      Reads.History.class,
+      Reads.Diff.class,
+      Reads.Log.class,
+      Import.class,
+      Tokens.class,
+      Handover.class,
+      Members.class,
+      Members.Recover.class,
+      Deploy.Init.class,
+      Deploy.Create.class,
+      Deploy.Issue.class,
+      RunNode.Storage.class,
+      RunNode.Transactor.class,
+      RunNode.Indexer.class,
+      RunNode.Relay.class,
+      RunNode.PeerNode.class,
+      Rehearse.class
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(run(args));
+  }
+
+  static int run(String... args) {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Address.class, Address::parse)
+        .setExecutionExceptionHandler((thrown, _, _) -> report(thrown))
+        .execute(args);
+  }
+
+  private static int report(Exception thrown) {
+    Throwable io = thrown instanceof UncheckedIOException ? thrown.getCause() : thrown;
+    if (io instanceof IOException e) {
+      Console.note("varve: " + describe(e));
+      return 1;
+    }
+    VarveException e = VarveException.from(thrown);
+    Console.note("varve: " + e.code().label() + ": " + e.getMessage());
+    if (e.code() == ErrorCode.INTERNAL && e.getCause() != null) {
+      LoggerFactory.getLogger(Main.class).error("This is a bug", e.getCause());
+    }
+    return 1;
+  }
+
+  /** Some of these exceptions name only the file, and leave the cause to their class. */
+  private static String describe(IOException e) {
+    return switch (e) {
+      case NoSuchFileException _ -> e.getMessage() + ": no such file or directory";
+      case AccessDeniedException _ -> e.getMessage() + ": permission denied";
+      case FileAlreadyExistsException _ -> e.getMessage() + ": a file is in the way";
+      default -> e.getMessage() == null ? e.toString() : e.getMessage();
+    };
+  }
+}

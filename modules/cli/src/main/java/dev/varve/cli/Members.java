@@ -1,0 +1,258 @@
+package dev.varve.cli;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.LogStatus;
+import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.segments.KeeperAdmin;
+import dev.varve.server.Server;
+import dev.varve.storage.tail.Group;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * Changes the storage nodes of a running cluster. Each command can be run again if it is cut short.
+ *
+ * <p>The cluster file's {@code log} and {@code segments} say who founded the database, and never
+ * change. So a node that joins is listed with neither, and one that leaves stays listed, as
+ * retired.
+ */
+@Command(name = "member", description = "List, add, remove and replace storage nodes, online.")
+final class Members {
+  private static final Duration DRAIN_POLL = Duration.ofMillis(500);
+
+  /** The node that joins. */
+  static final class Newcomer {
+    @Option(names = "--name", description = "Its name. Default: the next free one.")
+    private @Nullable String name;
+
+    @Option(
+        names = "--address",
+        paramLabel = "HOST:PORT",
+        description =
+            "Its address on another machine; HTTP takes the next port. Default: start it here.")
+    private @Nullable Address address;
+  }
+
+  private record Admin(Host host, QuorumClient quorum, KeeperAdmin keepers)
+      implements AutoCloseable {
+    static Admin of(ClusterDir dir) {
+      Host host = dir.admin();
+      QuorumClient quorum = new QuorumClient(host, dir.cluster(), LogConfig.defaults());
+      return new Admin(host, quorum, new KeeperAdmin(host, dir.cluster(), quorum.refs()));
+    }
+
+    LogStatus log() {
+      return host.await(quorum.status());
+    }
+
+    void changeLog(@Nullable String leaving, Cluster.@Nullable Node joining) {
+      Group group = log().group();
+      List<Group.Member> members =
+          new ArrayList<>(group.isChanging() ? group.next() : group.members());
+      members.removeIf(member -> member.name().equals(leaving));
+      if (joining != null
+          && members.stream().noneMatch(member -> member.name().equals(joining.name()))) {
+        members.add(new Group.Member(joining.name(), joining.address()));
+      }
+      host.await(quorum.changeGroup(members));
+    }
+
+    @Override
+    public void close() {
+      host.close();
+    }
+  }
+
+  @Command(description = "Show who keeps the log and who keeps segments.")
+  void list(@Mixin DirOption option) {
+    try (Admin admin = Admin.of(option.get())) {
+      LogStatus log = admin.log();
+      List<List<String>> rows = new ArrayList<>(List.of(List.of("LOG", "STATE", "T", "")));
+      for (LogStatus.Node node : log.nodes()) {
+        String state = node.state().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        rows.add(List.of(node.name(), state, String.valueOf(node.committedT()), node.detail()));
+      }
+      Console.table(rows);
+      if (!log.hasQuorum()) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE, "too few members of the log group are voting");
+      }
+      Console.print("\nSEGMENTS");
+      admin
+          .keepers()
+          .list()
+          .all()
+          .forEach(
+              keeper -> Console.print(keeper.name() + (keeper.draining() ? "  draining" : "")));
+    }
+  }
+
+  @Command(description = "Add a storage node that keeps segments.")
+  void add(
+      @Mixin DirOption option,
+      @Mixin Newcomer newcomer,
+      @Option(names = "--log", description = "Make it a member of the log group too.") boolean log)
+      throws IOException, InterruptedException {
+    Cluster.Node node = ready(option.get(), newcomer);
+    try (Admin admin = Admin.of(option.get())) {
+      admin.keepers().add(node.name(), node.address());
+      if (log) {
+        admin.changeLog(null, node);
+      }
+    }
+    Console.print(node.name() + " has joined");
+  }
+
+  @Command(
+      description =
+          "Move a storage node's data to the others, or make it up if it is lost, and retire it.")
+  void remove(@Mixin DirOption option, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    leave(option.get(), storageNode(option.get(), name), null);
+  }
+
+  @Command(description = "Put a new storage node in the place of one that is running or lost.")
+  void replace(
+      @Mixin DirOption option,
+      @Parameters(paramLabel = "OLD") String name,
+      @Mixin Newcomer newcomer)
+      throws IOException, InterruptedException {
+    Cluster.Node old = storageNode(option.get(), name);
+    if (name.equals(newcomer.name)) {
+      throw VarveException.invalid(
+          "give the replacement a new name, or just start " + name + " with an empty disk");
+    }
+    leave(option.get(), old, ready(option.get(), newcomer));
+  }
+
+  private static void leave(ClusterDir dir, Cluster.Node old, Cluster.@Nullable Node heir)
+      throws IOException, InterruptedException {
+    try (Admin admin = Admin.of(dir)) {
+      if (admin.log().group().includes(old.name())) {
+        admin.changeLog(old.name(), heir);
+      }
+      KeeperAdmin keepers = admin.keepers();
+      if (keepers.list().named(old.name()).isPresent()) {
+        if (heir != null) {
+          keepers.replace(old.name(), heir.name(), heir.address());
+        } else if (new Client(dir).health(old).isUp()) {
+          keepers.drain(old.name());
+        } else {
+          keepers.remove(old.name());
+        }
+      }
+      if (keepers.list().named(old.name()).isPresent()) {
+        Console.note("Waiting for " + old.name() + " to hand over its segments");
+      }
+      while (keepers.list().named(old.name()).isPresent()) {
+        Thread.sleep(DRAIN_POLL);
+      }
+    }
+    try (LocalNodes local = new LocalNodes(dir)) {
+      dir.retire(old.name());
+      local.stop(List.of(old));
+    }
+    Console.print(
+        old.name()
+            + " has left"
+            + (heir == null ? "" : ", and " + heir.name() + " has taken its place"));
+  }
+
+  /** Lists the newcomer and, if it belongs on this machine, starts it. */
+  private static Cluster.Node ready(ClusterDir dir, Newcomer newcomer)
+      throws IOException, InterruptedException {
+    dir.cluster();
+    try (LocalNodes local = new LocalNodes(dir)) {
+      Cluster.Node node = listed(dir, newcomer);
+      if (Server.isLoopback(node.address())) {
+        Start.start(dir, local, node);
+      } else if (!new Client(dir).health(node).isUp()) {
+        throw new VarveException(
+            ErrorCode.NOT_READY,
+            ("%1$s is listed but not running. Copy cluster.json and %2$s to %3$s, run \"varve storage --dir D"
+                    + " --name %1$s\" there, then run this again with --name %1$s")
+                .formatted(node.name(), dir.credentials(node.name()), node.address().host()));
+      }
+      return node;
+    }
+  }
+
+  private static Cluster.Node listed(ClusterDir dir, Newcomer newcomer) {
+    List<Cluster.Node> nodes = new ArrayList<>(dir.cluster().nodes());
+    String name = newcomer.name != null ? newcomer.name : Layout.nextName(nodes, Role.STORAGE);
+    if (nodes.stream().anyMatch(node -> node.name().equals(name))) {
+      return storageNode(dir, name);
+    }
+    Address address = newcomer.address;
+    Address http;
+    if (address != null) {
+      http = Address.parse(address.host() + ":" + (address.port() + 1));
+    } else if (nodes.stream().allMatch(node -> Server.isLoopback(node.address()))) {
+      Ports ports = new Ports(nodes.getFirst().http().port(), nodes);
+      http = ports.take();
+      address = ports.take();
+    } else {
+      throw VarveException.invalid("this cluster spans machines: give --address");
+    }
+    dir.checkNewName(name);
+    Cluster.Node node = new Cluster.Node(name, Role.STORAGE, address, http, false, false);
+    nodes.add(node);
+    dir.update(Layout.sorted(nodes));
+    return node;
+  }
+
+  private static Cluster.Node storageNode(ClusterDir dir, String name) {
+    Cluster.Node node = dir.node(name);
+    if (node.role() != Role.STORAGE) {
+      throw VarveException.invalid(name + " is not a storage node");
+    }
+    return node;
+  }
+
+  @Command(
+      name = "recover",
+      description =
+          "Resume writes that wait for a log member that is gone for good. This can lose transactions.")
+  static final class Recover implements Callable<Integer> {
+    @Mixin private final DirOption option = new DirOption();
+
+    @Option(
+        names = "--without",
+        required = true,
+        paramLabel = "NODE",
+        description = "The member that is gone.")
+    private String name = "";
+
+    @Override
+    public Integer call() {
+      storageNode(option.get(), name);
+      try (Admin admin = Admin.of(option.get())) {
+        admin.host().await(admin.quorum().recoverWithout(name));
+      }
+      Console.print(
+          """
+          The other members no longer wait for %1$s.
+          The risk: if one of them came back with an old or empty disk, transactions that only %1$s
+          still held are lost, even acknowledged ones. Never start %1$s again with its old disk.
+          Next, put a new node in its place: varve member replace --dir D %1$s\
+          """
+              .formatted(name));
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package dev.varve.cli;
+
+import dev.varve.model.Coercion;
+import dev.varve.model.VarveException;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that read. Each takes its request from arguments, from a file, or from both. */
+final class Reads {
+  private static final String ENTITY =
+      "An id, an :ident, attribute=value or a lookup ref; or a .json or .edn file with the request.";
+  private static final String MOMENT = "A transaction number, or an instant with an offset.";
+
+  private Reads() {}
+
+  /** What the reading commands share. */
+  abstract static class Read implements Callable<Integer> {
+    @Mixin final CallOptions options = new CallOptions();
+
+    @Option(names = "--min-t", paramLabel = "T", description = "The oldest basis to accept.")
+    private @Nullable Long minT;
+
+    @Option(names = "--sync", description = "Cover everything acknowledged before now.")
+    private boolean sync;
+
+    final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+
+    /** Fills in the fields, makes the call and returns the reply. */
+    abstract Client.Answer ask(Client client) throws IOException;
+
+    @Override
+    public Integer call() throws IOException {
+      Console.print(options.format(), ask(new Client(options.dir.get())).body());
+      return 0;
+    }
+
+    /** Takes the first argument, which is an entity or a file. */
+    void subject(String argument) throws IOException {
+      int equals = argument.indexOf('=');
+      if (DataFile.isNamedBy(argument)) {
+        fields.putAll(new DataFile(argument).request());
+      } else if (equals > 0 && !argument.startsWith("[")) {
+        put("entity", List.of(argument.substring(0, equals), argument.substring(equals + 1)));
+      } else {
+        put("entity", argument.matches("\\d+|\\[.*") ? data(argument) : argument);
+      }
+    }
+
+    void put(String field, @Nullable Object value) {
+      if (value != null && !value.equals(false)) {
+        fields.put(field, value);
+      }
+    }
+
+    void putMoment(String field, @Nullable String text) {
+      put(field, text != null && text.matches("\\d{1,18}") ? (Object) Long.valueOf(text) : text);
+    }
+
+    Duration finish() {
+      put("minT", minT);
+      put("sync", sync);
+      return options.limit(fields);
+    }
+
+    Client.Answer post(Client client, String path) {
+      return client.call(path, fields, options.format(), finish());
+    }
+
+    static Object data(String argument) {
+      List<Object> values = DataFile.readEither(argument.getBytes(StandardCharsets.UTF_8));
+      if (values.size() != 1) {
+        throw VarveException.invalid(Coercion.describe(argument) + " is not one JSON or EDN value");
+      }
+      return values.getFirst();
+    }
+  }
+
+  @Command(name = "pull", description = "Show an entity as it is now, or as it stood.")
+  static final class Pull extends Read {
+    @Parameters(index = "0", paramLabel = "ENTITY", description = ENTITY)
+    private String entity = "";
+
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "PATTERN",
+        description = "A pull pattern in JSON or EDN. Default: [*].")
+    private @Nullable String pattern;
+
+    @Option(names = "--as-of", paramLabel = "WHEN", description = MOMENT)
+    private @Nullable String asOf;
+
+    @Override
+    Client.Answer ask(Client client) throws IOException {
+      subject(entity);
+      put("pattern", pattern == null ? null : data(pattern));
+      fields.putIfAbsent("pattern", List.of("*"));
+      putMoment("asOf", asOf);
+      return post(client, "/v1/pull");
+    }
+  }
+
+  @Command(name = "history", description = "List who changed what in an entity, oldest first.")
+  static final class History extends Read {
+    @Parameters(paramLabel = "ENTITY", description = ENTITY)
+    private String entity = "";
+
+    @Option(names = "--attribute", description = "Only this attribute.")
+    private @Nullable String attribute;
+
+    @Option(names = "--components", description = "Include the entity's components.")
+    private boolean components;
+
+    @Option(names = "--from", paramLabel = "WHEN", description = MOMENT)
+    private @Nullable String from;
+
+    @Option(names = "--as-of", paramLabel = "WHEN", description = MOMENT)
+    private @Nullable String asOf;
+
+    @Option(names = "--limit", paramLabel = "ROWS", description = "The most rows in a page.")
+    private @Nullable Long limit;
+
+    @Option(names = "--cursor", description = "The \"next\" of the page before.")
+    private @Nullable String cursor;
+
+    @Override
+    Client.Answer ask(Client client) throws IOException {
+      subject(entity);
+      put("attribute", attribute);
+      put("components", components);
+      putMoment("from", from);
+      putMoment("asOf", asOf);
+      put("limit", limit);
+      put("cursor", cursor);
+      return post(client, "/v1/history");
+    }
+  }
+
+  @Command(name = "diff", description = "Show the net change in an entity and its components.")
+  static final class Diff extends Read {
+    @Parameters(paramLabel = "ENTITY", description = ENTITY)
+    private String entity = "";
+
+    @Option(names = "--from", paramLabel = "WHEN", description = MOMENT)
+    private @Nullable String from;
+
+    @Option(names = "--to", paramLabel = "WHEN", description = "Default: now.")
+    private @Nullable String to;
+
+    @Override
+    Client.Answer ask(Client client) throws IOException {
+      subject(entity);
+      putMoment("from", from);
+      putMoment("to", to);
+      return post(client, "/v1/diff");
+    }
+  }
+
+  @Command(name = "log", description = "List transactions, a page at a time.")
+  static final class Log extends Read {
+    @Parameters(
+        arity = "0..1",
+        paramLabel = "FILE",
+        description = "A .json or .edn file with the request.")
+    private @Nullable String file;
+
+    @Option(names = "--from", paramLabel = "WHEN", description = MOMENT)
+    private @Nullable String from;
+
+    @Option(names = "--to", paramLabel = "WHEN", description = "Default: now.")
+    private @Nullable String to;
+
+    @Option(names = "--limit", paramLabel = "N", description = "The most transactions in a page.")
+    private @Nullable Long limit;
+
+    @Option(names = "--all", description = "Print every page, one after another.")
+    private boolean all;
+
+    @Override
+    Client.Answer ask(Client client) throws IOException {
+      if (file != null) {
+        fields.putAll(new DataFile(file).request());
+      }
+      putMoment("from", from);
+      putMoment("to", to);
+      put("limit", limit);
+      Duration timeout = finish();
+      while (true) {
+        Client.Answer page = client.call("/v1/log?" + query(), null, options.format(), timeout);
+        Object next = page.field("next");
+        if (next == null) {
+          return page;
+        }
+        if (!all) {
+          Console.note("There is more: go on with --from " + next + ", or use --all");
+          return page;
+        }
+        Console.print(options.format(), page.body());
+        put("from", next);
+        put("to", page.field("t"));
+      }
+    }
+
+    private String query() {
+      return fields.entrySet().stream()
+          .map(field ->
+              escape(field.getKey()) + "=" + escape(Objects.toString(field.getValue(), "")))
+          .collect(Collectors.joining("&"));
+    }
+
+    private static String escape(String text) {
+      return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+  }
+}

@@ -1,0 +1,294 @@
+package dev.varve.cli;
+
+import dev.varve.api.Connection;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.node.NodeConfig;
+import dev.varve.node.Nodes;
+import dev.varve.peer.Peer;
+import dev.varve.peer.PeerConfig;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.ClusterFile;
+import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.SystemHost;
+import dev.varve.server.Server;
+import dev.varve.server.ServerConfig;
+import dev.varve.server.TokenFile;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CountDownLatch;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one node in the foreground, until SIGTERM or SIGINT stops it gracefully. */
+class RunNode implements Callable<Integer> {
+  private static final Duration STOP_PATIENCE = Duration.ofSeconds(20);
+  private static final Duration CONNECT_REPORT = Duration.ofSeconds(10);
+
+  @Command(name = "storage", description = "Run a storage node in the foreground.")
+  static final class Storage extends RunNode {
+    Storage() {
+      super(Role.STORAGE);
+    }
+  }
+
+  @Command(name = "transactor", description = "Run a transactor in the foreground.")
+  static final class Transactor extends RunNode {
+    Transactor() {
+      super(Role.TRANSACTOR);
+    }
+  }
+
+  @Command(name = "indexer", description = "Run an indexer in the foreground.")
+  static final class Indexer extends RunNode {
+    Indexer() {
+      super(Role.INDEXER);
+    }
+  }
+
+  @Command(name = "relay", description = "Run a relay in the foreground.")
+  static final class Relay extends RunNode {
+    Relay() {
+      super(Role.RELAY);
+    }
+  }
+
+  @Command(name = "peer", description = "Run a peer that serves HTTP, in the foreground.")
+  static final class PeerNode extends RunNode {
+    PeerNode() {
+      super(Role.PEER);
+    }
+  }
+
+  @Option(names = "--name", description = "The node's name. Default: the one in its credentials.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Where to find the files that are not named.")
+  private @Nullable Path root;
+
+  @Option(names = "--cluster", paramLabel = "FILE", description = "Default: D/cluster.json.")
+  private @Nullable Path clusterFile;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "PEM",
+      description = "Default: D/credentials/NAME.pem.")
+  private @Nullable Path pem;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "A storage node's data. Default: D/NAME.")
+  private @Nullable Path data;
+
+  @Option(
+      names = "--tokens",
+      paramLabel = "FILE",
+      description = "Default: token-hashes, beside the cluster file.")
+  private @Nullable Path tokens;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Where other nodes call. Default: as listed.")
+  private @Nullable Address listen;
+
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "Where to serve HTTP; HTTPS off loopback. Default: as listed.")
+  private @Nullable Address http;
+
+  @Option(names = "--index-after", paramLabel = "FACTS", description = "As for \"varve up\".")
+  private @Nullable Long indexAfter;
+
+  @Option(
+      names = "--pid-file",
+      paramLabel = "FILE",
+      description = "A file to lock and write the pid to.")
+  private @Nullable Path pidFile;
+
+  private final Role role;
+  private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+  private volatile int exitStatus;
+
+  RunNode(Role role) {
+    this.role = role;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Logging.forNode();
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+    try (Closeable _ = pidFile == null ? null : new PidFile(pidFile).claim()) {
+      start();
+      new CountDownLatch(1).await();
+    } finally {
+      exitStatus = 1;
+    }
+    return 0;
+  }
+
+  /** Returns a directory's node, set to index at once. */
+  static RunNode of(Cluster.Node listed, ClusterDir dir) {
+    RunNode node = new RunNode(listed.role());
+    node.name = listed.name();
+    node.root = dir.root();
+    node.indexAfter = 1L;
+    return node;
+  }
+
+  /** Starts the node's parts. For a peer, it waits until it can read. */
+  void start() {
+    Path file = clusterFile != null ? clusterFile : dir("--cluster").clusterFile();
+    Cluster cluster = ClusterFile.read(file);
+    if (pem == null && name == null) {
+      throw VarveException.invalid("give --name or --credentials");
+    }
+    Credentials credentials =
+        Credentials.load(
+            pem != null ? pem : dir("--credentials").credentials(Objects.requireNonNull(name)));
+    String self = name != null ? name : credentials.holder().name();
+    if (credentials.holder().role() != role) {
+      throw VarveException.invalid(
+          "those credentials have the role "
+              + credentials.holder().role().label()
+              + ", not "
+              + role.label());
+    }
+    findAddresses(cluster, self);
+    Address httpAddress = Objects.requireNonNull(http);
+    Path dataDir = role != Role.STORAGE ? null : data != null ? data : dir("--data").data(self);
+    TokenFile tokenFile =
+        tokens != null ? new TokenFile(tokens) : new ClusterDir(file.resolveSibling(".")).tokens();
+
+    Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials));
+    if (role != Role.PEER) {
+      NodeConfig config = NodeConfig.defaults();
+      keep(
+          Nodes.start(
+              host,
+              cluster,
+              role,
+              indexAfter == null ? config : config.withIndexAfter(indexAfter)));
+    }
+    Server server =
+        keep(
+            Server.start(
+                new Server.Node(self, role, cluster.database(), host.metrics()),
+                httpAddress,
+                () -> tls(credentials),
+                tokenFile,
+                ServerConfig.defaults()));
+    if (role == Role.PEER) {
+      Connection peer = connect(host, cluster);
+      // The server is closed first, so that its calls can finish.
+      parts.remove(server);
+      keep(peer);
+      keep(server).serve(peer);
+    }
+    log().info("{} is up at {}", self, Server.url(httpAddress));
+  }
+
+  /** A peer waits for storage however long that takes, and says every so often why. */
+  private static Connection connect(Host host, Cluster cluster) {
+    while (true) {
+      try {
+        return Peer.start(host, cluster, PeerConfig.defaults().withConnectTimeout(CONNECT_REPORT));
+      } catch (VarveException e) {
+        if (e.code() != ErrorCode.UNAVAILABLE) {
+          throw e;
+        }
+        log().warn("Still waiting for storage: {}", e.getMessage());
+      }
+    }
+  }
+
+  private void findAddresses(Cluster cluster, String self) {
+    boolean listed = cluster.nodes().stream().anyMatch(node -> node.name().equals(self));
+    if (listed || (role != Role.PEER && role != Role.RELAY)) {
+      Cluster.Node node = cluster.node(self);
+      if (node.role() != role) {
+        throw VarveException.invalid(
+            "the cluster file gives " + self + " the role " + node.role().label());
+      }
+      listen = listen != null ? listen : node.address();
+      http = http != null ? http : node.http();
+    } else if (http == null || (role == Role.RELAY && listen == null)) {
+      throw VarveException.invalid(
+          "the cluster file does not list "
+              + self
+              + ": give "
+              + (role == Role.RELAY ? "--listen and --http" : "--http"));
+    }
+  }
+
+  private ClusterDir dir(String alternative) {
+    if (root == null) {
+      throw VarveException.invalid("give --dir or " + alternative);
+    }
+    return new ClusterDir(root);
+  }
+
+  private <T extends AutoCloseable> T keep(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /** A signal would otherwise leave a status that service managers take for a failure. */
+  private void stop() {
+    int status = exitStatus;
+    Thread closing =
+        Thread.ofPlatform()
+            .daemon()
+            .start(() -> {
+              for (AutoCloseable part : parts) {
+                try {
+                  part.close();
+                } catch (Exception e) {
+                  log().warn("A part did not stop cleanly", e);
+                }
+              }
+            });
+    try {
+      if (closing.join(STOP_PATIENCE) && status == 0) {
+        log().info("Stopped");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    Runtime.getRuntime().halt(status);
+  }
+
+  private static SslContext tls(Credentials credentials) {
+    try {
+      return SslContextBuilder.forServer(credentials.key(), credentials.certificate()).build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Not a constant, which would set up logging for every command. */
+  private static Logger log() {
+    return LoggerFactory.getLogger(RunNode.class);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.varve.cli;
+
+import dev.varve.runtime.Cluster;
+import dev.varve.server.Format;
+import dev.varve.server.Server;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = "Show how far the database has got, and which nodes are up.")
+final class Status implements Callable<Integer> {
+  @Mixin private final DirOption dirOption = new DirOption();
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() {
+    ClusterDir dir = dirOption.get();
+    Client client = new Client(dir);
+    List<Client.Health> nodes = client.health(dir.nodes());
+    Client.Health writer = Client.writer(nodes);
+    Client.Health source =
+        writer != null
+            ? writer
+            : nodes.stream().filter(node -> node.number("t") != null).max(Client.BY_T).orElse(null);
+    Map<String, @Nullable Object> status = new LinkedHashMap<>();
+    for (String figure : List.of("t", "indexedT", "unindexedFacts")) {
+      status.put(figure, source == null ? null : source.number(figure));
+    }
+    List<Map<String, @Nullable Object>> rows =
+        nodes.stream().map(node -> row(dir, node, node.equals(writer))).toList();
+    if (json) {
+      status.put("db", dir.cluster().database());
+      status.put("nodes", rows);
+      Console.print(Format.JSON, Console.encode(Format.JSON, status));
+      return 0;
+    }
+    Console.print(
+        source == null
+            ? "No transactor or peer answers."
+            : "t = %s, indexed to %s, %s unindexed facts%s"
+                .formatted(
+                    status.get("t"),
+                    status.get("indexedT"),
+                    status.get("unindexedFacts"),
+                    writer == null ? ". No transactor is writing." : ""));
+    List<List<String>> table =
+        new ArrayList<>(List.of(List.of("NAME", "ROLE", "PID", "STATE", "URL")));
+    for (int i = 0; i < nodes.size(); i++) {
+      Client.Health health = nodes.get(i);
+      Object pid = rows.get(i).get("pid");
+      table.add(
+          List.of(
+              health.node().name(),
+              health.node().role().label(),
+              Objects.toString(pid, "-"),
+              health.equals(writer) ? "writing" : state(health, pid != null),
+              Server.url(health.node().http())));
+    }
+    Console.table(table);
+    return 0;
+  }
+
+  private static String state(Client.Health health, boolean running) {
+    if (health.answered()) {
+      return health.isUp() ? "up" : "starting";
+    }
+    return running ? "not answering" : "down";
+  }
+
+  private static Map<String, @Nullable Object> row(
+      ClusterDir dir, Client.Health health, boolean active) {
+    Cluster.Node node = health.node();
+    Long pid = dir.pidFile(node.name()).pid();
+    Map<String, @Nullable Object> row = new LinkedHashMap<>();
+    row.put("name", node.name());
+    row.put("role", node.role().label());
+    row.put("pid", pid != null ? pid : health.number("pid"));
+    row.put("up", health.isUp());
+    row.put("active", active);
+    row.put("url", Server.url(node.http()));
+    row.put("dataDir", dir.data(node.name()).toString());
+    return row;
+  }
+}
