@@ -1,11 +1,11 @@
 package dev.varve.index.run;
 
+import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.storage.Block;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -39,7 +39,8 @@ final class RunVerifier {
 
   private RunVerifier read(Order order, int section) {
     BlockStream blocks = run.blocks(section, Key.LOWEST, Key.HIGHEST).bulk();
-    Map<Integer, ValueFilter> filter = new HashMap<>();
+    ValueFilter filter = null;
+    int filtered = Scan.ANY;
     for (Block block = blocks.next(); block != null; block = blocks.next()) {
       Rows rows = BlockDecoder.decode(block.payload());
       audit.see(order, section, rows);
@@ -53,10 +54,11 @@ final class RunVerifier {
         check(run.overlaps(rows.t(i) - 1, rows.t(i)), "its stretch of time");
         AttributeStats stats = order == Order.AVET ? run.stats(rows.a[i]) : null;
         if (stats != null && stats.filterWords() > 0) {
-          if (!filter.containsKey(stats.a())) {
-            filter = Map.of(stats.a(), ValueFilter.read(run, stats));
+          if (filter == null || filtered != stats.a()) {
+            filter = ValueFilter.read(run, stats);
+            filtered = stats.a();
           }
-          check(filter.get(stats.a()).mayHold(Key.hash(rows, i)), "a filter");
+          check(filter.mayHold(Key.hash(rows, i)), "a filter");
         }
       }
     }

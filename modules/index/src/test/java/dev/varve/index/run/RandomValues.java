@@ -68,8 +68,12 @@ final class RandomValues {
     };
   }
 
+  static <T> T oneOf(RandomGenerator random, T[] choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
   static Object any(RandomGenerator random) {
-    return of(ValueType.values()[random.nextInt(ValueType.values().length)], random);
+    return of(oneOf(random, ValueType.values()), random);
   }
 
   private static long number(RandomGenerator random) {

@@ -143,7 +143,7 @@ final class RunsModelTest {
     long firstOfFamily = Ids.of(Ids.family(e), 0);
     Scan scan =
         switch (random.nextInt(10)) {
-          case 0 -> Scan.all(Index.values()[random.nextInt(4)]);
+          case 0 -> Scan.all(RandomValues.oneOf(random, Index.values()));
           case 1 -> Scan.entity(e, random.nextBoolean() ? a : Scan.ANY);
           case 2 ->
               Scan.all(Index.EAVT)

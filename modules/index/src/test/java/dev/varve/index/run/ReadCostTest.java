@@ -1,0 +1,277 @@
+package dev.varve.index.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
+import dev.varve.model.ValueType;
+import dev.varve.storage.Block;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What reads cost in round trips and blocks, and runs in files and bytes. */
+final class ReadCostTest {
+  private static final RunConfig SMALL =
+      new RunConfig(2000, 64_000, 1024, 1 << 26, 0, 1 << 20, false);
+  private static final Keyword OPEN = new Keyword("status/open");
+  private static final Keyword CLOSED = new Keyword("status/closed");
+
+  private final History history = new History();
+  private final Shelf shelf = new Shelf(1, SMALL);
+  private final int number = history.define(ValueType.STRING, false);
+  private final int status = history.define(ValueType.KEYWORD, false);
+  private final int amount = history.define(ValueType.LONG, false);
+  private final int note = history.define(ValueType.STRING, false);
+  private int claims;
+
+  private record Cost(long roundTrips, long blocks) {}
+
+  ReadCostTest() {
+    history.add(number, BuiltIns.UNIQUE, BuiltIns.UNIQUE_IDENTITY);
+    history.add(status, BuiltIns.INDEX, true);
+    history.commit();
+  }
+
+  @Test
+  void aClaimNumberCostsOneBlockAndANewOneNone() {
+    for (int i = 0; i < 6; i++) {
+      addClaims(300);
+      shelf.flush(history);
+    }
+    Runs runs = shelf.open(SMALL);
+    shelf.fetch(runs, all(Scan.value(number, "C-1")));
+    shelf.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(
+            cost(() ->
+                assertThat(shelf.fetch(runs, all(Scan.value(number, "C-777"))))
+                    .extracting(Datom::e)
+                    .containsExactly(claim(777))))
+        .isEqualTo(new Cost(1, 1));
+    assertThat(runs.fetch(List.of(all(Scan.value(number, "C-9999"))), 10))
+        .isCompletedWithValue(List.of(new Runs.Fetched(List.of(), true)));
+  }
+
+  @Test
+  void aFilterLetsThroughFewAbsentValues() {
+    RandomGenerator random = new SplittableRandom(1);
+    ValueFilter filter = ValueFilter.sizedFor(100_000);
+    long[] present = random.longs(100_000).toArray();
+    LongStream.of(present).forEach(filter::add);
+
+    assertThat(LongStream.of(present).filter(filter::mayHold).count()).isEqualTo(100_000);
+    assertThat(random.longs(1_000_000).filter(filter::mayHold).count()).isBetween(500L, 1500L);
+  }
+
+  @Test
+  void filtersStayWithinTheirMemoryAndOnlyThoseInUseAreLoaded() {
+    for (int i = 0; i < 4; i++) {
+      addClaims(320);
+      shelf.flush(history);
+    }
+    Runs runs = shelf.open(SMALL.withCaches(0, 1500));
+    assertThat(shelf.host.metrics().values()).containsEntry("run_filter_bytes", 0.0);
+    for (int i = 1; i <= claims; i += 100) {
+      assertThat(shelf.fetch(runs, all(Scan.value(number, "C-" + i)))).hasSize(1);
+    }
+    assertThat(shelf.host.metrics().values()).containsEntry("run_filter_bytes", 2 * 640.0);
+  }
+
+  @Test
+  void aTransactorHasANewRunsFiltersWhenItAdoptsIt() {
+    RunOpener opener = shelf.opener(SMALL.withPreloadedFilters());
+    shelf.host.await(opener.open(List.of()));
+    addClaims(100);
+    shelf.flush(history);
+    Runs runs = shelf.host.await(opener.open(shelf.runs));
+
+    assertThat(cost(() -> shelf.fetch(runs, all(Scan.value(number, "C-55x")))))
+        .isEqualTo(new Cost(0, 0));
+    assertThat(cost(() -> opener.open(shelf.runs))).isEqualTo(new Cost(0, 0));
+  }
+
+  @Test
+  void familiesTransactionsAndValuesShareOneRoundTripAndAreThenCached() {
+    addClaims(400);
+    shelf.flush(history);
+    addClaims(400);
+    shelf.flush(history);
+    Runs runs = shelf.open(SMALL.withCaches(1 << 20, 0));
+    List<Runs.Read> reads =
+        Stream.of(
+                Scan.all(Index.EAVT).entities(claim(399), claim(400) - 1),
+                Scan.entity(Ids.transaction(17), Scan.ANY),
+                Scan.entity(Ids.transaction(700), Scan.ANY),
+                Scan.value(number, "C-5"))
+            .map(this::all)
+            .toList();
+
+    assertThat(cost(() -> shelf.host.await(runs.fetch(reads, 100))).roundTrips()).isEqualTo(1);
+    assertThat(runs.fetch(reads, 100).resultNow())
+        .extracting(Runs.Fetched::datoms)
+        .isEqualTo(reads.stream().map(read -> history.answer(read, history.schema)).toList());
+  }
+
+  @Test
+  void theLastOfManyRevisionsIsOneSeekAndADateOneBlock() {
+    for (long i = 0; i < 20_000; i++) {
+      history.set(claim(1), amount, i);
+      history.commit();
+    }
+    shelf.flush(history);
+    Runs runs = shelf.open(SMALL);
+
+    assertThat(
+            cost(() ->
+                assertThat(shelf.host.await(runs.last(claim(1), amount, 12_347)))
+                    .containsExactly(new Datom(claim(1), amount, 12_345L, 12_347, true))))
+        .isEqualTo(new Cost(1, 1));
+    assertThat(
+            cost(() ->
+                assertThat(shelf.host.await(runs.tAt(History.instantMicros(777) + 5)))
+                    .isEqualTo(777)))
+        .isEqualTo(new Cost(1, 1));
+    assertThat(shelf.host.await(runs.fetch(List.of(all(Scan.entity(claim(1), Scan.ANY))), 100)))
+        .containsExactly(new Runs.Fetched(List.of(), false));
+  }
+
+  @Test
+  void openClaimsSkipThoseThatClosedOnceTheRunsAreMerged() {
+    for (int i = 0; i < 3; i++) {
+      addClaims(1000);
+      shelf.flush(history);
+    }
+    shelf.merge(0, 3, history.schema);
+    Runs runs = shelf.open(SMALL);
+    Runs.Read open = new Runs.Read(Scan.value(status, OPEN), 0, history.t(), true);
+
+    assertThat(
+            cost(() ->
+                assertThat(Shelf.scan(runs, open))
+                    .extracting(Datom::e)
+                    .containsExactly(claim(2998), claim(2999), claim(3000))))
+        .isEqualTo(new Cost(1, 1));
+    assertThat(runs.estimate(open)).isEqualTo(3);
+    assertThat(runs.estimate(all(Scan.value(status, OPEN)))).isEqualTo(5997);
+    assertThat(runs.estimate(all(Scan.value(number, "C-5")))).isEqualTo(1);
+    assertThat(runs.estimate(all(Scan.attribute(amount)))).isEqualTo(3000);
+    assertThat(runs.estimate(all(Scan.value(amount, 7L)))).isBetween(5L, 20L);
+    assertThat(runs.estimate(all(Scan.attribute(note)))).isZero();
+  }
+
+  @Test
+  void aSmallRunIsOneFileAndALargeOneIsShardedByFamily() {
+    addClaims(100);
+    RunRef small = shelf.flush(history);
+    addClaims(5000);
+    RunRef large = shelf.flush(history);
+
+    assertThat(shelf.host.await(shelf.opener(SMALL).segments(small))).hasSize(1);
+    assertThat(shelf.host.await(shelf.opener(SMALL).segments(large)))
+        .containsExactlyInAnyOrderElementsOf(
+            shelf.store.segments().keySet().stream()
+                .filter(id -> id.job().equals(large.job()))
+                .toList());
+    Map<Long, Long> shardOfFamily = new TreeMap<>();
+    shelf
+        .store
+        .segments()
+        .forEach((id, blocks) -> {
+          for (Block block : blocks) {
+            if (id.job().equals(large.job()) && block.firstKey()[0] == Order.EAVT.live()) {
+              LongStream.of(BlockDecoder.decode(block.payload()).e)
+                  .forEach(e -> shardOfFamily.put(Ids.family(e), id.shard()));
+            }
+          }
+        });
+    assertThat(
+            LongStream.range(claims / 2, claims - 50)
+                .filter(family -> shardOfFamily.get(family) != family / 1024))
+        .isEmpty();
+  }
+
+  @Test
+  void aMegabyteValueIsStoredOnceThoughRetracted() {
+    byte[] noise = new byte[750_000];
+    new SplittableRandom(1).nextBytes(noise);
+    history.set(claim(1), note, Base64.getEncoder().encodeToString(noise));
+    history.commit();
+    history.set(claim(1), note, "short");
+    history.commit();
+
+    assertThat(shelf.flush(history).bytes()).isBetween(750_000L, 800_000L);
+    for (Scan scan :
+        List.of(Scan.entity(claim(1), note), Scan.attribute(note), Scan.range(note, null, null))) {
+      assertThat(shelf.fetch(shelf.open(SMALL), all(scan)))
+          .hasSize(3)
+          .isEqualTo(history.answer(all(scan), history.schema));
+    }
+  }
+
+  @Test
+  void mergingARunAloneIndexesAnOlderAttribute() {
+    addClaims(3000);
+    RunRef before = shelf.flush(history);
+    history.add(amount, BuiltIns.INDEX, true);
+    history.commit();
+    shelf.flush(history);
+    Runs.Read read = all(Scan.value(amount, 7L));
+    List<Datom> expected = history.answer(read, history.schema);
+    Runs slow = shelf.open(SMALL);
+    assertThat(
+            cost(() -> assertThat(shelf.fetch(slow, read)).hasSize(10).isEqualTo(expected))
+                .blocks())
+        .isGreaterThan(8);
+    assertThat(shelf.host.await(shelf.opener(SMALL).needsIndexing(before, history.schema)))
+        .isTrue();
+
+    RunRef after = shelf.merge(0, 1, history.schema);
+    Runs fast = shelf.open(SMALL);
+    assertThat(cost(() -> assertThat(shelf.fetch(fast, read)).isEqualTo(expected)))
+        .isEqualTo(new Cost(1, 1));
+    assertThat(shelf.host.await(shelf.opener(SMALL).needsIndexing(after, history.schema)))
+        .isFalse();
+  }
+
+  /** Opens claims, each of which closes when the third after it opens. */
+  private void addClaims(int count) {
+    for (int i = 0; i < count; i++) {
+      claims++;
+      history.set(claim(claims), number, "C-" + claims);
+      history.set(claim(claims), status, OPEN);
+      history.set(claim(claims), amount, claims % 300L);
+      history.set(Ids.of(claims, 1), BuiltIns.DOC, Long.toString(claims * 0x9E3779B97F4A7C15L));
+      if (claims > 3) {
+        history.set(claim(claims - 3), status, CLOSED);
+      }
+      history.commit();
+    }
+  }
+
+  private static long claim(long family) {
+    return Ids.of(family, 0);
+  }
+
+  private Runs.Read all(Scan scan) {
+    return new Runs.Read(scan, 0, history.t(), false);
+  }
+
+  private Cost cost(Runnable work) {
+    Cost before = new Cost(shelf.store.reads(), shelf.store.blocksRead());
+    work.run();
+    return new Cost(
+        shelf.store.reads() - before.roundTrips(), shelf.store.blocksRead() - before.blocks());
+  }
+}
