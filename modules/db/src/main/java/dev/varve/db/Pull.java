@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The order is canonical. A map has the wildcard's {@code db/id} and attributes first, by
  * attribute id, and then the pattern's selections as written. A list is in the order of its values,
  * which for refs is by entity id. A nested entity that matches nothing is left out, and so is an
- * attribute with nothing left.
+ * attribute with nothing left. A recursion that comes back to an entity pulls it once more, without
+ * recursing. A component that contains itself is cut short at its {@code db/id}.
  *
  * <p>The walk goes as deep as memory allows, and leaves a hole for each entity that would take a
  * fetch. The holes are then fetched together, so all the shared entities of a claim cost one round
@@ -38,17 +39,13 @@ public final class Pull {
 
   private static final int ROW_BYTES = 64;
 
-  /** An entity to pull, and the way down to it. */
-  private record Path(
-      long e, PullPlan plan, PullPlan.@Nullable Step via, @Nullable Path parent, int depth) {}
-
   /** Stands in the tree for an entity that has not been fetched yet. */
   private static final class Hole {
-    final Path path;
+    final Trail trail;
     @Nullable Row row;
 
-    Hole(Path path) {
-      this.path = path;
+    Hole(Trail trail) {
+      this.trail = trail;
     }
   }
 
@@ -89,8 +86,7 @@ public final class Pull {
     Pull pull = new Pull(db);
     @Nullable Object[] trees = new Object[entities.length];
     for (int i = 0; i < trees.length; i++) {
-      trees[i] =
-          entities[i] == Ids.NONE ? null : pull.entity(new Path(entities[i], plan, null, null, 0));
+      trees[i] = entities[i] == Ids.NONE ? null : pull.entity(Trail.root(entities[i], plan));
     }
     pull.fillHoles();
     List<@Nullable Map<Keyword, Object>> results = new ArrayList<>(trees.length);
@@ -105,59 +101,59 @@ public final class Pull {
       int end = Math.min(holes.size(), next + Batches.SIZE);
       List<Scan> scans = new ArrayList<>();
       for (Hole hole : holes.subList(next, end)) {
-        if (readsFacts(hole.path)) {
-          scans.add(Scan.entity(hole.path.e(), Scan.ANY));
+        if (readsFacts(hole.trail)) {
+          scans.add(Scan.entity(hole.trail.e(), Scan.ANY));
         }
-        scans.addAll(refScans(hole.path));
+        scans.addAll(refScans(hole.trail));
       }
       batches.load(scans);
       while (next < end) {
         Hole hole = holes.get(next++);
-        hole.row = row(hole.path);
+        hole.row = row(hole.trail);
       }
     }
   }
 
   /** Returns a row or a hole, or null for a root that has no facts. */
-  private @Nullable Object entity(Path path) {
-    if (path.depth() > MAX_DEPTH) {
+  private @Nullable Object entity(Trail trail) {
+    if (trail.depth() > MAX_DEPTH) {
       throw new VarveException(
           ErrorCode.TOO_LARGE,
           "the result nests entities more than "
               + MAX_DEPTH
               + " deep, at entity "
-              + path.e()
+              + trail.e()
               + ": limit the recursion");
     }
     charge(ROW_BYTES);
-    if ((!readsFacts(path) || batches.has(path.e()))
-        && (!path.plan().readsRefs || refScans(path).stream().allMatch(batches::has))) {
-      return row(path);
+    if ((!readsFacts(trail) || batches.has(trail.e()))
+        && (!trail.plan().readsRefs || refScans(trail).stream().allMatch(batches::has))) {
+      return row(trail);
     }
-    holes.add(new Hole(path));
+    holes.add(new Hole(trail));
     return holes.getLast();
   }
 
-  private static boolean readsFacts(Path path) {
-    return path.plan().readsFacts || path.parent() == null;
+  private static boolean readsFacts(Trail trail) {
+    return trail.plan().readsFacts || trail.parent() == null;
   }
 
-  private static List<Scan> refScans(Path path) {
+  private static List<Scan> refScans(Trail trail) {
     List<Scan> scans = new ArrayList<>();
-    for (PullPlan.Step step : path.plan().steps) {
-      if (step.reverse() && step.attribute() != null && !isExhausted(step, path)) {
-        scans.add(Scan.refsTo(path.e(), step.attribute().id()));
+    for (PullPlan.Step step : trail.plan().steps) {
+      if (step.reverse() && step.attribute() != null && !trail.hasExhausted(step)) {
+        scans.add(Scan.refsTo(trail.e(), step.attribute().id()));
       }
     }
     return scans;
   }
 
-  private @Nullable Row row(Path path) {
-    PullPlan plan = path.plan();
+  private @Nullable Row row(Trail trail) {
+    PullPlan plan = trail.plan();
     int base = top;
-    boolean exists = plan.wildcard && pushEverything(path);
+    boolean exists = plan.wildcard && pushEverything(trail);
     for (PullPlan.Step step : plan.steps) {
-      if (isExhausted(step, path)) {
+      if (trail.hasExhausted(step)) {
         continue;
       }
       PullPattern.Options options = step.selection().options();
@@ -165,13 +161,13 @@ public final class Pull {
       int holesBefore = holes.size();
       Object value = null;
       if (attribute != null && step.reverse()) {
-        value = values(referrers(path.e(), attribute, options), attribute, step, path);
+        value = values(referrers(trail.e(), attribute, options), attribute, step, trail);
       } else if (attribute != null) {
-        List<Datom> facts = db.facts(path.e(), attribute.id());
+        List<Datom> facts = db.facts(trail.e(), attribute.id());
         exists |= !facts.isEmpty();
-        value = values(attribute.many() ? page(facts, options) : facts, attribute, step, path);
+        value = values(attribute.many() ? page(facts, options) : facts, attribute, step, trail);
       } else if (step.selection().name().equals(PullPattern.ID)) {
-        value = path.e();
+        value = trail.e();
       }
       value =
           holes.size() == holesBefore ? complete(value, options) : new Unfinished(value, options);
@@ -181,25 +177,25 @@ public final class Pull {
     }
     Row row = new Row(Arrays.copyOfRange(stack, base, top));
     top = base;
-    return exists || path.parent() != null || !db.facts(path.e()).isEmpty() ? row : null;
+    return exists || trail.parent() != null || !db.facts(trail.e()).isEmpty() ? row : null;
   }
 
   /** Returns whether the entity has any facts. */
-  private boolean pushEverything(Path path) {
-    push(PullPattern.ID, path.e());
-    List<Datom> facts = db.facts(path.e());
+  private boolean pushEverything(Trail trail) {
+    push(PullPattern.ID, trail.e());
+    List<Datom> facts = db.facts(trail.e());
     for (int start = 0, end; start < facts.size(); start = end) {
       Datom first = facts.get(start);
       end = start + 1;
       while (end < facts.size() && facts.get(end).a() == first.a()) {
         end++;
       }
-      if (!path.plan().selects(first.a())) {
+      if (!trail.plan().selects(first.a())) {
         Attribute attribute = schema.attributeOf(first.a());
         Object value =
             attribute.many()
-                ? values(facts.subList(start, end), attribute, null, path)
-                : value(first, attribute, null, path);
+                ? values(facts.subList(start, end), attribute, null, trail)
+                : value(first, attribute, null, trail);
         push(attribute.ident(), Objects.requireNonNull(value));
       }
     }
@@ -225,14 +221,14 @@ public final class Pull {
   }
 
   private @Nullable Object values(
-      List<Datom> facts, Attribute attribute, PullPlan.@Nullable Step step, Path path) {
+      List<Datom> facts, Attribute attribute, PullPlan.@Nullable Step step, Trail trail) {
     boolean many = step != null && step.reverse() ? !attribute.component() : attribute.many();
     if (!many) {
-      return facts.isEmpty() ? null : value(facts.get(0), attribute, step, path);
+      return facts.isEmpty() ? null : value(facts.get(0), attribute, step, trail);
     }
     List<Object> values = new ArrayList<>(facts.size());
     for (Datom fact : facts) {
-      Object value = value(fact, attribute, step, path);
+      Object value = value(fact, attribute, step, trail);
       if (value != null) {
         values.add(value);
       }
@@ -241,7 +237,7 @@ public final class Pull {
   }
 
   private @Nullable Object value(
-      Datom fact, Attribute attribute, PullPlan.@Nullable Step step, Path path) {
+      Datom fact, Attribute attribute, PullPlan.@Nullable Step step, Trail trail) {
     if (!attribute.isRef()) {
       charge(Views.heapBytes(fact.v()));
       return fact.v();
@@ -249,38 +245,17 @@ public final class Pull {
     boolean reverse = step != null && step.reverse();
     long e = reverse ? fact.e() : (Long) fact.v();
     PullPlan plan = step == null ? null : step.nested();
-    if (plan == null) {
-      boolean recursive = step != null && step.selection().recursion() > 0;
-      plan = recursive ? path.plan() : PullPlan.EVERYTHING;
-      if (!(recursive || (attribute.component() && !reverse)) || isCycle(e, plan, path)) {
+    if (step != null && step.selection().recursion() > 0) {
+      plan = trail.plan();
+    } else if (plan == null) {
+      if (reverse || !attribute.component() || trail.isInsideWhole(e)) {
         charge(ROW_BYTES);
         return new Row(PullPattern.ID, e);
       }
+      plan = PullPlan.EVERYTHING;
     }
-    Object nested = entity(new Path(e, plan, step, path, path.depth() + 1));
+    Object nested = entity(trail.down(e, plan, step));
     return nested instanceof Row row && row.isEmpty() ? null : nested;
-  }
-
-  private static boolean isCycle(long e, PullPlan plan, Path path) {
-    for (Path above = path; above != null; above = above.parent()) {
-      if (above.e() == e
-          && (above.plan().equals(plan)
-              || (above.plan().wildcard && plan.equals(PullPlan.EVERYTHING)))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean isExhausted(PullPlan.Step step, Path path) {
-    int left = step.selection().recursion();
-    for (Path above = path; left > 0 && above != null; above = above.parent()) {
-      if (above.via() == step && --left == 0) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** As in Datomic, a default is not transformed, and stands in for what a transform drops. */

@@ -109,7 +109,8 @@ class PullTest {
         ANN,
         """
         {:party/name "Ann" :party/friends [{:party/name "Ben" :party/friends
-          [{:party/name "Cat" :party/friends [{:db/id 200}]}]}]}\
+          [{:party/name "Cat" :party/friends
+            [{:party/name "Ann" :party/friends [{:party/name "Ben"}]}]}]}]}\
         """);
   }
 
@@ -202,7 +203,7 @@ class PullTest {
     assertThatThrownBy(() -> Pull.pull(db, PullPattern.parse("[{:claim/party ...}]"), Ids.of(5, 0)))
         .hasMessageContaining("more than 200 deep");
     assertThatThrownBy(
-            () -> Pull.pull(db, PullPattern.parse("[{:party/friends ...}]"), Ids.of(6, 0)))
+            () -> Pull.pull(db, PullPattern.parse("[:db/id {:party/friends ...}]"), Ids.of(6, 0)))
         .hasMessageContaining("over 64 MiB");
   }
 

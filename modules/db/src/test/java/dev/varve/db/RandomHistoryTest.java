@@ -2,6 +2,7 @@ package dev.varve.db;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.index.run.RunConfig;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
@@ -84,6 +85,37 @@ class RandomHistoryTest {
       world.runFor(Duration.ofMillis(random.nextInt(3)));
     }
     readers.forEach(world::await);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void realRunsGiveTheSameAnswersThroughFlushesAndCollections(long seed) {
+    Host host = new SimWorld(seed).host("peer", Role.PEER);
+    RandomGenerator random = new SplittableRandom(seed);
+    Ledger ledger = new Ledger();
+    RandomClaims claims = new RandomClaims(ledger, random);
+    RealStorage storage =
+        new RealStorage(
+            host,
+            RunConfig.defaults().withSizes(256, 4096).withCaches(random.nextInt(2) << 20, 1 << 20));
+    TieredDb db = storage.open(RandomClaims.config(random));
+
+    while (ledger.t() < 150) {
+      claims.transact();
+      Db newest = ledger.feed(db);
+      if (random.nextInt(20) == 0) {
+        db.adopt(
+            storage.flush(
+                ledger.frames.subList((int) db.indexedT(), (int) ledger.t()), newest.schema()));
+        if (random.nextBoolean()) {
+          storage.compact(random.nextInt(1, 4), newest.schema());
+        }
+      }
+      host.await(host.delay(Duration.ofMillis(1)));
+      claims.check(host, newest);
+      claims.check(host, newest);
+      claims.check(host, imagine(ledger, newest, random));
+    }
   }
 
   @Test
