@@ -124,7 +124,7 @@ public final class DbBenchmark {
     }
     for (int period = 0; period < periods.size(); period++) {
       boolean paced = period >= periods.size() - 3;
-      long cpuNs = 0;
+      long appendNs = 0;
       List<Frame> frames = periods.get(period).getKey();
       for (int i = 0; i < frames.size(); i += 15) {
         List<Frame> arrived =
@@ -133,7 +133,7 @@ public final class DbBenchmark {
                 .toList();
         long startNs = System.nanoTime();
         arrived.forEach(db::append);
-        cpuNs += System.nanoTime() - startNs;
+        appendNs += System.nanoTime() - startNs;
         LockSupport.parkNanos(paced ? 5_000_000 : 0);
       }
       double bytes = db.noveltyBytes() / (double) db.noveltyDatoms();
@@ -145,7 +145,7 @@ public final class DbBenchmark {
       if (paced) {
         System.out.printf(
             "following 3,000 tx/s: %.2f%% of a core appending, %.2f%% sweeping; novelty %.0f bytes a datom%n",
-            cpuNs / 3e7, (System.nanoTime() - startNs) / 3e7, bytes);
+            appendNs / 3e7, (System.nanoTime() - startNs) / 3e7, bytes);
       }
     }
     long reads = storage.segments.reads();
@@ -175,11 +175,10 @@ public final class DbBenchmark {
           db.append(frame);
         });
       }
-      long startNs = THREADS.getCurrentThreadCpuTime();
+      long startNs = cpuNs();
       steps.forEach(Runnable::run);
       System.out.printf(
-          "lookup, read and append: %.1f us a transaction%n",
-          (THREADS.getCurrentThreadCpuTime() - startNs) / 3e7);
+          "lookup, read and append: %.1f us a transaction%n", (cpuNs() - startNs) / 3e7);
       db.adopt(flush());
     }
   }
@@ -215,19 +214,23 @@ public final class DbBenchmark {
     check(SyntheticClaims.facts(Pull.pull(db, SyntheticClaims.WHOLE_CLAIM, e)) == facts);
   }
 
-  /** Reports the median of five seconds, after two to warm up. */
+  /** Reports the median of five seconds of the thread's processor time, after two to warm up. */
   private static void time(String name, IntConsumer operation) {
     double[] rates = new double[7];
     for (int second = 0; second < rates.length; second++) {
       int done = 0;
-      long startNs = System.nanoTime();
-      while (done % 64 != 0 || System.nanoTime() - startNs < 1_000_000_000L) {
+      long startNs = cpuNs();
+      while (done % 1024 != 0 || cpuNs() - startNs < 1_000_000_000L) {
         operation.accept(done++);
       }
-      rates[second] = done * 1e9 / (System.nanoTime() - startNs);
+      rates[second] = done * 1e9 / (cpuNs() - startNs);
     }
     Arrays.sort(rates, 2, 7);
     System.out.printf("%s: %,.0f reads/s (%,.0f to %,.0f)%n", name, rates[4], rates[2], rates[6]);
+  }
+
+  private static long cpuNs() {
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   private static void check(boolean right) {

@@ -130,6 +130,7 @@ class RandomHistoryTest {
       storage.delay =
           () -> host.delay(Duration.ofNanos(ThreadLocalRandom.current().nextInt(500_000)));
       TieredDb db = storage.open(host, new DbConfig(30_000, 10_000, 200, 50, 64));
+      ledger.feed(db);
       List<Future<?>> readers = new ArrayList<>();
       for (int i = 0; i < 4; i++) {
         RandomClaims own = new RandomClaims(ledger, new SplittableRandom(i));
