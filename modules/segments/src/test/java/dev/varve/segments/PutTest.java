@@ -30,6 +30,13 @@ class PutTest {
   }
 
   @Test
+  void oneCopyOfThreeIsNotConfirmed() {
+    SegmentWorld w = new SegmentWorld(10, 3);
+    List.of("s0", "s1").forEach(name -> w.hosts.get(name).kill());
+    assertThatThrownBy(() -> w.put(1, 1)).hasMessageContaining("needs 2 synced copies and has 1");
+  }
+
+  @Test
   void aFlushSharesDirectorySyncs() {
     SegmentWorld w = new SegmentWorld(1, 1);
     w.world.await(
