@@ -3,7 +3,6 @@ package dev.varve.transactor;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Position;
@@ -13,6 +12,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Plan;
+import dev.varve.tx.RecentValues;
 import dev.varve.tx.Stamp;
 import dev.varve.tx.TxRules;
 import java.util.Queue;
@@ -34,6 +34,11 @@ final class Applier implements AutoCloseable {
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
 
+  /**
+   * The table takes 8 MiB, and a hundred thousand values in flight spoil a tenth of the lookups.
+   */
+  private static final int RECENT_BITS = 20;
+
   private final Host host;
   private final LiveDb live;
   private final TxRules rules;
@@ -45,6 +50,7 @@ final class Applier implements AutoCloseable {
   private final LongAdder busyNs;
   private final Queue<Attempt> ready = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
+  private final RecentValues recent = new RecentValues(RECENT_BITS);
   private Position position;
   private long rulesT;
   private boolean broken;
@@ -160,22 +166,16 @@ final class Applier implements AutoCloseable {
   }
 
   private void apply(Attempt attempt, Group group) {
-    Db db = live.latest();
     CompletableFuture<TxResult> reply = attempt.reply;
-    String key = attempt.request.key();
+    if (attempt.saved != Ids.NONE) {
+      group.onConfirm.add(_ -> retries.repeat(attempt, Ids.t(attempt.saved)));
+      return;
+    }
     TxRules.Outcome outcome;
-    boolean keyIsChecked = false;
     try {
-      long saved = key == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, key);
-      keyIsChecked = true;
-
-      if (saved != Ids.NONE) {
-        group.onConfirm.add(_ -> retries.repeat(attempt, Ids.t(saved)));
-        return;
-      }
-      outcome = judge(db, attempt, group.end);
+      outcome = judge(live.latest(), attempt, group.end);
     } catch (RuntimeException | StackOverflowError e) {
-      VarveException refusal = keyIsChecked ? refusal(e) : Retries.unchecked(e);
+      VarveException refusal = refusal(e);
       group.onConfirm.add(_ -> reply.completeExceptionally(refusal));
       return;
     } finally {
@@ -200,7 +200,7 @@ final class Applier implements AutoCloseable {
     if (plan == null || !plan.holdsAt(db.t(), rulesT)) {
       plan = rules.plan(db, attempt.request);
     }
-    return rules.apply(db, plan, new Stamp(attempt.author, after, host.wallMicros()));
+    return rules.apply(db, plan, new Stamp(attempt.author, after, host.wallMicros()), recent);
   }
 
   /** Tells whether a failure is the rules' verdict on a request, rather than trouble in reading. */

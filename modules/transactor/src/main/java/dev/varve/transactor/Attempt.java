@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.model.Ids;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
@@ -23,6 +24,9 @@ final class Attempt {
 
   /** The request as it was read against a recent database, unless that failed. */
   @Nullable Plan plan;
+
+  /** The entity of the transaction that has this key, or {@link Ids#NONE}. */
+  long saved = Ids.NONE;
 
   /** The answer, unless the key turns out to be saved. */
   @Nullable VarveException refusal;

@@ -34,11 +34,6 @@ final class Retries {
         cause + ". The transaction may have been saved: send it again with its key");
   }
 
-  static VarveException unchecked(Throwable failure) {
-    String cause = VarveException.from(failure).getMessage();
-    return unknown("the transactor could not look for an earlier attempt: " + cause);
-  }
-
   /** Gives the first reply again, or says that the key was reused. Transaction t has committed. */
   void repeat(Attempt attempt, long t) {
     repeated.increment();

@@ -4,6 +4,7 @@ import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.TxResult;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * One epoch's writing: the way into the pipeline, and everything that is still unanswered.
  *
  * <p>Attempts with the same key go one after another, each once the one before is answered. So no
- * attempt is refused while another that may yet commit is in the pipeline.
+ * attempt is refused while another that may yet commit is in the pipeline, and what an attempt
+ * finds out about its key stays true until it is applied.
  *
  * <p>Other attempts may overtake one another, except that one which names an earlier arrival by a
  * lookup ref on its key is applied after it. That lets a loader keep many in flight, in order.
@@ -213,7 +215,9 @@ final class Term {
             ? host.spawnHeavy("prepare", task)
             : host.spawn(task))
         .exceptionally(failure -> {
-          attempt.reply.completeExceptionally(Retries.unchecked(failure));
+          String cause = VarveException.from(failure).getMessage();
+          attempt.reply.completeExceptionally(
+              Retries.unknown("the transactor could not read from storage: " + cause));
           return Unit.UNIT;
         });
   }
@@ -231,7 +235,8 @@ final class Term {
       reads.add(Scan.value(BuiltIns.TX_KEY, key));
     }
     host.await(db.prefetch(reads));
-    if (plan != null) {
+    attempt.saved = key == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, key);
+    if (plan != null && attempt.saved == Ids.NONE) {
       rehearse(attempt, () -> rules.warm(host, db, plan));
     }
     List<String> named = plan == null ? List.of() : plan.keysReferredTo();

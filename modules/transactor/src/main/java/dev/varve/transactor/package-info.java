@@ -6,8 +6,8 @@
  *
  * <pre>
  * Admission       on the network thread   bounds bytes in flight, and paces if indexing lags
- * Term.prepare    a task for each         decodes, plans and fetches what the request will read
- * Applier         one thread              checks the key, applies, appends to a private database
+ * Term.prepare    a task for each         plans, checks the key, and reads ahead
+ * Applier         one thread              applies, and appends to a private database
  * Committer       one thread              appends groups to the log, publishes, acknowledges
  * </pre>
  *

@@ -14,10 +14,8 @@ import dev.varve.indexer.IndexerConfig;
 import dev.varve.memstore.MemoryLog;
 import dev.varve.memstore.MemoryRefs;
 import dev.varve.memstore.MemorySegments;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Frame;
-import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
@@ -32,6 +30,7 @@ import dev.varve.runtime.LocalNetwork;
 import dev.varve.runtime.Role;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.Plan;
+import dev.varve.tx.RecentValues;
 import dev.varve.tx.Stamp;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxRules;
@@ -81,6 +80,7 @@ class TransactorBench {
       LiveDb live = TieredDb.empty(host, DbConfig.defaults());
       TxRules rules = new TxRules();
       Position position = Position.start(false);
+      RecentValues recent = new RecentValues(20);
       long[] ns = new long[5];
       for (TxRequest request : requests) {
         Db db = live.latest();
@@ -92,8 +92,9 @@ class TransactorBench {
         host.await(db.prefetch(TxRules.firstReads(plan)));
         rules.warm(host, db, plan);
         start = lap(ns, 2, start);
-        assertThat(db.lookup(BuiltIns.TX_KEY, request.key()) == Ids.NONE).isTrue();
-        Frame frame = rules.apply(db, plan, new Stamp("peer", position, host.wallMicros())).frame();
+
+        Frame frame =
+            rules.apply(db, plan, new Stamp("peer", position, host.wallMicros()), recent).frame();
         start = lap(ns, 3, start);
         live.append(frame);
         lap(ns, 4, start);

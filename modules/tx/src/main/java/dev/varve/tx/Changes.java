@@ -42,13 +42,14 @@ final class Changes {
   }
 
   /** Allocates the new entities, and returns the changes by entity. */
-  static List<Change> of(Db db, Plan plan, Resolver resolver, Composites composites) {
+  static List<Change> of(
+      Db db, Plan plan, Resolver resolver, Holders holders, Composites composites) {
     Changes changes = new Changes(db, plan, resolver);
     plan.expects.forEach(changes::compare);
     plan.unchanged.forEach(changes::checkUnchanged);
     changes.expand();
     changes.reduce(composites);
-    changes.checkUniqueness();
+    changes.checkUniqueness(holders);
     return changes.net;
   }
 
@@ -263,7 +264,7 @@ final class Changes {
   }
 
   /** Judges the state after, so a value may move from one entity to another. */
-  private void checkUniqueness() {
+  private void checkUniqueness(Holders holders) {
     List<Change> taken = new ArrayList<>();
     Set<UniqueValue> released = new HashSet<>();
     boolean allUnheld = true;
@@ -280,16 +281,16 @@ final class Changes {
     if (allUnheld) {
       return; // Upsert has merged the tempids that share a value, and looked each value up.
     }
-    Map<UniqueValue, Long> holders = HashMap.newHashMap(taken.size());
+    Map<UniqueValue, Long> takers = HashMap.newHashMap(taken.size());
     for (Change change : taken) {
       UniqueValue value = new UniqueValue(change.a(), change.v());
-      Long rival = holders.put(value, change.e());
+      Long rival = takers.put(value, change.e());
       long holder =
           rival != null
               ? rival
               : change.unheld() || released.contains(value)
                   ? Ids.NONE
-                  : db.lookup(change.a(), change.v());
+                  : holders.of(value, change.v());
       if (holder != Ids.NONE) {
         throw change
             .place()

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A request read against a schema: flat operations with typed values, whose entities are not
- * resolved yet. It does not change once it is made, and can be applied to a later database.
+ * resolved yet. It can be applied to a later database than it was made for. One thread at a time
+ * may use it.
  */
 public final class Plan {
   record Assert(Ref entity, Attribute attribute, Object value, Place place) {}
@@ -58,6 +59,9 @@ public final class Plan {
 
   /** The names of the predicates of each asserted attribute that has any. */
   final Map<Integer, List<Symbol>> predicates = new HashMap<>();
+
+  /** Who held the unique values at {@code basisT}, as far as {@link TxRules#warm} looked. */
+  final Map<UniqueValue, Long> holders = new HashMap<>();
 
   @Nullable ExplicitInstant instant;
   boolean calledFunctions;

@@ -22,9 +22,10 @@ import java.util.TreeSet;
  */
 final class Resolver {
   private final Db db;
+  private final Holders holders;
   private final long[] ids;
   private final int[] parents;
-  private final Map<UniqueValue, Plan.Assert> claimed = new HashMap<>();
+  private final Map<UniqueValue, Plan.Assert> claimed;
 
   /**
    * For each root without an id, the positions in the plan's uniques of the values that hold it.
@@ -33,8 +34,10 @@ final class Resolver {
 
   private final Deque<Integer> work = new ArrayDeque<>();
 
-  Resolver(Db db, Plan plan) {
+  Resolver(Db db, Plan plan, Holders holders) {
     this.db = db;
+    this.holders = holders;
+    this.claimed = HashMap.newHashMap(plan.uniques.size());
     this.ids = new long[plan.refs.size()];
     this.parents = new int[ids.length];
     for (Ref ref : plan.refs) {
@@ -120,7 +123,7 @@ final class Resolver {
   private long found(Ref.Lookup ref) {
     Attribute attribute = ref.attribute();
     Object value = value(ref.value());
-    long e = db.lookup(attribute.id(), value);
+    long e = holders.of(attribute.id(), value);
     if (e == Ids.NONE) {
       throw ref.place()
           .conflict(
@@ -140,13 +143,14 @@ final class Resolver {
         waiting.computeIfAbsent(root(ref.slot()), _ -> new TreeSet<>()).add(index);
       }
     }
-    int a = assertion.attribute().id();
+
     Object value = value(assertion.value());
-    Plan.Assert first = claimed.putIfAbsent(new UniqueValue(a, value), assertion);
+    UniqueValue key = new UniqueValue(assertion.attribute().id(), value);
+    Plan.Assert first = claimed.putIfAbsent(key, assertion);
     if (first != null) {
       merge(first.entity(), assertion);
     } else if (complete) {
-      bind(assertion, db.lookup(a, value));
+      bind(assertion, holders.of(key, value));
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.varve.tx;
 
 import dev.varve.db.Db;
-import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Bytes;
 import dev.varve.model.Datom;
@@ -27,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe. Methods block while the database fetches what is not cached.
  *
  * <p>{@link #speculate} does it all at once. A writer calls {@link #plan} and {@link #warm} on any
- * thread against a recent database, and then {@link #apply} against the newest. Retry keys are the
- * writer's business: it must not apply a key that the database holds.
+ * thread against a recent database, and then {@link #apply} against the newest. Answering a retry
+ * is the writer's business.
  */
 public final class TxRules {
   /**
@@ -55,7 +54,7 @@ public final class TxRules {
     long settled =
         last.isEmpty() ? Position.NEVER : Instants.toMicros((Instant) last.getFirst().v());
     Position after = new Position(db.t(), settled, plan.instant == null);
-    return apply(db, plan, new Stamp(author, after, instantMicros)).frame();
+    return apply(db, plan, new Stamp(author, after, instantMicros), new RecentValues(0)).frame();
   }
 
   /** Decodes a request, reads it against the schema and calls its functions. */
@@ -89,6 +88,7 @@ public final class TxRules {
 
   /**
    * Reads ahead whatever else applying a plan will read, once its {@link #firstReads} are cached.
+   * The database is the one that the plan was made for.
    *
    * @throws VarveException a refusal, which a later database may not repeat, or a failure to read
    */
@@ -99,34 +99,49 @@ public final class TxRules {
     // What is not found may be in flight, and must not keep the rest from being fetched.
     List<Scan> scans = new ArrayList<>();
     for (Ref ref : plan.refs) {
-      if (read.get(ref.slot()) && ref instanceof Ref.Lookup lookup) {
-        addHolder(scans, db, lookup.attribute(), lookup.value());
+      if (ref instanceof Ref.Lookup lookup) {
+        long e = noteHolder(db, plan, lookup.attribute().id(), lookup.value());
+        if (e != Ids.NONE && read.get(ref.slot())) {
+          scans.add(Scan.entity(e, Scan.ANY));
+        }
       } else if (read.get(ref.slot()) && ref instanceof Ref.Id id) {
         scans.add(Scan.entity(id.e(), Scan.ANY));
       }
     }
     for (Plan.Assert unique : plan.uniques) {
-      if (Resolver.upserts(unique)) {
-        addHolder(scans, db, unique.attribute(), unique.value());
+      long e = noteHolder(db, plan, unique.attribute().id(), unique.value());
+      if (e != Ids.NONE && Resolver.upserts(unique)) {
+        scans.add(Scan.entity(e, Scan.ANY));
       }
+    }
+    if (plan.key != null) {
+      noteHolder(db, plan, BuiltIns.TX_KEY, plan.key);
     }
     host.await(db.prefetch(scans));
     Composites composites = composites(db.schema());
     if (readsFurther(plan, composites)) {
-      Changes.of(db, plan, new Resolver(db, plan), composites);
+      Holders holders = new Holders(db, plan, new RecentValues(0));
+      Changes.of(db, plan, new Resolver(db, plan, holders), holders, composites);
     }
   }
 
   /** Applies a plan that {@link Plan#holdsAt holds} for this database. */
-  public Outcome apply(Db db, Plan plan, Stamp stamp) {
+  public Outcome apply(Db db, Plan plan, Stamp stamp, RecentValues recent) {
     long t = db.t() + 1;
     long instant = stamp.instantMicros(plan.instant);
-    Resolver resolver = new Resolver(db, plan);
-    List<Change> changes = Changes.of(db, plan, resolver, composites(db.schema()));
+    Holders holders = new Holders(db, plan, recent);
+    if (plan.key != null && holders.of(BuiltIns.TX_KEY, plan.key) != Ids.NONE) {
+      throw new IllegalStateException("the key " + plan.key + " is saved already");
+    }
+    Resolver resolver = new Resolver(db, plan, holders);
+    List<Change> changes = Changes.of(db, plan, resolver, holders, composites(db.schema()));
     List<Datom> datoms = new ArrayList<>(changes.size() + 5);
     List<Change> toSchema = new ArrayList<>();
     for (Change change : changes) {
       datoms.add(new Datom(change.e(), change.a(), change.v(), t, change.added()));
+      if (change.attribute().isUnique()) {
+        recent.changed(new UniqueValue(change.a(), change.v()), t);
+      }
       if (SchemaRules.covers(change)) {
         toSchema.add(change);
       }
@@ -140,6 +155,9 @@ public final class TxRules {
     describe(datoms, t, BuiltIns.TX_KEY, plan.key);
     describe(datoms, t, BuiltIns.TX_USER, plan.user);
     describe(datoms, t, BuiltIns.TX_REASON, plan.reason);
+    if (plan.key != null) {
+      recent.changed(new UniqueValue(BuiltIns.TX_KEY, plan.key), t);
+    }
     Map<String, Long> tempids = tempids(plan, resolver);
     Frame frame = encode(t, instant, datoms, tempids, plan.digest);
     if (!toSchema.isEmpty()) {
@@ -159,11 +177,10 @@ public final class TxRules {
     return new Outcome(frame, new TxResult(t, instant, tempids), !toSchema.isEmpty());
   }
 
-  private static void addHolder(List<Scan> scans, Db db, Attribute attribute, Object value) {
-    long e = Ref.within(value).isEmpty() ? db.lookup(attribute.id(), value) : Ids.NONE;
-    if (e != Ids.NONE) {
-      scans.add(Scan.entity(e, Scan.ANY));
-    }
+  private static long noteHolder(Db db, Plan plan, int a, Object value) {
+    return Ref.within(value).isEmpty()
+        ? plan.holders.computeIfAbsent(new UniqueValue(a, value), _ -> db.lookup(a, value))
+        : Ids.NONE;
   }
 
   /** Tells whether a plan's reads depend on what it finds, so that only a rehearsal can tell. */

@@ -45,6 +45,7 @@ final class Ledger {
 
   final Host host = new SimWorld(1).host("ledger", Role.TRANSACTOR);
   final TxRules rules = new TxRules();
+  final RecentValues recent = new RecentValues(8);
   final LiveDb live;
   Position position;
   TxResult last;
@@ -71,8 +72,12 @@ final class Ledger {
   }
 
   Frame commit(TxRequest request) {
-    Plan plan = rules.plan(db(), EncodedRequest.of(request));
-    TxRules.Outcome outcome = rules.apply(db(), plan, new Stamp("ann", position, NOW_MICROS));
+    return commit(rules.plan(db(), EncodedRequest.of(request)));
+  }
+
+  Frame commit(Plan plan) {
+    TxRules.Outcome outcome =
+        rules.apply(db(), plan, new Stamp("ann", position, NOW_MICROS), recent);
     Frame frame = outcome.frame();
     live.append(frame);
     position = new Position(frame.t(), frame.instantMicros(), position.live());
