@@ -75,7 +75,7 @@ version, at a load average of 30 to 52, gave 0.9 and 14.6 ms at 800/s.
   thread on this busy machine with its fast disk. Measure it again on a quiet node with a real disk.
 - **A wrong guess:** that the mean time of a range measures the disk. It also counts being descheduled,
   so a busy processor could look like a slow disk and be given more threads. The first version topped out
-  below one thread and failed reads in overload. With each sample capped it did neither.
+  at 5,400 reads/s, below one thread, and the capped one at 6,000. That is one run each, and within noise.
 - **Open files.** The node opens a file for each range and closes it, which bounds open files by the
   thread count and needs no reference counts around deletion and repair. Keeping them open saved about
   30 µs of CPU a read at 4,000/s, in one run, and had the best cold tail. That is 1% of a node at the

@@ -39,6 +39,12 @@ public final class KeeperAdmin {
 
   /** Makes a running storage node a keeper. For a listed one, sets its address and ends a drain. */
   public Keepers add(String name, Address address) {
+    for (Cluster.Node node : cluster.nodes()) {
+      if (node.name().equals(name) && !node.address().equals(address)) {
+        throw VarveException.invalid(
+            "the cluster file puts " + name + " at " + node.address() + ": change it there");
+      }
+    }
     if (!answers(address)) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE, "no storage node answers at " + address + ": start it first");

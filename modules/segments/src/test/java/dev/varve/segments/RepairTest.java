@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.Block;
@@ -152,6 +155,21 @@ class RepairTest {
     }
     w.world.runFor(Duration.ofMinutes(1));
     assertThat(w.holders(id)).containsExactly("s0");
+  }
+
+  @Test
+  void theClusterFileMovesAKeeperThatTheStoredListNames() {
+    SegmentWorld w = new SegmentWorld(11, 1);
+    w.add("n");
+    Address moved = new Address("elsewhere", 2);
+    assertThatThrownBy(() -> w.admin.add("s0", moved)).hasMessageContaining("change it there");
+    Cluster edited =
+        new Cluster(
+            w.cluster.database(),
+            List.of(new Cluster.Node("s0", Role.STORAGE, moved, moved, false, true)));
+    assertThat(new KeeperAdmin(w.indexer, edited, w.refs).list().all())
+        .extracting(Keepers.Keeper::address)
+        .containsExactly(moved, address("n"));
   }
 
   @Test

@@ -10,7 +10,9 @@ import dev.varve.storage.RefReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -61,7 +63,9 @@ public final class Keepers {
     }
   }
 
-  /** Reads the value of {@link #REF}. */
+  /**
+   * Reads the value of {@link #REF}. The cluster file has the last word on its nodes' addresses.
+   */
   public static Keepers of(Cluster cluster, RefReader.Ref ref) {
     if (ref.version() == 0) {
       return new Keepers(
@@ -76,7 +80,13 @@ public final class Keepers {
       throw VarveException.corrupt(
           "the keeper list has format " + format + ", and this release reads " + FORMAT);
     }
-    return new Keepers(ref.version(), STORED.decode(ref.bytes()).keepers());
+    Map<String, Address> filed = new HashMap<>();
+    cluster.nodes(Role.STORAGE).forEach(node -> filed.put(node.name(), node.address()));
+    return new Keepers(
+        ref.version(),
+        STORED.decode(ref.bytes()).keepers().stream()
+            .map(k -> new Keeper(k.name(), filed.getOrDefault(k.name(), k.address()), k.draining()))
+            .toList());
   }
 
   /** Returns the version that would follow this one, with other members. */
