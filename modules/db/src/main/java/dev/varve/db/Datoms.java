@@ -129,7 +129,7 @@ final class Datoms {
         return group.get(taken++);
       }
 
-      /** Reduces a long group as it goes, so that memory follows what holds, not what once did. */
+      // Reduces a long group as it goes, so that memory follows what holds, not what once did.
       private void readGroup(Datom first) {
         group.clear();
         taken = 0;

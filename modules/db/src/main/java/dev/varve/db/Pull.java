@@ -222,7 +222,7 @@ public final class Pull {
 
   private @Nullable Object values(
       List<Datom> facts, Attribute attribute, PullPlan.@Nullable Step step, Trail trail) {
-    boolean many = step != null && step.reverse() ? !attribute.component() : attribute.many();
+    boolean many = (step != null && step.reverse()) ? !attribute.component() : attribute.many();
     if (!many) {
       return facts.isEmpty() ? null : value(facts.get(0), attribute, step, trail);
     }

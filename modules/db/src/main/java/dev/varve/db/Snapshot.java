@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A value of a {@link TieredDb}: it sends each read to the cache or to the scanner. */
@@ -147,8 +146,9 @@ final class Snapshot implements Db {
     if (!history.isGiant()) {
       return history.facts(e, a, t, schema);
     }
+    Attribute only = schema.attribute(a);
     List<Attribute> attributes =
-        a == Scan.ANY ? schema.attributes() : Stream.ofNullable(schema.attribute(a)).toList();
+        a == Scan.ANY ? schema.attributes() : only == null ? List.of() : List.of(only);
     return source.scanner.giantEntity(e, attributes, baseT, imagined(Scan.entity(e, a)));
   }
 

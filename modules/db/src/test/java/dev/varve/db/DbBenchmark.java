@@ -4,6 +4,7 @@ import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Values;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.LocalNetwork;
@@ -170,7 +171,7 @@ public final class DbBenchmark {
           Db now = db.latest();
           long e = now.lookup(Ledger.NUMBER, claim.number);
           check(
-              now.facts(e, Ledger.AMOUNT).getFirst().v().equals(amount)
+              Values.compare(now.facts(e, Ledger.AMOUNT).getFirst().v(), amount) == 0
                   && now.nextMember(Ids.family(e)) == members);
           db.append(frame);
         });
