@@ -132,10 +132,10 @@ class IndexerRaceTest {
 
   @Test
   void aSlowFlushCausesNoFailover() {
-    rig.putTime = Duration.ofSeconds(15);
+    rig.putTime = () -> Duration.ofSeconds(15);
     rig.write(20);
     world.runFor(Duration.ofSeconds(14));
-    rig.putTime = Duration.ZERO;
+    rig.putTime = () -> Duration.ZERO;
     rig.settleAndCheck();
     assertThat(rig.catalog().lease().epoch()).isEqualTo(1);
   }

@@ -78,6 +78,15 @@ class IndexerTest {
   }
 
   @Test
+  void withoutFaultsNoWorkIsDoneTwice() {
+    rig.write(600);
+    rig.putTime = () -> Duration.ofMillis(world.random().nextInt(50));
+    SimHost host = rig.start("a").host();
+    rig.settleAndCheck();
+    assertThat(host.metrics().values()).containsEntry("indexer_failures", 0.0);
+  }
+
+  @Test
   void anIdleRootCarriesTheWatermarkAndGoingLive() {
     Rig importing = new Rig(1, true);
     importing.start("a");

@@ -62,7 +62,7 @@ final class Rig {
   BiFunction<SegmentId, List<Block>, List<Block>> damage = (_, blocks) -> blocks;
   RefReader.Ref staleRef;
   boolean copying = true;
-  Duration putTime = Duration.ZERO;
+  Supplier<Duration> putTime = () -> Duration.ZERO;
   Position position;
   private Catalog last;
   private String broken;
