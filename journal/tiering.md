@@ -1,0 +1,88 @@
+# Which runs to merge
+
+## The problem
+
+At 67,500 facts/s a flush every three seconds makes 25,000 runs of the first 5 billion facts. Every
+run costs each peer a manifest, and a filter probe for each cold look-up. Every merge costs a rewrite,
+and sends readers to new segments. Only neighbours in time can merge, since a run is a stretch of t.
+Flushes also vary by a factor of a million between a quiet night and an import.
+
+## The policy
+
+`Tiering` is a pure function of sizes, used for runs (in datoms) and for the sealed log (in bytes).
+
+- Tier 0 is everything under 500,000 datoms, and each tier above is `fanIn` times larger. The oldest
+  pieces of a tier are merged when there are `fanIn` of them.
+- A piece counts in the highest tier of itself and everything newer. Without that, small runs just
+  before a burst would sit between larger ones for ever, never having enough like neighbours.
+- A run of 200 million datoms is final, and a merge stops taking runs once it reaches that, so none
+  reaches 400 million.
+- Sizes are datoms, not bytes. Merging compresses, so in bytes a full tier could merge and still land
+  in the same tier.
+
+## Fan-in
+
+`TieringModel`, in the indexer's test sources, runs the real policy up to 5 billion facts. It counts
+sizes only, and its merges take no time, so a live indexer holds a few more runs. "Writes" is how
+often a fact is written, its flush included. "Open" runs are those below the final size.
+
+| Flush | Fan-in | Writes | Open, mean | Open, most | Final runs |
+| --- | --- | --- | --- | --- | --- |
+| 200,000 facts | 2 | 11.63 | 5.1 | 10 | 16 |
+| | 3 | 7.97 | 6.5 | 13 | 17 |
+| | 4 | 5.97 | 7.5 | 15 | 24 |
+| | **6** | **4.99** | **9.5** | **19** | **23** |
+| | 8 | 4.96 | 11.0 | 22 | 24 |
+| | 12 | 3.96 | 14.0 | 28 | 24 |
+| | 16 | 3.98 | 16.5 | 33 | 24 |
+| | 32 | 2.98 | 30.8 | 62 | 24 |
+| 1 to 4 million, log-uniform | 6 | 5.39 | 10.3 | 20 | 16 |
+| 5,000 facts | 6 | 15.54 | 11.0 | 21 | 22 |
+
+Writes move in whole steps, with the number of levels between a flush and a final run. Six is the
+smallest fan-in tried that needs only four merges, and eight pays for more runs with nothing in return.
+Twelve would save one write in five for half as many open runs again. Reads are the headline and merges
+are background work, so six it is. That last step is reasoned: no read was timed under either.
+
+Small flushes are rewritten often, because all of tier 0 is merged every fifth flush. That is at most
+about 500,000 datoms every 15 seconds, which is less than the standard load flushes. Without the floor a
+quiet database would have seven more tiers of tiny runs.
+
+## Import
+
+The aim was to write each run once, at its final size. A flush sorts in memory, at about 40 bytes a
+datom besides two copies of its frames, so a final run would take over 10 GB, and the transactor would
+have to hold 200 million unindexed facts. Instead a backlog is flushed in pieces of up to 64 MiB of
+frames, several at a time, and while the database is importing the fan-in is 64 and merges are not paced.
+
+| Flush | Fan-in | Writes | Open, mean | Open, most |
+| --- | --- | --- | --- | --- |
+| 3.5 million facts | 64 | 1.97 | 28.3 | 57 |
+| 1 million facts | 64 | 2.97 | 32.9 | 66 |
+| 3.5 million facts | 6 | 3.94 | 5.5 | 11 |
+
+So an import writes each fact twice, not once, and three times if flushes fall below 3.1 million facts.
+
+## Checking costs up to a quarter
+
+`CatchUpBenchmark` indexes and seals a backlog of 40 million synthetic facts, with storage in memory,
+16 of a shared machine's 32 cores and a 12 GB heap. It includes the JVM's warm-up, and no merge falls due.
+The two variants were run alternately while the machine's load average rose from 7 to 34.
+
+| | Million facts/s, three runs |
+| --- | --- |
+| Each run read back from storage and verified | 2.69, 2.71, 2.60 |
+| With that one call removed | 2.94, 3.56, 2.66 |
+
+The run writer already decodes what it encodes. Only the read-back checks the manifest and filters, and
+a wrong filter is a wrong answer, so it stays. For a merge it keeps to the merge's pace. A CPU profile
+put over a third of the time in sorting rows, and nothing of the indexer's own among the hottest methods.
+
+## Wrong guesses
+
+- The lease was first renewed only while flushes kept finishing. A flush costs about 8 µs of CPU a fact,
+  so on two cores a backlog's first pieces would outlast the limit, and each successor would start them
+  again. Now only a failing indexer makes way, and fewer flushes run at once on few cores.
+- Two planted bugs, publishing out of order and tombstoning running jobs, passed every test at first.
+  The catalog refused the bad change and the retry succeeded. A test now requires that no step fails
+  when nothing is at fault.
