@@ -8,6 +8,7 @@ import dev.varve.model.codec.ValueCodec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -159,10 +160,15 @@ final class Chunk {
     }
   }
 
-  /** Reports, once each, the hashes that have links in ({@code afterT}, {@code upToT}]. */
-  void forEachHash(long afterT, long upToT, LongConsumer action) {
+  /**
+   * Reports, once each, the hashes of some {@link Key#topic topics} that have links in ({@code
+   * afterT}, {@code upToT}].
+   */
+  void forEachHash(BitSet topics, long afterT, long upToT, LongConsumer action) {
     for (int link = 0, end = linkCount; link < end && t(link) <= upToT; link++) {
-      if (t(link) > afterT && (previous[link] < 0 || t(previous[link]) <= afterT)) {
+      if (topics.get(Key.topic(hash(link), narrow[link * Links.NARROW + 1] >>> 1))
+          && t(link) > afterT
+          && (previous[link] < 0 || t(previous[link]) <= afterT)) {
         action.accept(hash(link));
       }
     }

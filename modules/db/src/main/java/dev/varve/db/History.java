@@ -85,7 +85,7 @@ final class History {
   List<Datom> facts(long e, int a, long t, Schema schema) {
     Layer.Groups groups = null;
     for (Layer layer : layers) {
-      int place = Arrays.binarySearch(layer.entities, e);
+      int place = layer.find(e);
       if (place >= 0) {
         groups = layer.groups(place, groups);
       }
@@ -93,7 +93,7 @@ final class History {
     if (groups == null) {
       return List.of();
     }
-    List<Datom> out = new ArrayList<>(a == Scan.ANY ? 16 : 1);
+    List<Datom> out = new ArrayList<>(a == Scan.ANY ? 12 : 1);
     addFacts(groups, a, t, schema, out);
     return out;
   }

@@ -9,6 +9,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Metrics;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,9 @@ final class HistoryCache {
   private final LongAdder fetches;
   private final LongAdder fetchedKeys;
   private final LongAdder fetchedGaps;
+
+  /** The topics that have ever been cached. A peer asks for few, and a sweep skips the rest. */
+  private volatile BitSet topics = new BitSet();
 
   private static final class Entry {
     private static final AtomicLongFieldUpdater<Entry> COVERS_T =
@@ -115,6 +119,7 @@ final class HistoryCache {
     Policy<Long, Entry> policy = entries.policy();
     for (Chunk chunk : now.novelty().chunks()) {
       chunk.forEachHash(
+          topics,
           now.sweptT(),
           now.indexedT(),
           hash -> {
@@ -234,6 +239,10 @@ final class HistoryCache {
 
   /** Offers a new entry to the cache. No entry is ever put in twice. */
   private Entry store(Entry entry) {
+    int topic = Key.topic(entry.key.hash(), (int) entry.key.id());
+    if (!topics.get(topic)) {
+      addTopic(topic);
+    }
     entries
         .asMap()
         .merge(
@@ -242,6 +251,13 @@ final class HistoryCache {
             (old, _) -> old.coversT > entry.coversT && old.key.equals(entry.key) ? old : entry);
     follow(entry);
     return entry;
+  }
+
+  private synchronized void addTopic(int topic) {
+    BitSet more = new BitSet();
+    more.or(topics);
+    more.set(topic);
+    topics = more;
   }
 
   private void follow(Entry entry) {

@@ -67,6 +67,13 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
     return BitMixer.mix64(id) << 2 | kind.ordinal();
   }
 
+  /** Sorts hashes into topics: one for each attribute's values, and one for each other kind. */
+  @SuppressWarnings("EnumOrdinal")
+  static int topic(long hash, int a) {
+    int kind = (int) hash & 3;
+    return kind == Kind.VALUE.ordinal() ? 4 + a : kind;
+  }
+
   /** Hashes an encoded value. Decimals, in tuples too, lose their scale first. */
   static long valueHash(int a, byte[] bytes, int start, int end) {
     return bytes[start] == ValueCodec.BIGDEC || bytes[start] == ValueCodec.LIST

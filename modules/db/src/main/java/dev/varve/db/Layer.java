@@ -15,15 +15,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * entity = group*
- * group  = a:varint count:varint entriesLength:varint mark:i32* entry*
+ * group  = a:varint count:varint entriesLength:varint mark* entry*
+ * mark   = t:i64 offset:i32
  * entry  = (t * 2 + added):varint value
  * </pre>
  *
- * <p>A mark is the offset of every eighth entry after the first, so a value as of t is found by
- * binary search however many revisions there were.
+ * <p>Every eighth entry after the first has a mark, so a value as of t is found by binary search
+ * however many revisions there were.
  */
 final class Layer {
   private static final int STRIDE = 8;
+  private static final int MARK_BYTES = Long.BYTES + Integer.BYTES;
 
   final long[] entities;
   final int datoms;
@@ -43,7 +45,7 @@ final class Layer {
     this.lastT = lastT;
   }
 
-  /** Packs datoms that are in EAVT history order. */
+  /** Packs one or more datoms that are in EAVT history order. */
   static Layer of(List<Datom> datoms) {
     Builder builder = new Builder(24 * datoms.size());
     long lastT = 0;
@@ -55,8 +57,7 @@ final class Layer {
       if (previous == null || previous.e() != datom.e()) {
         builder.startEntity(datom.e());
       }
-      ValueCodec.write(
-          builder.entry().writeVarLong(datom.t() * 2 + (datom.added() ? 1 : 0)), datom.v());
+      ValueCodec.write(builder.entry(datom.t() * 2 + (datom.added() ? 1 : 0)), datom.v());
       lastT = Math.max(lastT, datom.t());
       previous = datom;
     }
@@ -92,8 +93,16 @@ final class Layer {
 
   /** Returns the place of the first entity that is at least this one. */
   int ceiling(long e) {
-    int found = Arrays.binarySearch(entities, e);
+    int found = find(e);
     return found < 0 ? -found - 1 : found;
+  }
+
+  /** Searches as {@link Arrays#binarySearch} does, after a guess that members are consecutive. */
+  int find(long e) {
+    long guess = e - entities[0];
+    return guess >= 0 && guess < entities.length && entities[(int) guess] == e
+        ? (int) guess
+        : Arrays.binarySearch(entities, e);
   }
 
   /** Opens the entity at a place, in front of the same entity in older layers. */
@@ -110,7 +119,7 @@ final class Layer {
     out.writeRaw(bytes, starts[place], starts[place + 1] - starts[place]);
   }
 
-  /** Walks one entity's attributes. */
+  /** Walks one entity's attributes. Each can be read once. */
   static final class Groups {
     /** The attribute after the last. */
     static final int END = Integer.MAX_VALUE;
@@ -124,15 +133,18 @@ final class Layer {
     private int count;
     private int marksStart;
     private int entriesStart;
+    private int end;
 
     private Groups(long e, ByteReader in, @Nullable Groups older) {
       this.e = e;
       this.in = in;
       this.older = older;
+      end = in.position();
       next();
     }
 
     void next() {
+      in.skip(end - in.position());
       if (in.remaining() == 0) {
         a = END;
         return;
@@ -141,14 +153,15 @@ final class Layer {
       a = in.readVarInt();
       count = in.readVarInt();
       int entriesLength = in.readVarInt();
-      marksStart = in.skip(Integer.BYTES * ((count - 1) / STRIDE));
-      entriesStart = in.skip(entriesLength);
+      marksStart = in.skip(MARK_BYTES * ((count - 1) / STRIDE));
+      entriesStart = in.position();
+      end = entriesStart + entriesLength;
     }
 
     /** Returns this attribute's last datom up to t, or null. */
     @Nullable Datom last(long t) {
       int mark = count <= STRIDE ? 0 : markUpTo(t);
-      ByteReader entries = entriesFrom(mark);
+      ByteReader entries = mark == 0 ? in : entriesFrom(mark);
       long stamp = entries.readVarLong();
       if (stamp >>> 1 > t) {
         return null;
@@ -166,7 +179,7 @@ final class Layer {
         stamp = next;
         valueStart = entries.position();
       }
-      return datom(stamp, new ByteReader(in.buffer(), valueStart, in.position()));
+      return datom(stamp, new ByteReader(in.buffer(), valueStart, end));
     }
 
     /** Adds this attribute's datoms in ({@code afterT}, {@code upToT}]. */
@@ -186,26 +199,16 @@ final class Layer {
 
     /** Returns the last mark whose entry is up to t, counting the first entry as mark 0. */
     private int markUpTo(long t) {
-      int low = 0;
-      int high = (count - 1) / STRIDE;
-      while (low < high) {
-        int middle = (low + high + 1) >>> 1;
-        if (entriesFrom(middle).readVarLong() >>> 1 <= t) {
-          low = middle;
-        } else {
-          high = middle - 1;
-        }
-      }
-      return low;
+      return Search.first((count - 1) / STRIDE, place -> marks(place * MARK_BYTES).readLong() > t);
+    }
+
+    private ByteReader marks(int offset) {
+      return new ByteReader(in.buffer(), marksStart + offset, entriesStart);
     }
 
     private ByteReader entriesFrom(int mark) {
-      int offset =
-          mark == 0
-              ? 0
-              : new ByteReader(in.buffer(), marksStart + Integer.BYTES * (mark - 1), entriesStart)
-                  .readInt();
-      return new ByteReader(in.buffer(), entriesStart + offset, in.position());
+      int offset = mark == 0 ? 0 : marks(mark * MARK_BYTES - Integer.BYTES).readInt();
+      return new ByteReader(in.buffer(), entriesStart + offset, end);
     }
 
     private Datom datom(long stamp, ByteReader value) {
@@ -230,13 +233,13 @@ final class Layer {
       starts.add(out.size());
     }
 
-    /** Starts an entry, and returns where to write it. */
-    ByteWriter entry() {
+    /** Starts an entry, and returns where to write its value. */
+    ByteWriter entry(long stamp) {
       if (count > 0 && count % STRIDE == 0) {
-        marks.writeInt(entries.size());
+        marks.writeLong(stamp >>> 1).writeInt(entries.size());
       }
       count++;
-      return entries;
+      return entries.writeVarLong(stamp);
     }
 
     void endGroup(int a) {
@@ -256,7 +259,7 @@ final class Layer {
           endGroup(a);
         } else {
           Groups first = a < later.a ? earlier : later;
-          out.writeRaw(first.in.buffer(), first.start, first.in.position() - first.start);
+          out.writeRaw(first.in.buffer(), first.start, first.end - first.start);
           first.next();
         }
       }
@@ -264,10 +267,10 @@ final class Layer {
 
     private void takeEntries(Groups group) {
       for (ByteReader in = group.entriesFrom(0); in.remaining() > 0; ) {
+        long stamp = in.readVarLong();
         int start = in.position();
-        in.readVarLong();
         ValueCodec.skip(in);
-        entry().writeRaw(in.buffer(), start, in.position() - start);
+        entry(stamp).writeRaw(in.buffer(), start, in.position() - start);
       }
       group.next();
     }

@@ -151,7 +151,11 @@ public final class Pull {
   private @Nullable Row row(Trail trail) {
     PullPlan plan = trail.plan();
     int base = top;
-    boolean exists = plan.wildcard && pushEverything(trail);
+    List<Datom> all = plan.wildcard ? db.facts(trail.e()) : List.of();
+    boolean exists = !all.isEmpty();
+    if (plan.wildcard) {
+      pushEverything(all, trail);
+    }
     for (PullPlan.Step step : plan.steps) {
       if (trail.hasExhausted(step)) {
         continue;
@@ -163,7 +167,8 @@ public final class Pull {
       if (attribute != null && step.reverse()) {
         value = values(referrers(trail.e(), attribute, options), attribute, step, trail);
       } else if (attribute != null) {
-        List<Datom> facts = db.facts(trail.e(), attribute.id());
+        List<Datom> facts =
+            plan.wildcard ? only(attribute.id(), all) : db.facts(trail.e(), attribute.id());
         exists |= !facts.isEmpty();
         value = values(attribute.many() ? page(facts, options) : facts, attribute, step, trail);
       } else if (step.selection().name().equals(PullPattern.ID)) {
@@ -180,10 +185,20 @@ public final class Pull {
     return exists || trail.parent() != null || !db.facts(trail.e()).isEmpty() ? row : null;
   }
 
-  /** Returns whether the entity has any facts. */
-  private boolean pushEverything(Trail trail) {
+  private static List<Datom> only(int a, List<Datom> facts) {
+    int start = 0;
+    while (start < facts.size() && facts.get(start).a() < a) {
+      start++;
+    }
+    int end = start;
+    while (end < facts.size() && facts.get(end).a() == a) {
+      end++;
+    }
+    return start == end ? List.of() : facts.subList(start, end);
+  }
+
+  private void pushEverything(List<Datom> facts, Trail trail) {
     push(PullPattern.ID, trail.e());
-    List<Datom> facts = db.facts(trail.e());
     for (int start = 0, end; start < facts.size(); start = end) {
       Datom first = facts.get(start);
       end = start + 1;
@@ -199,7 +214,6 @@ public final class Pull {
         push(attribute.ident(), Objects.requireNonNull(value));
       }
     }
-    return !facts.isEmpty();
   }
 
   private List<Datom> referrers(long e, Attribute attribute, PullPattern.Options options) {

@@ -43,9 +43,14 @@ final class Snapshot implements Db {
 
   /** The histories that one thread is working through, safe from eviction. */
   private static final class Pins {
+    static final int RECENT = 16;
+
     Map<Key, History> loaded = Map.of();
-    long family = -1;
-    History ofFamily = History.EMPTY;
+
+    /** Some families that were just read, each at the place given by its lowest bits. */
+    final long[] families = new long[RECENT];
+
+    final @Nullable History[] histories = new History[RECENT];
   }
 
   Snapshot(TieredDb source, Tiers now) {
@@ -338,8 +343,10 @@ final class Snapshot implements Db {
   }
 
   private @Nullable History entityHistory(long e, boolean fetch) {
-    if (pins != null && pins.family == Ids.family(e)) {
-      return pins.ofFamily;
+    long family = Ids.family(e);
+    int place = (int) family & (Pins.RECENT - 1);
+    if (pins != null && pins.families[place] == family && pins.histories[place] != null) {
+      return pins.histories[place];
     }
     if (!isId(e)) {
       return History.EMPTY;
@@ -352,8 +359,8 @@ final class Snapshot implements Db {
       return historyOf(Key.entity(e), fetch);
     }
     if (pins != null) {
-      pins.family = Ids.family(e);
-      pins.ofFamily = history;
+      pins.families[place] = family;
+      pins.histories[place] = history;
     }
     return history;
   }

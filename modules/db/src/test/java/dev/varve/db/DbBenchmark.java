@@ -67,6 +67,7 @@ public final class DbBenchmark {
         (storage.segments.reads() - reads) / (double) count,
         host.metrics().values().get("db_cache_bytes")
             / (count * (6 + 6.0 * parts + 2 * Math.ceilDiv(parts, 3))));
+    double fetches = host.metrics().values().get("db_fetches");
     time(
         name + ", now",
         _ -> {
@@ -87,7 +88,7 @@ public final class DbBenchmark {
         name,
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20,
         (System.nanoTime() - startNs) / 1_000_000);
-    check(db.indexedT() == now.t());
+    check(db.indexedT() == now.t() && host.metrics().values().get("db_fetches") == fetches);
   }
 
   private void revisions() {
@@ -215,9 +216,9 @@ public final class DbBenchmark {
     check(SyntheticClaims.facts(Pull.pull(db, SyntheticClaims.WHOLE_CLAIM, e)) == facts);
   }
 
-  /** Reports the median of five seconds of the thread's processor time, after two to warm up. */
+  /** Reports the median of five seconds of the thread's processor time, after four to warm up. */
   private static void time(String name, IntConsumer operation) {
-    double[] rates = new double[7];
+    double[] rates = new double[9];
     for (int second = 0; second < rates.length; second++) {
       int done = 0;
       long startNs = cpuNs();
@@ -226,8 +227,8 @@ public final class DbBenchmark {
       }
       rates[second] = done * 1e9 / (cpuNs() - startNs);
     }
-    Arrays.sort(rates, 2, 7);
-    System.out.printf("%s: %,.0f reads/s (%,.0f to %,.0f)%n", name, rates[4], rates[2], rates[6]);
+    Arrays.sort(rates, 4, 9);
+    System.out.printf("%s: %,.0f reads/s (%,.0f to %,.0f)%n", name, rates[6], rates[4], rates[8]);
   }
 
   private static long cpuNs() {
