@@ -257,7 +257,7 @@ final class Client {
     }
   }
 
-  private SSLSocketFactory trustingTheAuthority() {
+  SSLSocketFactory trustingTheAuthority() {
     try (InputStream in = Files.newInputStream(dir.authorityCertificate())) {
       KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
       trusted.load(null, null);

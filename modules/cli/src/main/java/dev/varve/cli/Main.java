@@ -8,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,34 +23,35 @@ import picocli.CommandLine.ScopeType;
     version = "varve 0.1.0",
     scope = ScopeType.INHERIT,
     usageHelpWidth = 100,
-    sortOptions = false,
-    subcommands = {
-      Demo.class,
-      Up.class,
-      Down.class,
-      Start.class,
-      Status.class,
-      Transact.class,
-      Reads.Pull.class,
-      Reads.History.class,
-      Reads.Diff.class,
-      Reads.Log.class,
-      Import.class,
-      Tokens.class,
-      Handover.class,
-      Members.class,
-      Members.Recover.class,
-      Deploy.Init.class,
-      Deploy.Create.class,
-      Deploy.Issue.class,
-      RunNode.Storage.class,
-      RunNode.Transactor.class,
-      RunNode.Indexer.class,
-      RunNode.Relay.class,
-      RunNode.PeerNode.class,
-      Rehearse.class
-    })
+    sortOptions = false)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          Demo.class,
+          Up.class,
+          Down.class,
+          Start.class,
+          Status.class,
+          Transact.class,
+          Reads.Pull.class,
+          Reads.History.class,
+          Reads.Diff.class,
+          Reads.Log.class,
+          Import.class,
+          Tokens.class,
+          Handover.class,
+          Members.class,
+          Members.Recover.class,
+          Deploy.Init.class,
+          Deploy.Create.class,
+          Deploy.Issue.class,
+          RunNode.Storage.class,
+          RunNode.Transactor.class,
+          RunNode.Indexer.class,
+          RunNode.Relay.class,
+          RunNode.PeerNode.class,
+          Rehearse.class);
+
   private Main() {}
 
   public static void main(String[] args) {
@@ -56,12 +59,21 @@ public final class Main {
   }
 
   static int run(String... args) {
-    return new CommandLine(new Main())
+    CommandLine varve = new CommandLine(new Main());
+    // Describing every command would take longer than most of them run.
+    List<Class<?>> named =
+        COMMANDS.stream().filter(command -> args.length > 0 && isNamed(command, args[0])).toList();
+    (named.isEmpty() ? COMMANDS : named).forEach(varve::addSubcommand);
+    return varve
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Address.class, Address::parse)
         .setExecutionExceptionHandler((thrown, _, _) -> report(thrown))
         .execute(args);
+  }
+
+  private static boolean isNamed(Class<?> command, String name) {
+    return Objects.requireNonNull(command.getAnnotation(Command.class)).name().equals(name);
   }
 
   private static int report(Exception thrown) {

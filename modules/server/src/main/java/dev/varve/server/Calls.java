@@ -83,9 +83,11 @@ final class Calls {
     stopping = true;
     long deadlineNs = System.nanoTime() + limit.toNanos();
     for (Share share : shares.values()) {
-      if (!share
+      if (share
           .slots()
           .tryAcquire(config.maxCalls(), deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        share.slots().release(config.maxCalls());
+      } else {
         LOG.warn("Stopping with calls still in progress");
       }
     }

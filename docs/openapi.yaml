@@ -1,0 +1,325 @@
+openapi: 3.1.0
+info:
+  title: Varve
+  version: 0.1.0
+  description: The HTTP interface of a peer. docs/http.md explains it.
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - token: []
+
+paths:
+  /v1/transact:
+    post:
+      operationId: transact
+      summary: Commit a transaction. Needs the write role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/TransactRequest" }
+            example:
+              key: fnol-7731
+              user: intake
+              data:
+                - { db/id: c, claim/number: C-1, claim/status: status/open }
+          application/edn: { schema: { $ref: "#/components/schemas/TransactRequest" } }
+      responses:
+        "200":
+          description: The transaction is saved.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/TransactReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/TransactReply" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/pull:
+    post:
+      operationId: pull
+      summary: Read an entity as a tree.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/PullRequest" }
+            example:
+              entity: [claim/number, C-1]
+              pattern: ["*", { claim/notes: [note/body] }]
+              asOf: 2
+          application/edn: { schema: { $ref: "#/components/schemas/PullRequest" } }
+      responses:
+        "200":
+          description: The entity at that basis.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/PullReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/PullReply" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/history:
+    post:
+      operationId: history
+      summary: List who changed what in an entity, oldest first.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/HistoryRequest" }
+            example:
+              entity: [claim/number, C-1]
+              components: true
+              limit: 1
+          application/edn: { schema: { $ref: "#/components/schemas/HistoryRequest" } }
+      responses:
+        "200":
+          description: One page of changes.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/HistoryReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/HistoryReply" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/diff:
+    post:
+      operationId: diff
+      summary: Give the net change in an entity and its components.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/DiffRequest" }
+            example:
+              entity: [claim/number, C-1]
+              from: 1
+              to: 2
+          application/edn: { schema: { $ref: "#/components/schemas/DiffRequest" } }
+      responses:
+        "200":
+          description: The facts that hold at only one of the two moments.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/DiffReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/DiffReply" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/log:
+    get:
+      operationId: log
+      summary: List transactions, both ends included.
+      parameters:
+        - { name: from, in: query, schema: { $ref: "#/components/schemas/Moment" }, example: 1 }
+        - { name: to, in: query, schema: { $ref: "#/components/schemas/Moment" }, example: 2 }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 1000 }, example: 1 }
+        - { name: minT, in: query, schema: { $ref: "#/components/schemas/MinT" } }
+        - { name: sync, in: query, schema: { $ref: "#/components/schemas/Sync" } }
+        - { name: timeoutMs, in: query, schema: { $ref: "#/components/schemas/TimeoutMs" } }
+        - { name: db, in: query, schema: { $ref: "#/components/schemas/Db" } }
+        - { name: longsAsStrings, in: query, schema: { $ref: "#/components/schemas/LongsAsStrings" } }
+      responses:
+        "200":
+          description: One page of transactions.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/LogReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/LogReply" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /health:
+    get:
+      operationId: health
+      summary: Say who this node is. Served by every node.
+      security: []
+      responses:
+        "200":
+          description: The node is running and, if it is a peer, can read.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Health" } }
+            application/edn: { schema: { $ref: "#/components/schemas/Health" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Give this node's figures. Served by every node. Needs a token only off loopback.
+      security: [{}, { token: [] }]
+      responses:
+        "200":
+          description: Prometheus's text format.
+          content:
+            text/plain: { schema: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+
+  responses:
+    Error:
+      description: A refusal or a failure. The status follows from the code.
+      content:
+        application/json: { schema: { $ref: "#/components/schemas/Error" } }
+        application/edn: { schema: { $ref: "#/components/schemas/Error" } }
+
+  schemas:
+    T: { type: integer, format: int64, minimum: 0, description: A transaction number. }
+    Instant: { type: string, format: date-time }
+    Moment: { type: [integer, string], description: A transaction number or an instant with an offset. }
+    Db: { type: string, format: uuid, description: The identity of the database. }
+    Entity: { type: [integer, string, array], description: "An id, an ident with its colon or a lookup ref." }
+    Value: { description: Written as its attribute's type decides. }
+    MinT: { type: integer, format: int64, minimum: 0, description: The oldest basis to accept. }
+    Sync: { type: boolean, description: Cover everything acknowledged before the call. }
+    TimeoutMs: { type: integer, minimum: 0, maximum: 86400000, default: 5000 }
+    LongsAsStrings: { type: boolean, description: Write values of type long as strings. }
+
+    TransactRequest:
+      type: object
+      additionalProperties: false
+      required: [data]
+      properties:
+        data: { type: array, items: { type: [array, object] } }
+        key: { type: string }
+        user: { type: string }
+        reason: { type: string }
+        timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }
+        db: { $ref: "#/components/schemas/Db" }
+        longsAsStrings: { $ref: "#/components/schemas/LongsAsStrings" }
+    PullRequest:
+      type: object
+      additionalProperties: false
+      required: [entity, pattern]
+      properties:
+        entity: { $ref: "#/components/schemas/Entity" }
+        pattern: { type: [array, string], description: A pull pattern as data or as EDN text. }
+        asOf: { $ref: "#/components/schemas/Moment" }
+        minT: { $ref: "#/components/schemas/MinT" }
+        sync: { $ref: "#/components/schemas/Sync" }
+        timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }
+        db: { $ref: "#/components/schemas/Db" }
+        longsAsStrings: { $ref: "#/components/schemas/LongsAsStrings" }
+    HistoryRequest:
+      type: object
+      additionalProperties: false
+      required: [entity]
+      properties:
+        entity: { $ref: "#/components/schemas/Entity" }
+        attribute: { type: string }
+        components: { type: boolean }
+        from: { $ref: "#/components/schemas/Moment" }
+        limit: { type: integer, minimum: 1 }
+        cursor: { type: string }
+        asOf: { $ref: "#/components/schemas/Moment" }
+        minT: { $ref: "#/components/schemas/MinT" }
+        sync: { $ref: "#/components/schemas/Sync" }
+        timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }
+        db: { $ref: "#/components/schemas/Db" }
+        longsAsStrings: { $ref: "#/components/schemas/LongsAsStrings" }
+    DiffRequest:
+      type: object
+      additionalProperties: false
+      required: [entity, from]
+      properties:
+        entity: { $ref: "#/components/schemas/Entity" }
+        from: { $ref: "#/components/schemas/Moment" }
+        to: { $ref: "#/components/schemas/Moment" }
+        minT: { $ref: "#/components/schemas/MinT" }
+        sync: { $ref: "#/components/schemas/Sync" }
+        timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }
+        db: { $ref: "#/components/schemas/Db" }
+        longsAsStrings: { $ref: "#/components/schemas/LongsAsStrings" }
+
+    TransactReply:
+      type: object
+      required: [t, db, instant, tempids]
+      properties:
+        t: { $ref: "#/components/schemas/T" }
+        db: { $ref: "#/components/schemas/Db" }
+        instant: { $ref: "#/components/schemas/Instant" }
+        tempids: { type: object, additionalProperties: { type: integer, format: int64 } }
+    PullReply:
+      type: object
+      required: [t, db, result]
+      properties:
+        t: { $ref: "#/components/schemas/T" }
+        db: { $ref: "#/components/schemas/Db" }
+        result: { type: [object, "null"] }
+    HistoryReply:
+      type: object
+      required: [t, db, result]
+      properties:
+        t: { $ref: "#/components/schemas/T" }
+        db: { $ref: "#/components/schemas/Db" }
+        result: { type: array, items: { $ref: "#/components/schemas/Change" } }
+        next: { type: string, description: The cursor of the next page. Absent on the last. }
+    DiffReply:
+      type: object
+      required: [t, db, from, result]
+      properties:
+        t: { $ref: "#/components/schemas/T" }
+        db: { $ref: "#/components/schemas/Db" }
+        from: { $ref: "#/components/schemas/T" }
+        result: { type: array, items: { $ref: "#/components/schemas/Change" } }
+    LogReply:
+      type: object
+      required: [t, db, result]
+      properties:
+        t: { $ref: "#/components/schemas/T" }
+        db: { $ref: "#/components/schemas/Db" }
+        result: { type: array, items: { $ref: "#/components/schemas/Transaction" } }
+        next: { type: integer, format: int64, description: Where the next page starts. Absent on the last. }
+    Fact:
+      type: object
+      required: [e, a, v, t, added]
+      properties:
+        e: { type: integer, format: int64 }
+        a: { type: string }
+        v: { $ref: "#/components/schemas/Value" }
+        t: { $ref: "#/components/schemas/T" }
+        added: { type: boolean }
+    Change:
+      type: object
+      required: [e, a, v, t, added, instant, author, user, reason]
+      properties:
+        e: { type: integer, format: int64 }
+        a: { type: string }
+        v: { $ref: "#/components/schemas/Value" }
+        t: { $ref: "#/components/schemas/T" }
+        added: { type: boolean }
+        instant: { $ref: "#/components/schemas/Instant" }
+        author: { type: string }
+        user: { type: [string, "null"] }
+        reason: { type: [string, "null"] }
+    Transaction:
+      type: object
+      required: [t, instant, author, user, reason, facts]
+      properties:
+        t: { $ref: "#/components/schemas/T" }
+        instant: { $ref: "#/components/schemas/Instant" }
+        author: { type: string }
+        user: { type: [string, "null"] }
+        reason: { type: [string, "null"] }
+        facts: { type: array, items: { $ref: "#/components/schemas/Fact" } }
+    Health:
+      type: object
+      required: [status, name, role, db, pid]
+      properties:
+        status: { enum: [ok] }
+        name: { type: string }
+        role: { enum: [storage, transactor, indexer, relay, peer] }
+        db: { $ref: "#/components/schemas/Db" }
+        pid: { type: integer, format: int64 }
+        t: { $ref: "#/components/schemas/T" }
+        indexedT: { $ref: "#/components/schemas/T" }
+        unindexedFacts: { type: integer, format: int64 }
+        active: { type: boolean }
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              enum: [invalid, unauthorized, forbidden, conflict, lost-history, too-large, not-ready,
+                     unavailable, overloaded, unknown-outcome, timeout, corrupt, internal]
+            message: { type: string }
+            reason: { enum: [cas, unique, key-reused, lookup, contradiction, changed, check] }
+            path: { type: array, items: { type: [string, integer] } }
+            expected: { $ref: "#/components/schemas/Value" }
+            actual: { $ref: "#/components/schemas/Value" }

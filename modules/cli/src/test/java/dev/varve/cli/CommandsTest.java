@@ -1,0 +1,214 @@
+package dev.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.cli.Shell.Result;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One cluster of real processes, through a day in its life. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CommandsTest {
+  private static final String CLAIM = "claim/number=C-1001";
+
+  private static Path home;
+  private static Shell varve;
+  private static ClusterDir dir;
+
+  @BeforeAll
+  static void start(@TempDir Path temporary) throws Exception {
+    home = Files.createDirectory(temporary.resolve("with space"));
+    varve = new Shell(home);
+    dir = new ClusterDir(home.resolve("db"));
+    assertThat(varve.ok("demo", "--port", "0").out())
+        .containsSubsequence("status/open", "status/closed");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    varve.ok("down");
+    assertThat(dir.nodes()).allMatch(node -> dir.pidFile(node.name()).pid() == null);
+  }
+
+  @Test
+  @Order(1)
+  void theDemoRunsTwiceAndStartsNothingNew() throws Exception {
+    Result before = varve.ok("status", "--json");
+    varve.ok("demo");
+    Result after = varve.ok("status", "--json");
+    assertThat(after.at("t")).isEqualTo(5L);
+    assertThat(after.at("nodes")).isEqualTo(before.at("nodes"));
+    assertThat(nodes(after)).hasSize(10).allMatch(node -> node.get("up").equals(true));
+    assertThat(nodes(after)).filteredOn(node -> node.get("active").equals(true)).hasSize(1);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.adminToken())))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
+  @Order(2)
+  void writesAndReads() throws Exception {
+    Files.writeString(
+        home.resolve("two.edn"),
+        "[{:claim/number \"C-1001\" :claim/reserve 1.10M}] [[:db/add [:claim/number \"C-9\"] :claim/reserve 1M]]");
+    for (int i = 0; i < 2; i++) {
+      Result half = varve.run("transact", "two.edn", "--key", "k");
+      assertThat(half.status()).isEqualTo(1);
+      assertThat(half.at("t")).isEqualTo(6L);
+      assertThat(half.err()).contains("conflict: two.edn, transaction 2", "before it is saved");
+    }
+    Files.writeString(
+        home.resolve("pull.json"),
+        "{\"entity\": [\"claim/number\", \"C-1001\"], \"pattern\": [\"*\"], \"asOf\": 2}");
+    assertThat(varve.ok("pull", "pull.json").at("result", "claim/reserve")).isEqualTo("4000.00");
+    assertThat(varve.ok("history", CLAIM, "--from", "6").at("result", 1, "author"))
+        .isEqualTo("peer-1/admin");
+    assertThat(varve.ok("diff", CLAIM, "--from", "5").at("result", 1, "v")).isEqualTo("1.10");
+    assertThat(varve.ok("log", "--limit", "4", "--all").at("result", 1, "t")).isEqualTo(6L);
+  }
+
+  @Test
+  @Order(3)
+  void loadsTheSeattleSample() throws Exception {
+    Path sample = Path.of("../../../shared/data/seattle").toAbsolutePath();
+    Assumptions.assumeTrue(
+        Files.isDirectory(sample), "the Seattle sample is not beside the checkout");
+    String[] files =
+        Stream.of("schema", "data0", "data1")
+            .map(name -> sample.resolve("seattle-" + name + ".edn").toString())
+            .toArray(String[]::new);
+    long t = (Long) varve.ok("transact", files).at("t");
+    String place = "neighborhood/name=Beacon Hill";
+    String pattern = "[{:community/_neighborhood [:community/name]}]";
+    assertThat(varve.ok("pull", place, pattern).out()).contains("nbeaconhillneighbors");
+    assertThat(varve.ok("pull", place, pattern, "--as-of", String.valueOf(t - 1)).out())
+        .contains("Beacon Hill Blog")
+        .doesNotContain("nbeaconhillneighbors");
+  }
+
+  @Test
+  @Order(4)
+  void anUnlistedPeerServesHttpsOffLoopbackAndStopsGracefully() throws Exception {
+    varve.ok("credentials", "edge", "--host", "127.0.0.1");
+    String token = varve.ok("token add", "auditor", "--role", "read").out().strip();
+    int port = new Ports(0, List.of()).take().port();
+    Process peer =
+        varve
+            .builder("peer", "--name", "edge", "--http", "0.0.0.0:" + port)
+            .redirectErrorStream(true)
+            .start();
+    try {
+      assertThat(
+              peer.inputReader().lines().anyMatch(line -> line.contains("edge is up at https://")))
+          .isTrue();
+      assertThat(https(port, "/v1/log?to=1", token)).isEqualTo(200);
+      assertThat(https(port, "/metrics", "none")).isEqualTo(401);
+      varve.ok("token revoke", "auditor");
+      assertThat(https(port, "/v1/log?to=1", token)).isEqualTo(401);
+    } finally {
+      peer.toHandle().destroy();
+    }
+    assertThat(peer.waitFor()).isZero();
+  }
+
+  @Test
+  @Order(5)
+  void goesOnWithAFrozenPeerAndANewWriter() throws Exception {
+    signal("STOP", "peer-1");
+    try {
+      String writer = varve.ok("handover").out().split(" ", 2)[0];
+      List<Map<?, ?>> nodes = nodes(varve.ok("status", "--json"));
+      assertThat(
+              nodes.stream()
+                  .filter(node -> node.get("up").equals(false))
+                  .map(node -> (String) node.get("name")))
+          .containsExactly("peer-1");
+      assertThat(
+              nodes.stream()
+                  .filter(node -> node.get("active").equals(true))
+                  .map(node -> (String) node.get("name")))
+          .containsExactly(writer);
+      assertThat(varve.ok("pull", CLAIM, "--sync").at("result", "claim/reserve")).isEqualTo("1.10");
+    } finally {
+      signal("CONT", "peer-1");
+    }
+  }
+
+  @Test
+  @Order(6)
+  void replacesALostStorageNode() throws Exception {
+    signal("KILL", "storage-2");
+    assertThat(varve.ok("member replace", "storage-2").out())
+        .contains("storage-4 has taken its place");
+    assertThat(varve.ok("member list").out()).contains("storage-4").doesNotContain("storage-2");
+    assertThat(varve.run("start", "storage-2").err()).contains("retired");
+  }
+
+  @Test
+  @Order(7)
+  void reopensAfterEverythingIsKilled() throws Exception {
+    List<Cluster.Node> before = dir.nodes();
+    for (Cluster.Node node : before) {
+      signal("KILL", node.name());
+    }
+    while (before.stream().anyMatch(node -> dir.pidFile(node.name()).pid() != null)) {
+      Thread.sleep(20);
+    }
+    // A recycled pid: if it were trusted, this test's own process would be stopped.
+    Files.writeString(dir.pidFile("relay-1").path(), ProcessHandle.current().pid() + "\n");
+    assertThat(varve.ok("down").out()).contains("Stopped 0 nodes");
+
+    Address taken = dir.node("peer-2").http();
+    try (ServerSocket _ = new ServerSocket(taken.port(), 1, InetAddress.getLoopbackAddress())) {
+      assertThat(varve.run("start", "peer-2").err())
+          .contains("peer-2 exited", "cannot listen for HTTP on " + taken);
+      varve.ok("up");
+    }
+    assertThat(before)
+        .filteredOn(node -> !dir.nodes().contains(node))
+        .extracting(Cluster.Node::name)
+        .contains("peer-2");
+    assertThat(varve.ok("pull", CLAIM, "--sync").at("result", "claim/reserve")).isEqualTo("1.10");
+  }
+
+  private static int https(int port, String path, String token) throws IOException {
+    HttpsURLConnection call =
+        (HttpsURLConnection)
+            URI.create("https://127.0.0.1:" + port + path).toURL().openConnection();
+    call.setSSLSocketFactory(new Client(dir).trustingTheAuthority());
+    call.setRequestProperty("Authorization", "Bearer " + token);
+    return call.getResponseCode();
+  }
+
+  private static void signal(String signal, String node) throws Exception {
+    String kill = "kill -" + signal + " " + Objects.requireNonNull(dir.pidFile(node).pid());
+    assertThat(new ProcessBuilder("sh", "-c", kill).start().waitFor()).isZero();
+  }
+
+  private static List<Map<?, ?>> nodes(Result status) {
+    return ((List<?>) status.at("nodes"))
+        .stream().<Map<?, ?>>map(node -> (Map<?, ?>) node).toList();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Connection;
+import dev.varve.node.Embedded;
+import dev.varve.server.TestServer.Answer;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Holds docs/openapi.yaml against the server: the same calls, fields and replies. */
+class OpenApiTest {
+  private static final JsonNode SPEC =
+      new YAMLMapper().readTree(Path.of("../../docs/openapi.yaml"));
+  private static final JsonMapper JSON = new JsonMapper();
+
+  @Test
+  void everyCallIsDescribedAndItsExampleWorks(@TempDir Path dir) {
+    try (Connection connection = Embedded.open(dir.resolve("db"));
+        TestServer http = new TestServer(dir, connection, ServerConfig.defaults())) {
+      http.ok("transact", TestServer.SCHEMA);
+      assertThat(SPEC.get("paths").propertyNames())
+          .containsExactlyInAnyOrderElementsOf(
+              http.server.routes().stream().map(Route::path).toList());
+      for (Route route : http.server.routes()) {
+        JsonNode call =
+            SPEC.get("paths").get(route.path()).required(route.method().toLowerCase(Locale.ROOT));
+        Answer answer =
+            route.method().equals("POST") ? post(http, route, call) : get(http, route, call);
+        assertThat(answer.status()).as(answer.text()).isEqualTo(200);
+        if (!route.path().equals("/metrics")) {
+          check(
+              route.path(),
+              JSON.readTree(answer.text()),
+              json(call.at("/responses/200")).required("schema"));
+        }
+      }
+      Answer conflict =
+          http.post(
+              "transact", "{'data': [['db/cas', ['claim/number', 'C-1'], 'claim/count', 1, 2]]}");
+      check("error", JSON.readTree(conflict.text()), SPEC.requiredAt("/components/schemas/Error"));
+    }
+  }
+
+  private static Answer post(TestServer http, Route route, JsonNode call) {
+    JsonNode body = json(call.get("requestBody"));
+    assertThat(resolve(body.get("schema")).get("properties").propertyNames())
+        .as(route.path())
+        .containsExactlyInAnyOrderElementsOf(route.fields());
+    check(route.path(), body.required("example"), body.get("schema"));
+    for (JsonNode field : resolve(body.get("schema")).path("required")) {
+      byte[] without =
+          JSON.writeValueAsBytes(
+              body.get("example").deepCopy().asObject().without(field.asString()));
+      assertThat(http.send("POST", route.path(), without).text())
+          .contains(field.asString() + " is missing");
+    }
+    return http.send("POST", route.path(), JSON.writeValueAsBytes(body.get("example")));
+  }
+
+  private static Answer get(TestServer http, Route route, JsonNode call) {
+    List<JsonNode> parameters = call.path("parameters").valueStream().toList();
+    assertThat(parameters.stream().map(parameter -> parameter.get("name").asString()))
+        .containsExactlyInAnyOrderElementsOf(route.fields());
+    return http.get(
+        parameters.stream()
+            .filter(parameter -> parameter.has("example"))
+            .map(p ->
+                p.get("name").asString()
+                    + "="
+                    + URLEncoder.encode(p.get("example").asString(), StandardCharsets.UTF_8))
+            .collect(Collectors.joining("&", route.path() + "?", "")));
+  }
+
+  /** Checks types, required fields and undescribed ones. */
+  private static void check(String place, JsonNode value, JsonNode reference) {
+    JsonNode schema = resolve(reference);
+    if (schema.has("type")) {
+      String type =
+          value.isIntegralNumber()
+              ? "integer"
+              : value.getNodeType().name().toLowerCase(Locale.ROOT);
+      assertThat(schema.get("type").toString()).as(place).contains('"' + type + '"');
+    }
+    if (schema.has("enum")) {
+      assertThat(schema.get("enum").values()).as(place).contains(value);
+    }
+    schema
+        .path("required")
+        .forEach(name -> assertThat(value.propertyNames()).as(place).contains(name.asString()));
+    if (schema.has("properties")) {
+      value.forEachEntry(
+          (name, item) -> check(place + "." + name, item, schema.get("properties").required(name)));
+    }
+    if (schema.has("items")) {
+      assertThat(value.values()).as(place).isNotEmpty();
+      value.forEach(item -> check(place + "[]", item, schema.get("items")));
+    }
+  }
+
+  private static JsonNode json(JsonNode message) {
+    return resolve(message).get("content").required("application/json");
+  }
+
+  private static JsonNode resolve(JsonNode node) {
+    return node.has("$ref") ? SPEC.requiredAt(node.get("$ref").asString().substring(1)) : node;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Keyword;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Limits and the wire, against a database that does as each test says. */
+class ServerTest {
+  private static final String PULL = "{'entity': 1, 'pattern': ['*'], 'timeoutMs': %d}";
+  private static final ServerConfig SMALL =
+      new ServerConfig(1000, 1500, 5000, 8000, 1, Duration.ofMillis(50), Duration.ofMinutes(1));
+
+  @TempDir Path dir;
+  private final CountDownLatch entered = new CountDownLatch(1);
+  private final CountDownLatch release = new CountDownLatch(1);
+
+  @Test
+  void isNotReadyUntilItHasAConnection() {
+    try (TestServer http = new TestServer(dir, null, SMALL)) {
+      assertThat(http.get("/health").outcome()).isEqualTo("503 not-ready");
+      assertThat(http.post("transact", "{'data': []}").outcome()).isEqualTo("503 not-ready");
+      assertThat(http.get("/metrics").outcome()).isEqualTo("200");
+    }
+  }
+
+  @Test
+  void aReadThatRunsOutOfTimeIsStopped() throws InterruptedException {
+    CountDownLatch stopped = new CountDownLatch(1);
+    try (TestServer http =
+        serving(() -> {
+          try {
+            return blocked();
+          } finally {
+            stopped.countDown();
+          }
+        })) {
+      assertThat(http.post("pull", PULL.formatted(10)).outcome()).isEqualTo("504 timeout");
+      assertThat(stopped.await(1, TimeUnit.MINUTES)).isTrue();
+    }
+  }
+
+  @Test
+  void aLateWriteIsNeverCalledUnsaved() {
+    try (TestServer http = serving(this::blocked)) {
+      assertThat(http.post("transact", "{'data': [], 'timeoutMs': 10}").outcome())
+          .isEqualTo("504 unknown-outcome");
+      release.countDown();
+    }
+  }
+
+  @Test
+  void tooManyReadsAreRefusedAndStarveNothingElse() throws InterruptedException {
+    try (TestServer http = serving(this::blocked)) {
+      var first =
+          CompletableFuture.supplyAsync(
+              () -> http.post("pull", PULL.formatted(60_000)), Thread::startVirtualThread);
+      entered.await();
+      assertThat(http.post("pull", PULL.formatted(60_000)).outcome()).isEqualTo("503 overloaded");
+      assertThat(http.get("/metrics").outcome()).isEqualTo("200");
+      release.countDown();
+      assertThat(first.join().outcome()).isEqualTo("200");
+    }
+  }
+
+  @Test
+  void stoppingLetsACallFinish() throws InterruptedException {
+    try (TestServer http = serving(this::blocked)) {
+      var call =
+          CompletableFuture.supplyAsync(
+              () -> http.post("pull", PULL.formatted(60_000)), Thread::startVirtualThread);
+      entered.await();
+      Thread closing = Thread.startVirtualThread(http.server::close);
+      assertThat(closing.join(Duration.ofMillis(300))).isFalse();
+      release.countDown();
+      assertThat(call.join().outcome()).isEqualTo("200");
+      closing.join();
+    }
+  }
+
+  @Test
+  void refusalsGiveBackTheirMemory() {
+    AtomicInteger size = new AtomicInteger();
+    try (TestServer http = serving(() -> Map.of(new Keyword("a"), "x".repeat(size.get())))) {
+      for (int i = 0; i < 20; i++) {
+        size.set(6000);
+        assertThat(http.post("pull", PULL.formatted(60_000)).outcome()).isEqualTo("413 too-large");
+        assertThat(http.post("pull", " ".repeat(1001)).outcome()).isEqualTo("413 too-large");
+        assertThat(http.post("pull", " ".repeat(900)).outcome()).isEqualTo("400 invalid");
+        size.set(4000);
+        assertThat(http.ok("pull", PULL.formatted(60_000)).at("result", "a"))
+            .isEqualTo("x".repeat(4000));
+      }
+    }
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws IOException {
+    try (TestServer http = serving(Map::of)) {
+      String head = "POST /v1/pull HTTP/1.1\r\nAuthorization: Bearer " + http.token + "\r\n";
+      String body = PULL.formatted(60_000).replace('\'', '"');
+      String sized = "Content-Length: " + body.length() + "\r\n\r\n" + body;
+      String chunked = "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n";
+      assertThat(
+              statuses(
+                  http,
+                  head + sized,
+                  "POST /v1/pull HTTP/1.1\r\n" + sized,
+                  head + chunked.formatted(2000, " ".repeat(2000)),
+                  head + chunked.formatted(body.length(), body),
+                  head + "Expect: 100-continue\r\n" + sized,
+                  "GET /nope HTTP/1.0\r\n\r\n"))
+          .containsExactly("200", "401", "413", "200", "100", "200", "404");
+      assertThat(
+              statuses(http, head + "Expect: 100-continue\r\nContent-Length: 9999999999\r\n\r\n"))
+          .containsExactly("413");
+      assertThat(statuses(http, "nonsense\r\n\r\n")).containsExactly("400");
+    }
+  }
+
+  /** Sends requests on one connection, and reads until the server closes it. */
+  private static List<String> statuses(TestServer http, String... requests) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
+      socket.setSoTimeout(60_000);
+      socket.getOutputStream().write(String.join("", requests).getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("HTTP/1.1 "))
+          .map(line -> line.substring(9, 12))
+          .toList();
+    }
+  }
+
+  private Object blocked() throws InterruptedException {
+    entered.countDown();
+    release.await();
+    return null;
+  }
+
+  /** Serves a database whose pulls, and whose transactions, do this. */
+  private TestServer serving(Callable<Object> work) {
+    Database db =
+        fake(Database.class, (_, method, _) -> method.getName().equals("t") ? 1L : work.call());
+    Connection connection =
+        fake(
+            Connection.class,
+            (_, method, _) ->
+                switch (method.getName()) {
+                  case "info" -> new DatabaseInfo(new UUID(0, 0), null);
+                  case "db" -> db;
+                  default -> work.call();
+                });
+    return new TestServer(dir, connection, SMALL);
+  }
+
+  private static <T> T fake(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Connection;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Role;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** A peer's server on a free port, and a client for it. */
+final class TestServer implements AutoCloseable {
+  static final String SCHEMA =
+      """
+      {"data": [
+        {"db/ident": "claim/number", "db/valueType": "string", "db/cardinality": "one", "db/unique": "identity"},
+        {"db/ident": "claim/status", "db/valueType": "keyword", "db/cardinality": "one", "db/index": true},
+        {"db/ident": "claim/notes", "db/valueType": "ref", "db/cardinality": "many", "db/isComponent": true},
+        {"db/ident": "claim/count", "db/valueType": "long", "db/cardinality": "one"},
+        {"db/ident": "claim/reserve", "db/valueType": "bigdec", "db/cardinality": "one"},
+        {"db/ident": "claim/lost", "db/valueType": "instant", "db/cardinality": "one"},
+        {"db/ident": "claim/id", "db/valueType": "uuid", "db/cardinality": "one", "db/unique": "value"},
+        {"db/ident": "claim/photo", "db/valueType": "bytes", "db/cardinality": "one"},
+        {"db/ident": "claim/risk", "db/valueType": "double", "db/cardinality": "one"},
+        {"db/ident": "note/body", "db/valueType": "string", "db/cardinality": "one"}]}\
+      """;
+
+  record Answer(int status, String text) {
+    /** Follows keys and list positions into a JSON reply. */
+    Object at(Object... path) {
+      Object value = Format.JSON.read(text.getBytes(StandardCharsets.UTF_8)).getFirst();
+      for (Object step : path) {
+        value =
+            step instanceof Integer i ? ((List<?>) value).get(i) : ((Map<?, ?>) value).get(step);
+      }
+      return value;
+    }
+
+    /** Returns the status and the error code, such as {@code 400 invalid}. */
+    String outcome() {
+      return status == 200 ? "200" : status + " " + at("error", "code");
+    }
+
+    List<Object> column(String field) {
+      return ((List<?>) at("result"))
+          .stream().<Object>map(row -> ((Map<?, ?>) row).get(field)).toList();
+    }
+  }
+
+  final TokenFile tokens;
+  final Server server;
+  final String token;
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  TestServer(Path dir, Connection connection, ServerConfig config) {
+    tokens = new TokenFile(dir.resolve("tokens"));
+    token = tokens.add("tester", Access.WRITE);
+    server =
+        Server.start(
+            new Server.Node("peer-1", Role.PEER, UUID.randomUUID(), new Metrics()),
+            new Address("127.0.0.1", 0),
+            () -> null,
+            tokens,
+            config);
+    if (connection != null) {
+      server.serve(connection);
+    }
+  }
+
+  /** Posts JSON that is written with single quotes. */
+  Answer post(String call, String body, String... headers) {
+    return send(
+        "POST", "/v1/" + call, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8), headers);
+  }
+
+  Answer ok(String call, String body, String... headers) {
+    Answer answer = post(call, body, headers);
+    assertThat(answer.status()).as(answer.text()).isEqualTo(200);
+    return answer;
+  }
+
+  Answer get(String path, String... headers) {
+    return send("GET", path, new byte[0], headers);
+  }
+
+  Answer send(String method, String path, byte[] body, String... headers) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path))
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+            .header("Authorization", "Bearer " + token);
+    for (int i = 0; i < headers.length; i += 2) {
+      request.setHeader(headers[i], headers[i + 1]);
+    }
+    HttpResponse<String> response =
+        client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+    return new Answer(response.statusCode(), response.body());
+  }
+
+  static Object json(String text) {
+    return new Answer(200, text.replace('\'', '"')).at();
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+    server.close();
+  }
+}
