@@ -7,6 +7,7 @@ import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Transaction;
 import dev.varve.model.Bytes;
+import dev.varve.model.ConflictException;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -64,8 +66,15 @@ final class Api {
             .withUser(request.text("user"))
             .withReason(request.text("reason"));
     checkIdentity(request.database(), connection.info());
-    TxResult saved =
-        connection.transactAsync(transaction, request.client(), request.timeout()).join();
+    TxResult saved;
+    try {
+      saved = connection.transactAsync(transaction, request.client(), request.timeout()).join();
+    } catch (CompletionException e) {
+      throw request.flag("longsAsStrings")
+              && VarveException.from(e) instanceof ConflictException conflict
+          ? Longs.inConflict(conflict)
+          : e;
+    }
     return reply(saved.t())
         .with("instant", saved.instant())
         .with("tempids", saved.tempids())

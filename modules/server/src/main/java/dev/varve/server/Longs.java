@@ -2,6 +2,8 @@ package dev.varve.server;
 
 import dev.varve.api.Fact;
 import dev.varve.model.Attribute;
+import dev.varve.model.ConflictException;
+import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.ValueType;
@@ -25,6 +27,21 @@ final class Longs {
   /** Converts a value of an attribute. */
   static @Nullable Object inFact(Schema schema, Fact fact) {
     return convert(schema, schema.attribute(fact.a()), fact.v());
+  }
+
+  /** A conflict does not say whether its values are ids, so only those too large for one change. */
+  static ConflictException inConflict(ConflictException conflict) {
+    ConflictException.Detail detail = conflict.detail();
+    return new ConflictException(
+        conflict.getMessage(),
+        new ConflictException.Detail(
+            detail.reason(), detail.path(), ifLarge(detail.expected()), ifLarge(detail.actual())));
+  }
+
+  private static @Nullable Object ifLarge(@Nullable Object value) {
+    return value instanceof Long number && (number >= Ids.LIMIT || number <= -Ids.LIMIT)
+        ? number.toString()
+        : value;
   }
 
   private static @Nullable Object convert(

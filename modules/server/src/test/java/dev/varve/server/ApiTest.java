@@ -103,6 +103,9 @@ class ApiTest {
     assertThat(strings.at("result", "note/body")).isEqualTo("é😀");
     assertThat(strings.at("result", "claim/count")).isEqualTo("9223372036854775807");
     assertThat(strings.at("result", "db/id")).isInstanceOf(Long.class);
+    String swap =
+        "{'data': [['db/cas', ['claim/number', 'C-3'], 'claim/count', 1, 2]], 'longsAsStrings': true}";
+    assertThat(http.post("transact", swap).at("error", "actual")).isEqualTo("9223372036854775807");
   }
 
   @Test
