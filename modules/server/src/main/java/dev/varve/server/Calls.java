@@ -4,13 +4,11 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Metrics;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -29,7 +27,6 @@ final class Calls {
   private final Map<Route.Kind, Share> shares = new EnumMap<>(Route.Kind.class);
   private final LongAdder refused;
   private final LongAdder failed;
-  private volatile boolean stopping;
 
   Calls(ServerConfig config, Metrics metrics) {
     this.config = config;
@@ -49,9 +46,6 @@ final class Calls {
 
   /** Starts a call whose body is complete. Its thread passes on exactly one response. */
   Thread start(Call call, Consumer<Response> done) {
-    if (stopping) {
-      throw new VarveException(ErrorCode.UNAVAILABLE, "this node is stopping: try another");
-    }
     Share share = Objects.requireNonNull(shares.get(call.route.kind()));
     if (!share.slots().tryAcquire()) {
       throw new VarveException(
@@ -75,21 +69,6 @@ final class Calls {
   void count(HttpResponseStatus status) {
     if (status.code() >= 400) {
       (status.code() < 500 ? refused : failed).increment();
-    }
-  }
-
-  /** Refuses new calls, and waits a while for those in progress. */
-  void drain(Duration limit) throws InterruptedException {
-    stopping = true;
-    long deadlineNs = System.nanoTime() + limit.toNanos();
-    for (Share share : shares.values()) {
-      if (share
-          .slots()
-          .tryAcquire(config.maxCalls(), deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-        share.slots().release(config.maxCalls());
-      } else {
-        LOG.warn("Stopping with calls still in progress");
-      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.varve.server;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -28,6 +29,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,9 @@ import org.slf4j.event.Level;
  * dropped, because a client that is still sending would lose the reply if the connection closed.
  */
 final class Exchange extends ChannelInboundHandlerAdapter {
+  /** The event that asks a connection to close once its current request is answered. */
+  static final Unit STOP = Unit.UNIT;
+
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   private record Running(Call call, Thread thread) {}
@@ -74,6 +79,12 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (STOP.equals(event)) {
+      keepAlive = false;
+      if (running == null && !sending && !moreToCome) {
+        context.close();
+      }
+    }
     // The first event comes even while a long reply is making progress.
     if (event instanceof IdleStateEvent idle && !idle.isFirst() && (moreToCome || sending)) {
       context.close();
@@ -214,9 +225,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   }
 
   private void run(ChannelHandlerContext context, Call call) {
-    Thread thread =
-        calls.start(
-            call, response -> context.executor().execute(() -> finish(context, call, response)));
+    Thread thread = calls.start(call, response -> deliver(context, call, response));
     receiving = null;
     running = new Running(call, thread);
     watch(context, call, calls.config.grace(), false);
@@ -246,6 +255,14 @@ final class Exchange extends ChannelInboundHandlerAdapter {
             ErrorCode.UNKNOWN_OUTCOME,
             "no acknowledgment came within " + limit + ": send the transaction again with its key")
         : new VarveException(ErrorCode.TIMEOUT, "the read did not finish within " + limit);
+  }
+
+  private void deliver(ChannelHandlerContext context, Call call, Response response) {
+    try {
+      context.executor().execute(() -> finish(context, call, response));
+    } catch (RejectedExecutionException stopped) {
+      response.body().close();
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")

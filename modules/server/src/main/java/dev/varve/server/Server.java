@@ -14,6 +14,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -21,6 +23,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collection;
@@ -43,6 +46,7 @@ public final class Server implements AutoCloseable {
   private final Node node;
   private final Calls calls;
   private final Map<String, Route> routes = new LinkedHashMap<>();
+  private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final EventLoopGroup threads;
   private final Channel listener;
   private volatile @Nullable Connection connection;
@@ -124,13 +128,15 @@ public final class Server implements AutoCloseable {
   /** Stops listening, lets the calls in progress finish for a few seconds, and hangs up. */
   @Override
   public void close() {
-    listener.close().awaitUninterruptibly();
-    try {
-      calls.drain(Basis.DEFAULT_TIMEOUT.plus(calls.config.grace()));
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    if (threads.isShuttingDown()) {
+      return;
     }
-    threads.shutdownGracefully(50, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+    listener.close().awaitUninterruptibly();
+    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Exchange.STOP));
+    connections
+        .newCloseFuture()
+        .awaitUninterruptibly(Basis.DEFAULT_TIMEOUT.plus(calls.config.grace()).toMillis());
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   Collection<Route> routes() {
@@ -138,6 +144,7 @@ public final class Server implements AutoCloseable {
   }
 
   private void prepare(Channel channel, @Nullable SslContext ssl, Gate gate) {
+    connections.add(channel);
     if (ssl != null) {
       channel.pipeline().addLast(ssl.newHandler(channel.alloc()));
     }
