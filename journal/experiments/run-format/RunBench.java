@@ -17,6 +17,8 @@ class RunBench {
   };
   final Host host = new LocalNetwork().host("bench", Role.INDEXER, new Address("bench", 1), null);
   final List<Frame> frames = new ArrayList<>();
+  final List<Datom> claims = new ArrayList<>();
+  final int[] familySizes = new int[1 << 24];
   Schema schema = Schema.BUILT_IN;
   long datoms;
   long jobs;
@@ -33,6 +35,15 @@ class RunBench {
       }
     }
     schema = schema.with(frames.getFirst().datoms());
+    int number = schema.attribute(Keyword.of(ClaimsSchema.NUMBER)).id();
+    for (Frame frame : frames) {
+      for (Frame.Cursor at = frame.cursor(); at.next() && !Ids.isTransaction(at.e()); ) {
+        familySizes[(int) Ids.family(at.e())]++;
+        if (at.a() == number) {
+          claims.add(at.datom());
+        }
+      }
+    }
     IO.println(datoms + " datoms in " + frames.size() + " transactions");
     for (int i = 2; i < args.length; i++) {
       measure(RunConfig.defaults().withSizes(Integer.parseInt(args[i]), 4 << 20));
@@ -104,49 +115,43 @@ class RunBench {
     IO.println(line);
   }
 
-  /** Looks up a claim's number and fetches its family, with no block cache, and checks both. */
+  /**
+   * Looks up claims by number and fetches their families, checking both. Blocks and bytes are
+   * counted with no cache. Time is taken with the blocks cached, so it is that of decoding them.
+   */
   void reads(MemorySegments store, List<RunRef> refs, RunConfig config) {
-    int number = schema.attribute(Keyword.of(ClaimsSchema.NUMBER)).id();
-    List<Datom> claims = new ArrayList<>();
-    Map<Long, Integer> sizes = new HashMap<>();
-    for (Frame frame : frames) {
-      for (Frame.Cursor at = frame.cursor(); at.next(); ) {
-        sizes.merge(Ids.family(at.e()), 1, Integer::sum);
-        if (at.a() == number) {
-          claims.add(at.datom());
-        }
+    Runs cold = host.await(new RunOpener(host, store, config.withCaches(0, 40 << 20)).open(refs));
+    Runs warm = host.await(new RunOpener(host, store, config.withCaches(1 << 30, 40 << 20)).open(refs));
+    List<Datom> sample = new Random(1).ints(3000, 0, claims.size()).mapToObj(claims::get).toList();
+    StringBuilder line = new StringBuilder("  " + refs.size() + " runs:");
+    for (boolean family : new boolean[] {false, true}) {
+      sample.stream().limit(200).forEach(claim -> read(cold, claim, family));
+      long blocks = store.blocksRead();
+      long bytes = store.bytesRead();
+      sample.forEach(claim -> read(cold, claim, family));
+      blocks = store.blocksRead() - blocks;
+      bytes = store.bytesRead() - bytes;
+      long bestNs = Long.MAX_VALUE;
+      for (int pass = 0; pass < 6; pass++) {
+        long startNs = System.nanoTime();
+        sample.forEach(claim -> read(warm, claim, family));
+        bestNs = Math.min(bestNs, System.nanoTime() - startNs);
       }
+      line.append(" %s %.2f blocks, %d B, %d us;".formatted(family ? "family" : "number",
+          blocks / (double) sample.size(), bytes / sample.size(), bestNs / sample.size() / 1000));
     }
-    Runs runs = host.await(new RunOpener(host, store, config.withCaches(0, 40 << 20)).open(refs));
-    Random random = new Random(1);
-    long[] sums = new long[7];
-    int warmUp = 10_000;
-    int count = 10_000;
-    for (int i = -warmUp; i < count; i++) {
-      sums = i == 0 ? new long[7] : sums;
-      Datom claim = claims.get(random.nextInt(claims.size()));
-      Scan family = Scan.all(Index.EAVT).entities(claim.e(), claim.e() + Ids.MEMBERS_PER_FAMILY - 1);
-      List<List<Datom>> found = new ArrayList<>();
-      for (Scan scan : List.of(Scan.value(number, claim.v()), family)) {
-        int at = 3 * found.size();
-        sums[at] -= System.nanoTime();
-        sums[at + 1] -= store.blocksRead();
-        sums[at + 2] -= store.bytesRead();
-        Runs.Read read = new Runs.Read(scan, 0, runs.indexedT(), false);
-        found.add(host.await(runs.fetch(List.of(read), 1_000_000)).getFirst().datoms());
-        sums[at] += System.nanoTime();
-        sums[at + 1] += store.blocksRead();
-        sums[at + 2] += store.bytesRead();
-      }
-      sums[6] += found.get(1).size();
-      if (!found.get(0).equals(List.of(claim)) || found.get(1).size() != sizes.get(Ids.family(claim.e()))) {
-        throw new IllegalStateException("wrong answer for " + claim);
-      }
+    IO.println(line);
+  }
+
+  void read(Runs runs, Datom claim, boolean family) {
+    Scan scan = family
+        ? Scan.all(Index.EAVT).entities(claim.e(), claim.e() + Ids.MEMBERS_PER_FAMILY - 1)
+        : Scan.value(claim.a(), claim.v());
+    Runs.Read read = new Runs.Read(scan, 0, runs.indexedT(), false);
+    List<Datom> found = host.await(runs.fetch(List.of(read), 1_000_000)).getFirst().datoms();
+    if (found.size() != (family ? familySizes[(int) Ids.family(claim.e())] : 1) || !found.contains(claim)) {
+      throw new IllegalStateException("wrong answer for " + claim);
     }
-    System.out.printf(
-        "  %d runs: number %d us, %.2f blocks, %d B; family of %d datoms %d us, %.2f blocks, %d B%n",
-        refs.size(), sums[0] / count / 1000, sums[1] / (double) count, sums[2] / count, sums[6] / count,
-        sums[3] / count / 1000, sums[4] / (double) count, sums[5] / count);
   }
 
   <T> T timed(String name, Supplier<T> work) {

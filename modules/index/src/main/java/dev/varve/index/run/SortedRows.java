@@ -18,7 +18,34 @@ record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
   private static final int SAMPLES = 256;
   private static final int[] NONE = {};
 
+  /**
+   * Sorts frames. They are in order of time already, so stable sorts by attribute and entity do the
+   * rest. The rows are then laid out in AEVT order, which keeps every order's walk within the
+   * processor's caches: EAVT takes from each attribute in turn, and AVET stays within one.
+   */
   static SortedRows of(List<Frame> frames, Layout layout) {
+    Rows logged = rowsOf(frames);
+    int[] all = IntStream.range(0, logged.size).toArray();
+    int[] eavt = RadixSort.by(RadixSort.by(all, i -> logged.a[i]), i -> logged.e[i]);
+    Rows rows = new Rows(logged.size, logged.values.size());
+    int[] movedTo = new int[logged.size];
+    for (int i : RadixSort.by(eavt, i -> logged.a[i])) {
+      movedTo[i] = rows.size;
+      rows.add(logged, i);
+    }
+    Arrays.setAll(eavt, i -> movedTo[eavt[i]]);
+    int[] indexed = IntStream.of(all).filter(i -> layout.holds(Order.AVET, rows.a[i])).toArray();
+    int[] refs = IntStream.of(all).filter(i -> layout.holds(Order.VAET, rows.a[i])).toArray();
+    return new SortedRows(
+        rows,
+        Map.of(
+            Order.EAVT, eavt,
+            Order.AEVT, all,
+            Order.AVET, IndirectSort.mergesort(indexed, (i, j) -> Order.AVET.compare(rows, i, rows, j)),
+            Order.VAET, RadixSort.by(refs, i -> rows.body(i).readSigned())));
+  }
+
+  private static Rows rowsOf(List<Frame> frames) {
     Rows rows =
         new Rows(
             frames.stream().mapToInt(Frame::datomCount).sum(),
@@ -30,34 +57,11 @@ record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
         rows.add(at.e(), at.a(), time, frame.bytes(), at.valueStart(), length);
       }
     }
-    int[] eavt = sort(Order.EAVT, rows);
-    int[] aevt = byAttribute(rows, eavt);
-    Map<Order, int[]> orders = new EnumMap<>(Map.of(Order.EAVT, eavt, Order.AEVT, aevt));
-    for (Order order : List.of(Order.AVET, Order.VAET)) {
-      int[] held = IntStream.of(aevt).filter(i -> layout.holds(order, rows.a[i])).toArray();
-      orders.put(order, IndirectSort.mergesort(held, (i, j) -> order.compare(rows, i, rows, j)));
-    }
-    return new SortedRows(rows, orders);
+    return rows;
   }
 
   static int[] sort(Order order, Rows rows) {
     return IndirectSort.mergesort(0, rows.size, (i, j) -> order.compare(rows, i, rows, j));
-  }
-
-  /** A stable counting sort, which turns EAVT into AEVT. */
-  private static int[] byAttribute(Rows rows, int[] eavt) {
-    int[] next = new int[Arrays.stream(rows.a, 0, rows.size).max().orElse(0) + 2];
-    for (int i = 0; i < rows.size; i++) {
-      next[rows.a[i] + 1]++;
-    }
-    for (int a = 1; a < next.length; a++) {
-      next[a] += next[a - 1];
-    }
-    int[] sorted = new int[eavt.length];
-    for (int i : eavt) {
-      sorted[next[rows.a[i]]++] = i;
-    }
-    return sorted;
   }
 
   /** Adds up how many rows each attribute has. */
