@@ -1,5 +1,7 @@
 package dev.varve.index.run;
 
+import dev.varve.model.Attribute;
+
 /**
  * What a run holds of one attribute.
  *
@@ -16,7 +18,6 @@ record AttributeStats(
     boolean inAvet,
     int filterWords,
     long datoms,
-    long valueBytes,
     long pointers,
     long[] retired,
     long distinct,
@@ -26,9 +27,8 @@ record AttributeStats(
     return Rows.time(valueHash >>> 33, added);
   }
 
-  /** Returns the memory that sorting these datoms takes. */
-  long sortBytes() {
-    return datoms * Rows.SORTED_ROW_BYTES + valueBytes;
+  boolean lacksIndexOf(Attribute attribute) {
+    return attribute.isUnique() ? filterWords == 0 : attribute.indexed() && !inAvet;
   }
 
   boolean isIn(Order order) {

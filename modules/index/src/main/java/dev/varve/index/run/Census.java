@@ -33,14 +33,13 @@ final class Census {
     final LongLongHashMap frequent = new LongLongHashMap();
     final long[] retired = new long[4];
     long datoms;
-    long valueBytes;
     long pointers;
 
     void count(long token, long times) {
       frequent.addTo(token, times);
       if (frequent.size() > 2 * COUNTERS) {
         long[] tokens = frequent.keys().toArray();
-        long[] counts = frequent.values().toArray();
+        long[] counts = LongStream.of(tokens).map(frequent::get).toArray();
         long floor = LongStream.of(counts).sorted().skip(COUNTERS).findFirst().orElseThrow();
         frequent.clear();
         for (int i = 0; i < tokens.length; i++) {
@@ -75,7 +74,6 @@ final class Census {
     Counts counts = counts(rows.a[i]);
     long hash = Key.hash(rows, i);
     counts.datoms++;
-    counts.valueBytes += rows.length[i];
     counts.pointers += LongValues.isLong(rows, i) ? 1 : 0;
     counts.distinct.add(hash);
     counts.count(AttributeStats.token(hash, rows.added(i)), 1);
@@ -88,7 +86,6 @@ final class Census {
       Counts from = other.counts(a);
       Counts to = counts(a);
       to.datoms += from.datoms;
-      to.valueBytes += from.valueBytes;
       to.pointers += from.pointers;
       to.distinct.add(from.distinct);
       Arrays.setAll(to.retired, i -> to.retired[i] + from.retired[i]);
@@ -126,7 +123,6 @@ final class Census {
               layout.holds(Order.AVET, a),
               filter == null ? 0 : filter.words().length,
               counts.datoms,
-              counts.valueBytes,
               counts.pointers,
               counts.retired,
               distinct,

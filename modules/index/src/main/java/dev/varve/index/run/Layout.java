@@ -3,7 +3,6 @@ package dev.varve.index.run;
 import dev.varve.model.Attribute;
 import dev.varve.model.Schema;
 import java.util.List;
-import java.util.Set;
 
 /** Says what a run does with each attribute. */
 final class Layout {
@@ -17,15 +16,12 @@ final class Layout {
     flags = new byte[attributes];
   }
 
-  /**
-   * Returns the layout of a new run, which indexes what the schema does but for some attributes.
-   */
-  static Layout of(Schema schema, Set<Integer> leftOutOfAvet) {
+  /** Returns the layout of a new run. */
+  static Layout of(Schema schema) {
     List<Attribute> attributes = schema.attributes();
     Layout layout = new Layout(attributes.getLast().id() + 1);
     for (Attribute next : attributes) {
-      boolean inAvet = next.indexed() && !leftOutOfAvet.contains(next.id());
-      layout.set(next.id(), next.isRef(), inAvet, !next.everMany());
+      layout.set(next.id(), next.isRef(), next.indexed(), !next.everMany());
     }
     return layout;
   }

@@ -16,15 +16,15 @@ final class ReadPlan {
   private final List<OpenRun> runs;
   private final Schema schema;
   private final @Nullable FilterCache filters;
-  private final RunConfig config;
+  private final int sortBytes;
   private final List<BlockStream> streams = new ArrayList<>();
   private boolean fetchesLater;
 
-  ReadPlan(List<OpenRun> runs, Schema schema, @Nullable FilterCache filters, RunConfig config) {
+  ReadPlan(List<OpenRun> runs, Schema schema, @Nullable FilterCache filters, int sortBytes) {
     this.runs = runs;
     this.schema = schema;
     this.filters = filters;
-    this.config = config;
+    this.sortBytes = sortBytes;
   }
 
   /** Plans one read and starts it. */
@@ -151,13 +151,13 @@ final class ReadPlan {
     } else {
       fetchesLater = true;
       Runs.Read unsorted = as(read, Index.AEVT, a);
-      rest = new SortingCursor(() -> over(lacking).cursor(unsorted), config.sortBytes() / 32);
+      rest = new SortingCursor(() -> over(lacking).cursor(unsorted), sortBytes);
     }
     return Cursor.merge(Order.AVET, List.of(found, rest));
   }
 
   private ReadPlan over(List<OpenRun> some) {
-    return new ReadPlan(some, schema, filters, config);
+    return new ReadPlan(some, schema, filters, sortBytes);
   }
 
   private static Runs.Read as(Runs.Read read, Index index, int a) {

@@ -11,9 +11,6 @@ import java.util.Arrays;
  * sorted, merged and searched. Rows are only appended, so a row's number stays valid.
  */
 final class Rows {
-  /** What a row takes in memory while it is sorted, besides its value. */
-  static final int SORTED_ROW_BYTES = 40;
-
   long[] e;
   int[] a;
 

@@ -34,17 +34,13 @@ final class RunBuilder {
 
   /** Takes the number of datoms that each attribute has in the sources. */
   RunBuilder(
-      RunOutput output,
-      Schema schema,
-      Layout layout,
-      List<? extends Source> sources,
-      Map<Integer, Long> counts) {
+      RunOutput output, Schema schema, List<? extends Source> sources, Map<Integer, Long> counts) {
     this.output = output;
-    this.layout = layout;
+    this.layout = Layout.of(schema);
     this.sources = sources;
     this.audit = new Audit(layout);
     counts.forEach((a, count) -> {
-      if (schema.attributeOf(a).isUnique() && layout.holds(Order.AVET, a)) {
+      if (schema.attributeOf(a).isUnique()) {
         filters.put(a, ValueFilter.sizedFor(count));
       }
     });
@@ -90,7 +86,8 @@ final class RunBuilder {
     Set<byte[]> cuts = new TreeSet<>(Key::compare);
     long rows = 0;
     for (Source.Sample sample : samples) {
-      if (rows >= rowsPerTask) {
+      if (rows >= rowsPerTask
+          && sources.stream().allMatch(source -> source.canCut(order, sample.key()))) {
         cuts.add(order == Order.EAVT ? startOfShard(sample.key()) : sample.key());
         rows = 0;
       }

@@ -7,11 +7,11 @@ import dev.varve.model.VarveException;
  * The sizes of runs as they are written, and the memory of their readers. A reader need not know
  * the sizes with which a run was written.
  *
- * @param blockBytes about the size of a block before it is encoded, which shrinks it 2 to 5 times
+ * @param blockBytes about the size of a block before it is encoded, which shrinks it 2 to 3 times
  * @param segmentBytes the size at which a segment is closed
  * @param familiesPerShard how many neighbouring families keep their EAVT on the same nodes
- * @param sortBytes the most that a merge sorts, to index an attribute's older datoms. A read of an
- *     attribute that AVET lacks sorts a 32nd of this at a time
+ * @param sortBytes how much a read sorts at a time, of an attribute that AVET lacks. A merge sorts
+ *     four times as much
  * @param blockCacheBytes the most that a reader keeps of fetched blocks
  * @param filterCacheBytes the most that a reader keeps of filters of unique values
  * @param preloadFilters whether filters are loaded with their run, and not once they are in demand
@@ -38,7 +38,7 @@ public record RunConfig(
 
   /** Returns the limits of a peer. */
   public static RunConfig defaults() {
-    return new RunConfig(16 << 10, 4 << 20, 4096, 512 << 20, 32L << 20, 40L << 20, false);
+    return new RunConfig(8 << 10, 4 << 20, 4096, 16 << 20, 32L << 20, 40L << 20, false);
   }
 
   /** Returns limits that let a transactor keep the filters of a billion unique values. */

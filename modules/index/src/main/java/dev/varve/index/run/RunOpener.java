@@ -71,17 +71,14 @@ public final class RunOpener {
   }
 
   /**
-   * Tells whether a run lacks the index of an attribute that a schema indexes, and merging it alone
-   * would add one.
+   * Tells whether a run lacks an index or a filter that a schema asks for. Reads of that attribute
+   * are slow until the run is merged, which it can be alone.
    */
   public CompletableFuture<Boolean> needsIndexing(RunRef run, Schema schema) {
     return Manifest.fetch(fetcher.reader, run)
         .thenApply(manifest ->
             manifest.attributes().stream()
-                .anyMatch(stats ->
-                    !stats.inAvet()
-                        && schema.attributeOf(stats.a()).indexed()
-                        && stats.sortBytes() <= config.sortBytes()));
+                .anyMatch(stats -> stats.lacksIndexOf(schema.attributeOf(stats.a()))));
   }
 
   /**

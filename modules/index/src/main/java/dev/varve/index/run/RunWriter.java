@@ -1,8 +1,6 @@
 package dev.varve.index.run;
 
-import dev.varve.model.Attribute;
 import dev.varve.model.Frame;
-import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentId;
@@ -10,14 +8,9 @@ import dev.varve.storage.SegmentStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Writes runs, from the log or from other runs. Thread-safe. Its methods block.
@@ -27,8 +20,6 @@ import org.slf4j.LoggerFactory;
  * again.
  */
 public final class RunWriter {
-  private static final Logger LOG = LoggerFactory.getLogger(RunWriter.class);
-
   /** Frames are sorted in chunks of about this size, between these limits. */
   private static final int LEAST_CHUNK_BYTES = 512 << 10;
 
@@ -55,11 +46,11 @@ public final class RunWriter {
   }
 
   /**
-   * Writes the run of some consecutive transactions, at least one. Needs about 40 bytes a datom and
+   * Writes the run of some consecutive transactions, at least one. Needs about 50 bytes a datom and
    * a second copy of the frames.
    */
   public RunRef write(SegmentId.Job job, List<Frame> frames, Schema schemaAfter) {
-    Layout layout = Layout.of(schemaAfter, Set.of());
+    Layout layout = Layout.of(schemaAfter);
     AtomicLong digest = new AtomicLong();
     List<Supplier<SortedRows>> sorts = new ArrayList<>();
     for (List<Frame> chunk : chunks(frames)) {
@@ -80,8 +71,7 @@ public final class RunWriter {
             frames.getFirst().instantMicros(),
             frames.getLast().instantMicros());
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), Throttle.NONE);
-    return new RunBuilder(output, schemaAfter, layout, sorted, counts)
-        .build(job, span, host.cores());
+    return new RunBuilder(output, schemaAfter, sorted, counts).build(job, span, host.cores());
   }
 
   private List<List<Frame>> chunks(List<Frame> frames) {
@@ -122,7 +112,7 @@ public final class RunWriter {
       run.attributes().forEach(stats -> counts.merge(stats.a(), stats.datoms(), Long::sum));
     }
     List<Source> sources = new ArrayList<>(runs);
-    Layout layout = Layout.of(schema, backfill(runs, schema, sources));
+    sources.add(new Backfill(runs, schema, config));
     RunBuilder.Span span =
         new RunBuilder.Span(
             neighbours.getFirst().afterT(),
@@ -132,47 +122,7 @@ public final class RunWriter {
             runs.getFirst().firstInstantMicros,
             runs.getLast().lastInstantMicros);
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), throttle);
-    return new RunBuilder(output, schema, layout, sources, counts)
+    return new RunBuilder(output, schema, sources, counts)
         .build(job, span, Math.ceilDiv(host.cores(), 2));
-  }
-
-  /**
-   * Sorts what the runs' AVET lacks of indexed attributes, and adds it to the sources.
-   *
-   * @return the attributes that did not fit in memory, and so stay out of AVET
-   */
-  private Set<Integer> backfill(List<OpenRun> runs, Schema schema, List<Source> sources) {
-    Set<Integer> leftOut = new TreeSet<>();
-    long roomBytes = config.sortBytes();
-    for (Attribute attribute : schema.attributes()) {
-      int a = attribute.id();
-      List<OpenRun> lacking = runs.stream().filter(run -> run.lacksInAvet(a)).toList();
-      if (!attribute.indexed() || lacking.isEmpty()) {
-        continue;
-      }
-      long count = 0;
-      long valueBytes = 0;
-      for (OpenRun run : lacking) {
-        AttributeStats stats = Objects.requireNonNull(run.stats(a));
-        count += stats.datoms();
-        valueBytes += stats.valueBytes();
-      }
-      if (count * Rows.SORTED_ROW_BYTES + valueBytes > roomBytes) {
-        LOG.warn(
-            "{} has too many older datoms to sort, so these runs stay without its index: {}",
-            attribute.ident(),
-            runs);
-        leftOut.add(a);
-        continue;
-      }
-      roomBytes -= count * Rows.SORTED_ROW_BYTES + valueBytes;
-      Rows rows = new Rows((int) count, (int) valueBytes);
-      Runs.Read read = new Runs.Read(Scan.attribute(a), 0, Long.MAX_VALUE, false);
-      for (Cursor all = new ReadPlan(lacking, schema, null, config).cursor(read); all.next(); ) {
-        rows.add(all.rows, all.at);
-      }
-      sources.add(new SortedRows(rows, Map.of(Order.AVET, SortedRows.sort(Order.AVET, rows))));
-    }
-    return leftOut;
   }
 }

@@ -4,19 +4,18 @@ import com.carrotsearch.hppc.sorting.IndirectSort;
 import dev.varve.model.Frame;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
  * Rows in memory, as a source.
  *
- * @param orders for each order that it serves, the numbers of the rows in that order
+ * @param orders for each order, the numbers of the rows in that order
  */
 record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
   private static final int SAMPLES = 256;
-  private static final int[] NONE = {};
 
   /**
    * Sorts frames. They are in order of time already, so stable sorts by attribute and entity do the
@@ -39,10 +38,14 @@ record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
     return new SortedRows(
         rows,
         Map.of(
-            Order.EAVT, eavt,
-            Order.AEVT, all,
-            Order.AVET, IndirectSort.mergesort(indexed, (i, j) -> Order.AVET.compare(rows, i, rows, j)),
-            Order.VAET, RadixSort.by(refs, i -> rows.body(i).readSigned())));
+            Order.EAVT,
+            eavt,
+            Order.AEVT,
+            all,
+            Order.AVET,
+            IndirectSort.mergesort(indexed, (i, j) -> Order.AVET.compare(rows, i, rows, j)),
+            Order.VAET,
+            RadixSort.by(refs, i -> rows.body(i).readSigned())));
   }
 
   private static Rows rowsOf(List<Frame> frames) {
@@ -60,13 +63,13 @@ record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
     return rows;
   }
 
-  static int[] sort(Order order, Rows rows) {
-    return IndirectSort.mergesort(0, rows.size, (i, j) -> order.compare(rows, i, rows, j));
+  private int[] numbers(Order order) {
+    return Objects.requireNonNull(orders.get(order));
   }
 
   /** Adds up how many rows each attribute has. */
   void countInto(Map<Integer, Long> counts) {
-    int[] aevt = orders.getOrDefault(Order.AEVT, NONE);
+    int[] aevt = numbers(Order.AEVT);
     for (int from = 0, to; from < aevt.length; from = to) {
       int a = rows.a[aevt[from]];
       to = Order.AEVT.countBelow(new Key().number(a).end(), rows, aevt.length, i -> aevt[i]);
@@ -76,7 +79,7 @@ record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
 
   @Override
   public List<Sample> samples(Order order) {
-    int[] sorted = orders.getOrDefault(order, NONE);
+    int[] sorted = numbers(order);
     int step = sorted.length / SAMPLES + 1;
     List<Sample> samples = new ArrayList<>();
     for (int i = 0; i < sorted.length; i += step) {
@@ -87,7 +90,7 @@ record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
 
   @Override
   public List<Cursor> cursors(Order order, byte[] from, byte[] to) {
-    int[] sorted = orders.getOrDefault(order, NONE);
+    int[] sorted = numbers(order);
     int first = order.countBelow(from, rows, sorted.length, i -> sorted[i]);
     int end = order.countBelow(to, rows, sorted.length, i -> sorted[i]);
     return List.of(Cursor.over(rows, sorted, first, end));

@@ -1,5 +1,6 @@
 package dev.varve.index.run;
 
+import com.carrotsearch.hppc.sorting.IndirectSort;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -8,6 +9,9 @@ import java.util.function.Supplier;
  * input keeps the lowest rows that fit and have not been given yet.
  */
 final class SortingCursor extends Cursor {
+  /** What a row takes in memory, besides its value. */
+  private static final int ROW_BYTES = 40;
+
   private final Supplier<Cursor> input;
   private final int limitBytes;
   private Cursor sorted = Cursor.merge(Order.AVET, List.of());
@@ -39,18 +43,22 @@ final class SortingCursor extends Cursor {
         continue;
       }
       kept.add(all.rows, all.at);
-      if (kept.size > 1 && kept.size * Rows.SORTED_ROW_BYTES + kept.values.size() > limitBytes) {
+      if (kept.size > 1 && kept.size * ROW_BYTES + kept.values.size() > limitBytes) {
         kept = lowerHalf(kept);
         ceiling = kept.size - 1;
         more = true;
       }
     }
-    sorted = Cursor.over(kept, SortedRows.sort(Order.AVET, kept), 0, kept.size);
+    sorted = Cursor.over(kept, sort(kept), 0, kept.size);
+  }
+
+  private static int[] sort(Rows rows) {
+    return IndirectSort.mergesort(0, rows.size, (i, j) -> Order.AVET.compare(rows, i, rows, j));
   }
 
   private static Rows lowerHalf(Rows all) {
     Rows half = new Rows();
-    int[] order = SortedRows.sort(Order.AVET, all);
+    int[] order = sort(all);
     for (int i = 0; i < order.length / 2; i++) {
       half.add(all, order[i]);
     }

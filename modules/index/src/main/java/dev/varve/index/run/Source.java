@@ -10,6 +10,11 @@ interface Source {
   /** Returns keys by which the work on an order can be divided. */
   List<Sample> samples(Order order);
 
+  /** Tells whether {@link #cursors} may be asked to start or end at a sample's key. */
+  default boolean canCut(Order order, byte[] key) {
+    return true;
+  }
+
   /** Returns sorted cursors that between them have the rows with keys in [from, to). */
   List<Cursor> cursors(Order order, byte[] from, byte[] to);
 }

@@ -204,7 +204,7 @@ final class TiledRuns implements Runs {
   }
 
   private ReadPlan plan() {
-    return new ReadPlan(runs, schema, filters, config);
+    return new ReadPlan(runs, schema, filters, config.sortBytes());
   }
 
   private <T> CompletableFuture<T> finish(boolean inMemory, Supplier<T> work) {

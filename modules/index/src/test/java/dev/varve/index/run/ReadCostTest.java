@@ -245,6 +245,35 @@ final class ReadCostTest {
         .isFalse();
   }
 
+  @Test
+  void mergingARunAloneGivesANewlyUniqueAttributeItsFilter() {
+    history.add(note, BuiltIns.INDEX, true);
+    history.set(claim(1), note, "only");
+    history.commit();
+    RunRef before = shelf.flush(history);
+    history.add(note, BuiltIns.UNIQUE, BuiltIns.UNIQUE_VALUE);
+    history.commit();
+    RunRef after = shelf.merge(0, 1, history.schema);
+
+    assertThat(shelf.opener(SMALL).needsIndexing(before, history.schema))
+        .isCompletedWithValue(true);
+    assertThat(shelf.opener(SMALL).needsIndexing(after, history.schema))
+        .isCompletedWithValue(false);
+  }
+
+  @Test
+  void aCommonValueStandsOutAmongManyRareOnes() {
+    for (int i = 1; i <= 5000; i++) {
+      history.set(claim(i), amount, i % 4 == 0 ? 0L : i);
+    }
+    history.commit();
+    shelf.flush(history);
+    Runs runs = shelf.open(SMALL);
+
+    assertThat(runs.estimate(all(Scan.value(amount, 0L)))).isBetween(1150L, 1250L);
+    assertThat(runs.estimate(all(Scan.value(amount, 1L)))).isBetween(1L, 2L);
+  }
+
   /** Opens claims, each of which closes when the third after it opens. */
   private void addClaims(int count) {
     for (int i = 0; i < count; i++) {

@@ -36,7 +36,7 @@ final class RunsModelTest {
             pick(random, 1, 60, 400, 16 << 10),
             pick(random, 64, 700, 8000, 4 << 20),
             pick(random, 1, 4, 4096),
-            pick(random, 0, 60_000, 1 << 29),
+            pick(random, 2000, 20_000, 1 << 24),
             pick(random, 0, 5000, 1 << 20),
             pick(random, 0, 200, 1 << 20),
             random.nextBoolean());
