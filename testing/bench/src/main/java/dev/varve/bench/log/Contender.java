@@ -1,11 +1,12 @@
 package dev.varve.bench.log;
 
-import dev.varve.runtime.Cluster;
-import dev.varve.runtime.Host;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.LogNode;
-import dev.varve.storage.LogStore;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.storage.LogStore;
+
 /** A way to replicate the log. It needs a public constructor with no arguments. */
 public interface Contender {
   void serve(Host host, Cluster cluster);

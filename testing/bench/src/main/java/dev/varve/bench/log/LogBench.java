@@ -1,46 +1,46 @@
 package dev.varve.bench.log;
 
-import dev.varve.runtime.Address;
-import java.util.ArrayList;
 import dev.varve.model.Batch;
+import dev.varve.model.Frame;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.node.CertificateAuthority;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
-import java.util.concurrent.CompletableFuture;
 import dev.varve.runtime.Credentials;
-import java.time.Duration;
-import java.nio.file.Files;
-import dev.varve.model.Frame;
 import dev.varve.runtime.Host;
-import java.io.IOException;
-import java.util.List;
-import java.util.Locale;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.SystemHost;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import dev.varve.model.Position;
-import dev.varve.runtime.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
-import dev.varve.runtime.SystemHost;
 import java.util.TreeMap;
 import java.util.UUID;
-import dev.varve.runtime.Unit;
-import dev.varve.model.VarveException;
-import java.net.ServerSocket;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three log nodes, each a process, and one writer, over TLS on loopback. The writer batches as the
- * transactor does: whatever is due, up to 1 MB, with four batches in flight. A wait counts from when
- * the transaction was due. Everything is read back and checked.
+ * transactor does: whatever is due, up to 1 MB, with four batches in flight. A wait counts from
+ * when the transaction was due. Everything is read back and checked.
  *
  * <pre>
  * LogBench DIR [CONTENDER_CLASS]    DIR must not exist, and is left with up to 4 GB
@@ -170,25 +170,27 @@ public final class LogBench {
       long due = (long) ((System.nanoTime() - startNs) / gapNs) + 1;
       int from = sent;
       int to = Math.clamp(due, from + 1, Math.min(count, from + BATCH_FRAMES));
-      List<Frame> frames = LongStream.rangeClosed(t + 1, t + to - from).mapToObj(this::frame).toList();
+      List<Frame> frames =
+          LongStream.rangeClosed(t + 1, t + to - from).mapToObj(this::frame).toList();
       t += frames.size();
       sent = to;
       last =
           writer
               .append(new Batch(frames, new Position(t, t, true)))
-              .whenComplete(
-                  (_, _) -> {
-                    long elapsedNs = System.nanoTime() - startNs;
-                    for (int i = from; i < to; i++) {
-                      waitsUs.recordValue(Math.max(0, elapsedNs - (long) (i * gapNs)) / 1000);
-                    }
-                    slots.release();
-                  });
+              .whenComplete((_, _) -> {
+                long elapsedNs = System.nanoTime() - startNs;
+                for (int i = from; i < to; i++) {
+                  waitsUs.recordValue(Math.max(0, elapsedNs - (long) (i * gapNs)) / 1000);
+                }
+                slots.release();
+              });
     }
     host.await(last);
     slots.acquireUninterruptibly(IN_FLIGHT);
     double perSecond = 1e9 * count / (System.nanoTime() - startNs);
-    String speed = String.format(Locale.ROOT, "%.0f tx/s, %.0f MB/s", perSecond, perSecond * FRAME_BYTES / 1e6);
+    String speed =
+        String.format(
+            Locale.ROOT, "%.0f tx/s, %.0f MB/s", perSecond, perSecond * FRAME_BYTES / 1e6);
     return rate == Integer.MAX_VALUE
         ? speed
         : String.format(
@@ -218,7 +220,8 @@ public final class LogBench {
       }
     }
     double megabytesPerSecond = 1e3 * t * FRAME_BYTES / (System.nanoTime() - startNs);
-    return String.format(Locale.ROOT, "%d transactions, all right, %.0f MB/s", t, megabytesPerSecond);
+    return String.format(
+        Locale.ROOT, "%d transactions, all right, %.0f MB/s", t, megabytesPerSecond);
   }
 
   /** The log reads only a frame's header, so noise stands for its datoms. */
