@@ -62,6 +62,7 @@ public final class RaftLog implements Contender {
           .setLeaderHeartbeatPeriodSecs(1)
           .setLeaderHeartbeatTimeoutSecs(2)
           .setCommitCountToTakeSnapshot(1_000_000)
+          .setAppendEntriesRequestBatchSize(16)
           .build();
 
   private volatile String leader = "s1";

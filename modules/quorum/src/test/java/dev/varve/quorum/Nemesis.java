@@ -34,6 +34,7 @@ final class Nemesis {
   private final Map<String, SimDisk.Image> backups = new HashMap<>();
   private final List<SimNetwork.Trap> traps = new ArrayList<>();
   private final Host inspector;
+  private final List<Integer> repertoire;
   private long losses;
 
   Nemesis(Rig rig, Workload workload, int maxForgetful) {
@@ -44,13 +45,17 @@ final class Nemesis {
     this.everyone = Stream.concat(nodes.stream(), CLIENTS.stream()).toList();
     this.maxForgetful = maxForgetful;
     this.inspector = rig.world.host("inspector", Role.ADMIN);
+    // Each run has only some kinds of fault, since the common ones mask the rare ones.
+    this.repertoire = random.ints(random.nextInt(2, 20), 0, 29).boxed().toList();
   }
 
   void strike() {
+    inspect();
+    rig.run(5);
     String node = pick(nodes);
     String anyone = pick(everyone);
     SimNetwork network = rig.world.network();
-    switch (random.nextInt(20)) {
+    switch (repertoire.get(random.nextInt(repertoire.size()))) {
       case 0 -> briefly(() -> rig.host(anyone).kill(), () -> revive(anyone));
       case 1 -> briefly(() -> rig.host(node).powerLoss(), () -> revive(node));
       case 2 -> briefly(() -> rig.host(anyone).pause(), () -> rig.host(anyone).resume());
@@ -74,9 +79,12 @@ final class Nemesis {
         hold(m -> m.from().equals(client) ? !m.to().equals(node) : m.to().equals(client));
       }
       case 18 -> rig.host(node).jumpClock(Duration.ofSeconds(random.nextInt(-100, 100)));
-      default -> changeGroup();
+      case 19, 20 -> changeGroup();
+      case 21, 22 -> splitThenForget();
+      case 23, 24 -> forgetAVoteInFlight();
+      case 25, 26 -> splitDuringAChange();
+      default -> splitDuringAnElection();
     }
-    inspect();
   }
 
   void relent() {
@@ -85,6 +93,89 @@ final class Nemesis {
     traps.forEach(SimNetwork.Trap::close);
     nodes.forEach(node -> rig.world.disk(node).failSyncs(0));
     everyone.forEach(this::revive);
+  }
+
+  /** Lets a majority get ahead, then moves one of it to the minority without its disk. */
+  private void splitThenForget() {
+    List<String> order = shuffled(nodes);
+    List<String> behind = order.subList(0, nodes.size() / 2);
+    String turncoat = order.getLast();
+    SimDisk.Image old = rig.world.disk(turncoat).copy();
+    split(behind, 1500);
+    forget(turncoat, () -> rig.startFrom(turncoat, old));
+    split(Stream.concat(behind.stream(), Stream.of(turncoat)).toList(), 1500);
+    rig.world.network().heal();
+  }
+
+  /** One node votes and forgets. The votes that make up its quorum come after it has recovered. */
+  private void forgetAVoteInFlight() {
+    List<String> order = shuffled(nodes);
+    String first = order.getLast();
+    List<String> late = order.subList(0, nodes.size() / 2);
+    SimNetwork network = rig.world.network();
+    Predicate<SimNetwork.Message> writes =
+        m -> Set.of("log.append", "log.promise", "ref.vote").contains(m.rpc()) && !m.reply();
+    SimDisk.Image old = rig.world.disk(first).copy();
+    SimNetwork.Trap delayed = network.hold(writes.and(m -> late.contains(m.to())));
+    SimNetwork.Trap lost =
+        network.drop(m -> m.rpc().endsWith(".copy") || (writes.test(m) && !m.to().equals(first)));
+    rig.run(100);
+    lost.close();
+    SimNetwork.Trap resent = network.drop(writes);
+    forget(first, () -> rig.startFrom(first, old));
+    rig.run(250);
+    network.partition(late, order.subList(late.size(), order.size()));
+    delayed.close();
+    rig.run(random.nextInt(4, 20));
+    late.forEach(network::isolate);
+    CLIENTS.forEach(workload::start);
+    resent.close();
+    rig.run(1500);
+    network.heal();
+  }
+
+  private void splitDuringAChange() {
+    SimNetwork.Trap slow = rig.world.network().hold(m -> m.rpc().endsWith(".copy"));
+    changeGroup();
+    rig.run(random.nextInt(300));
+    split(shuffled(nodes).subList(0, random.nextInt(nodes.size())), 1500);
+    slow.close();
+    rig.world.network().heal();
+  }
+
+  /** Holds back appends, so that rivals leave logs that differ and promises that nobody uses. */
+  private void splitDuringAnElection() {
+    for (int round = 0; round < 4; round++) {
+      String favoured = pick(nodes);
+      try (var _ =
+          rig.world
+              .network()
+              .drop(SimNetwork.requests("log.append").and(m -> !m.to().equals(favoured)))) {
+        split(shuffled(nodes).subList(0, nodes.size() / 2), 600);
+      }
+      split(shuffled(nodes).subList(0, nodes.size() / 2), 600);
+    }
+    rig.world.network().heal();
+  }
+
+  /** Puts some nodes, and about half of the clients, on a side of their own for a while. */
+  private void split(List<String> someNodes, int maxMillis) {
+    List<String> side =
+        Stream.concat(someNodes.stream(), CLIENTS.stream().filter(_ -> random.nextBoolean()))
+            .toList();
+    rig.world.network().heal();
+    rig.world
+        .network()
+        .partition(side, everyone.stream().filter(name -> !side.contains(name)).toList());
+    // A client that is waiting on a lost message would sit the split out.
+    CLIENTS.stream().filter(_ -> random.nextInt(3) == 0).forEach(workload::start);
+    rig.run(random.nextInt(maxMillis / 4, maxMillis));
+  }
+
+  private List<String> shuffled(List<String> names) {
+    List<String> shuffled = new ArrayList<>(names);
+    Collections.shuffle(shuffled, random);
+    return shuffled;
   }
 
   private void briefly(Runnable fault, Runnable cure) {
@@ -157,10 +248,8 @@ final class Nemesis {
     if (rig.cluster.nodes().stream().allMatch(Cluster.Node::log)) {
       return;
     }
-    List<String> shuffled = new ArrayList<>(nodes);
-    Collections.shuffle(shuffled, random);
     int size = random.nextInt(maxForgetful == 0 ? 1 : 3, nodes.size());
-    rig.admin().changeGroup(rig.members(shuffled.subList(0, size).toArray(String[]::new)));
+    rig.admin().changeGroup(rig.members(shuffled(nodes).subList(0, size).toArray(String[]::new)));
   }
 
   private String pick(List<String> names) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Random faults under load. {@code -Dvarve.firstSeed} and {@code -Dvarve.seeds} choose the runs.
  */
 class SimulationTest {
-  private static final int FAULTS = 40;
+  private static final int FAULTS = 25;
 
   static LongStream seeds() {
     long first = Long.getLong("varve.firstSeed", 0);
