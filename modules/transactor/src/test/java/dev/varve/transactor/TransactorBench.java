@@ -28,6 +28,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.LocalNetwork;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.Plan;
 import dev.varve.tx.RecentValues;
@@ -38,6 +39,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -45,7 +47,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,7 +62,7 @@ class TransactorBench {
   @Test
   void stages() {
     for (int round = 0; round < ROUNDS; round++) {
-      stages("standard", standard(round, 2_000_000));
+      stages("standard", standard(round, 90_000));
       stages("batches", batches(round));
     }
   }
@@ -69,9 +70,10 @@ class TransactorBench {
   @Test
   void pipeline() throws InterruptedException {
     for (int round = 0; round < ROUNDS; round++) {
-      pipeline("standard", standard(round, 4_000_000), 2000, 0);
+      pipeline("saturated", standard(round, 180_000), 1000, 0);
+      pipeline("in order", inOrder(standard(round, 90_000)), 1000, 0);
       pipeline("batches", batches(round), 8, 0);
-      pipeline("3000/s", standard(round, 600_000), 2000, 3000);
+      pipeline("3000/s", standard(round, 18_000), 1000, 3000);
     }
   }
 
@@ -123,6 +125,7 @@ class TransactorBench {
 
   /**
    * Sends at a rate, timing from when each was due, or with no rate as fast as the window lets it.
+   * A write to a claim waits for the reply to the one before, unless all are in order.
    */
   private static void pipeline(String name, List<TxRequest> requests, int window, int perSecond)
       throws InterruptedException {
@@ -134,7 +137,8 @@ class TransactorBench {
     MemoryRefs refs = new MemoryRefs();
     MemorySegments segments = new MemorySegments();
     Catalog.create(refs, new DatabaseInfo(cluster.database(), null), true).join();
-    List<TxProtocol.Submit> submits = inOrder(requests);
+    List<TxProtocol.Submit> submits =
+        requests.parallelStream().map(request -> new TxProtocol.Submit(request, null)).toList();
     try (Host host = network.host("transactor", Role.TRANSACTOR, ADDRESS, null);
         Host peer = network.host("peer", Role.PEER, new Address("peer", 1), null);
         Host other = network.host("indexer", Role.INDEXER, new Address("indexer", 1), null);
@@ -153,25 +157,33 @@ class TransactorBench {
       long[] waitsNs = new long[submits.size()];
       List<CompletableFuture<TxResult>> replies = new ArrayList<>();
       long start = System.nanoTime();
+      Map<String, CompletableFuture<?>> lastOfClaim = new HashMap<>();
       for (TxProtocol.Submit submit : submits) {
         int i = replies.size();
         room.acquire();
         long due = perSecond == 0 ? System.nanoTime() : start + i * 1_000_000_000L / perSecond;
         LockSupport.parkNanos(due - System.nanoTime());
-        replies.add(
-            peer.network()
-                .call(ADDRESS, TxProtocol.TRANSACT, submit, Duration.ofMinutes(1))
+        String key = submit.encoded().key();
+        String claim = name.equals("in order") ? key : key.substring(0, (key + "v").indexOf('v'));
+        CompletableFuture<TxResult> reply =
+            lastOfClaim
+                .getOrDefault(claim, Unit.done())
+                .thenCompose(_ ->
+                    peer.network()
+                        .call(ADDRESS, TxProtocol.TRANSACT, submit, Duration.ofMinutes(1)))
                 .whenComplete((_, _) -> {
                   waitsNs[i] = System.nanoTime() - due;
                   room.release();
-                }));
-        if (i == 0) {
-          replies.getFirst().join(); // The schema.
+                });
+        replies.add(reply);
+        lastOfClaim.put(claim, reply);
+        if (key.startsWith("setup")) {
+          reply.join();
         }
       }
       List<Long> numbers = replies.stream().map(reply -> reply.join().t()).toList();
       double seconds = (System.nanoTime() - start) / 1e9;
-      assertThat(numbers).isSorted().endsWith((long) submits.size());
+      assertThat(numbers).doesNotHaveDuplicates().contains((long) submits.size());
       long[] lastHalf = Arrays.stream(waitsNs).skip(waitsNs.length / 2).sorted().toArray();
       Map<String, Double> figures = host.metrics().values();
       System.out.printf(
@@ -190,29 +202,21 @@ class TransactorBench {
   }
 
   /** Makes each request name the one before it. Retracting what is not there adds no fact. */
-  private static List<TxProtocol.Submit> inOrder(List<TxRequest> requests) {
-    return IntStream.range(0, requests.size())
-        .parallel()
-        .mapToObj(i -> {
-          TxRequest request = requests.get(i);
-          if (i > 0) {
-            request
-                .data()
-                .add(
-                    List.of(
-                        "db/retract", List.of("db/txKey", requests.get(i - 1).key()), "db/doc"));
-          }
-          return new TxProtocol.Submit(request, null);
-        })
-        .toList();
+  private static List<TxRequest> inOrder(List<TxRequest> requests) {
+    for (int i = 1; i < requests.size(); i++) {
+      List<String> previous = List.of("db/txKey", requests.get(i - 1).key());
+      requests.get(i).data().add(List.of("db/retract", previous, "db/doc"));
+    }
+    return requests;
   }
 
-  private static List<TxRequest> standard(long seed, long facts) {
-    StandardLoad load = StandardLoad.of(Scale.ofFacts(seed, facts));
+  private static List<TxRequest> standard(long seed, int writes) {
+    StandardLoad load = StandardLoad.of(new Scale(seed, writes / 10, writes));
     return LongStream.rangeClosed(1, load.past().lastT())
         .parallel()
         .mapToObj(t -> {
           Tx tx = load.past().transaction(t);
+          tx.data().removeLast(); // Its instant, which would need them all in order.
           return new TxRequest(tx.data(), tx.key(), tx.user(), null);
         })
         .toList();
@@ -227,7 +231,7 @@ class TransactorBench {
                 Edn.parseAll(
                     Rig.SCHEMA
                         + "{:db/ident :note/amount :db/valueType :bigdec :db/cardinality :one}"))
-            .withKey("schema"));
+            .withKey("setup"));
     while (requests.size() <= 150) {
       List<Object> claims = new ArrayList<>();
       while (claims.size() < 200) {
