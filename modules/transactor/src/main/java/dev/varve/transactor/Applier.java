@@ -12,7 +12,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Plan;
-import dev.varve.tx.RecentValues;
+import dev.varve.tx.RecentChanges;
 import dev.varve.tx.Stamp;
 import dev.varve.tx.TxRules;
 import java.util.Queue;
@@ -34,9 +34,7 @@ final class Applier implements AutoCloseable {
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
 
-  /**
-   * The table takes 8 MiB, and a hundred thousand values in flight spoil a tenth of the lookups.
-   */
+  /** The table takes 8 MiB, and a hundred thousand changes in flight spoil a tenth of the notes. */
   private static final int RECENT_BITS = 20;
 
   private final Host host;
@@ -50,7 +48,7 @@ final class Applier implements AutoCloseable {
   private final LongAdder busyNs;
   private final Queue<Attempt> ready = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
-  private final RecentValues recent = new RecentValues(RECENT_BITS);
+  private final RecentChanges recent = new RecentChanges(RECENT_BITS);
   private Position position;
   private long rulesT;
   private boolean broken;

@@ -31,7 +31,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.Plan;
-import dev.varve.tx.RecentValues;
+import dev.varve.tx.RecentChanges;
 import dev.varve.tx.Stamp;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxRules;
@@ -82,7 +82,7 @@ class TransactorBench {
       LiveDb live = TieredDb.empty(host, DbConfig.defaults());
       TxRules rules = new TxRules();
       Position position = Position.start(false);
-      RecentValues recent = new RecentValues(20);
+      RecentChanges recent = new RecentChanges(20);
       long[] ns = new long[5];
       for (TxRequest request : requests) {
         Db db = live.latest();

@@ -1,6 +1,5 @@
 package dev.varve.tx;
 
-import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Allocator {
   private static final long FAMILIES = Ids.family(Ids.FIRST_TRANSACTION);
 
-  private final Db db;
+  private final Reads reads;
   private final Resolver resolver;
   private final BitSet fresh = new BitSet();
   private final BitSet named = new BitSet();
@@ -36,11 +35,11 @@ final class Allocator {
   /** The family in which each full one continues. */
   private final Map<Long, Long> overflows = new HashMap<>();
 
-  Allocator(Db db, Plan plan, Resolver resolver) {
-    this.db = db;
+  Allocator(Reads reads, Plan plan, Resolver resolver) {
+    this.reads = reads;
     this.resolver = resolver;
     this.owners = new Ref[plan.refs.size()];
-    this.firstNewFamily = Math.max(1, db.nextFamily());
+    this.firstNewFamily = Math.max(1, reads.db.nextFamily());
     this.nextFamily = firstNewFamily;
     for (int slot = 0; (slot = plan.subjects.nextSetBit(slot)) >= 0; slot++) {
       int root = resolver.root(slot);
@@ -146,6 +145,6 @@ final class Allocator {
     if (last != null) {
       return last;
     }
-    return Ids.of(family, family >= firstNewFamily ? 0 : db.nextMember(family) - 1);
+    return Ids.of(family, family >= firstNewFamily ? 0 : reads.nextMember(family) - 1);
   }
 }

@@ -26,30 +26,31 @@ final class Changes {
   private static final Comparator<Change> VALUE_ORDER = (x, y) -> Values.compare(x.v(), y.v());
 
   private final Db db;
+  private final Reads reads;
   private final Plan plan;
   private final Resolver resolver;
   private final Allocator allocator;
   private final List<Change> asked;
   private final List<Change> net;
 
-  private Changes(Db db, Plan plan, Resolver resolver) {
-    this.db = db;
+  private Changes(Reads reads, Plan plan, Resolver resolver) {
+    this.db = reads.db;
+    this.reads = reads;
     this.plan = plan;
     this.resolver = resolver;
-    this.allocator = new Allocator(db, plan, resolver);
+    this.allocator = new Allocator(reads, plan, resolver);
     this.asked = new ArrayList<>(plan.size());
     this.net = new ArrayList<>(plan.size() + 8);
   }
 
   /** Allocates the new entities, and returns the changes by entity. */
-  static List<Change> of(
-      Db db, Plan plan, Resolver resolver, Holders holders, Composites composites) {
-    Changes changes = new Changes(db, plan, resolver);
+  static List<Change> of(Reads reads, Plan plan, Resolver resolver, Composites composites) {
+    Changes changes = new Changes(reads, plan, resolver);
     plan.expects.forEach(changes::compare);
     plan.unchanged.forEach(changes::checkUnchanged);
     changes.expand();
     changes.reduce(composites);
-    changes.checkUniqueness(holders);
+    changes.checkUniqueness();
     return changes.net;
   }
 
@@ -60,7 +61,7 @@ final class Changes {
   }
 
   private List<Datom> held(Ref entity, Attribute attribute) {
-    return existed(entity) ? db.facts(resolver.id(entity), attribute.id()) : List.of();
+    return existed(entity) ? reads.facts(resolver.id(entity), attribute.id()) : List.of();
   }
 
   private void compare(Plan.Expect swap) {
@@ -203,7 +204,7 @@ final class Changes {
       }
       if (!composites.isEmpty()) {
         net.addAll(
-            composites.derive(db, asked.subList(start, end), net.subList(netStart, net.size())));
+            composites.derive(reads, asked.subList(start, end), net.subList(netStart, net.size())));
       }
     }
     Limits.check("the number of facts to change", net.size(), Limits.FACTS);
@@ -214,7 +215,7 @@ final class Changes {
     field.sort(VALUE_ORDER);
     Change first = field.getFirst();
     boolean single = !first.attribute().many();
-    List<Datom> held = first.newEntity() ? List.of() : db.facts(first.e(), first.a());
+    List<Datom> held = first.newEntity() ? List.of() : reads.facts(first.e(), first.a());
     Change previous = null;
     Change asserted = null;
     boolean retracted = false;
@@ -264,7 +265,7 @@ final class Changes {
   }
 
   /** Judges the state after, so a value may move from one entity to another. */
-  private void checkUniqueness(Holders holders) {
+  private void checkUniqueness() {
     List<Change> taken = new ArrayList<>();
     Set<UniqueValue> released = new HashSet<>();
     boolean allUnheld = true;
@@ -290,7 +291,7 @@ final class Changes {
               ? rival
               : change.unheld() || released.contains(value)
                   ? Ids.NONE
-                  : holders.of(value, change.v());
+                  : reads.holder(value, change.v());
       if (holder != Ids.NONE) {
         throw change
             .place()

@@ -1,6 +1,5 @@
 package dev.varve.tx;
 
-import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
@@ -43,15 +42,11 @@ final class Composites {
     return affected.isEmpty();
   }
 
-  boolean involves(int a) {
-    return affected.containsKey(a);
-  }
-
   /**
    * Returns the changes to one entity's composites. A redundant assertion of a source counts too,
    * which is how an entity that is older than a composite gets it.
    */
-  List<Change> derive(Db db, List<Change> asked, List<Change> net) {
+  List<Change> derive(Reads reads, List<Change> asked, List<Change> net) {
     List<Change> derived = new ArrayList<>();
     Set<Integer> done = new HashSet<>();
     for (Change cause : asked) {
@@ -59,9 +54,9 @@ final class Composites {
         if (!done.add(composite.id())) {
           continue;
         }
-        Object before = valueAfter(db, cause, composite.id(), List.of());
+        Object before = valueAfter(reads, cause, composite.id(), List.of());
         List<@Nullable Object> slots = new ArrayList<>();
-        composite.tupleAttributes().forEach(a -> slots.add(valueAfter(db, cause, a, net)));
+        composite.tupleAttributes().forEach(a -> slots.add(valueAfter(reads, cause, a, net)));
         Object after = slots.stream().allMatch(Objects::isNull) ? null : slots;
         checkGiven(composite, asked, before, after);
         if (Values.compare(before, after) == 0) {
@@ -97,7 +92,7 @@ final class Composites {
     }
   }
 
-  private static @Nullable Object valueAfter(Db db, Change cause, int a, List<Change> net) {
+  private static @Nullable Object valueAfter(Reads reads, Change cause, int a, List<Change> net) {
     boolean gone = cause.newEntity();
     for (Change change : net) {
       if (change.a() == a) {
@@ -107,7 +102,7 @@ final class Composites {
         gone = true;
       }
     }
-    List<Datom> held = gone ? List.of() : db.facts(cause.e(), a);
+    List<Datom> held = gone ? List.of() : reads.facts(cause.e(), a);
     return held.isEmpty() ? null : held.getFirst().v();
   }
 }

@@ -60,8 +60,7 @@ public final class Plan {
   /** The names of the predicates of each asserted attribute that has any. */
   final Map<Integer, List<Symbol>> predicates = new HashMap<>();
 
-  /** Who held the unique values at {@code basisT}, as far as {@link TxRules#warm} looked. */
-  final Map<UniqueValue, Long> holders = new HashMap<>();
+  final Reads.Notes notes = new Reads.Notes();
 
   @Nullable ExplicitInstant instant;
   boolean calledFunctions;

@@ -22,7 +22,7 @@ import java.util.TreeSet;
  */
 final class Resolver {
   private final Db db;
-  private final Holders holders;
+  private final Reads reads;
   private final long[] ids;
   private final int[] parents;
   private final Map<UniqueValue, Plan.Assert> claimed;
@@ -34,9 +34,9 @@ final class Resolver {
 
   private final Deque<Integer> work = new ArrayDeque<>();
 
-  Resolver(Db db, Plan plan, Holders holders) {
-    this.db = db;
-    this.holders = holders;
+  Resolver(Reads reads, Plan plan) {
+    this.db = reads.db;
+    this.reads = reads;
     this.claimed = HashMap.newHashMap(plan.uniques.size());
     this.ids = new long[plan.refs.size()];
     this.parents = new int[ids.length];
@@ -114,16 +114,16 @@ final class Resolver {
     long family = Ids.family(e);
     if (family == Ids.SCHEMA_FAMILY) {
       return db.schema().ident(e) != null
-          || (e >= Ids.FIRST_USER_MEMBER && e < db.nextMember(family));
+          || (e >= Ids.FIRST_USER_MEMBER && e < reads.nextMember(family));
     }
     return family < db.nextFamily()
-        && (Ids.member(e) == 0 || Ids.member(e) < db.nextMember(family));
+        && (Ids.member(e) == 0 || Ids.member(e) < reads.nextMember(family));
   }
 
   private long found(Ref.Lookup ref) {
     Attribute attribute = ref.attribute();
     Object value = value(ref.value());
-    long e = holders.of(attribute.id(), value);
+    long e = reads.holder(attribute.id(), value);
     if (e == Ids.NONE) {
       throw ref.place()
           .conflict(
@@ -150,7 +150,7 @@ final class Resolver {
     if (first != null) {
       merge(first.entity(), assertion);
     } else if (complete) {
-      bind(assertion, holders.of(key, value));
+      bind(assertion, reads.holder(key, value));
     }
   }
 

@@ -54,7 +54,7 @@ public final class TxRules {
     long settled =
         last.isEmpty() ? Position.NEVER : Instants.toMicros((Instant) last.getFirst().v());
     Position after = new Position(db.t(), settled, plan.instant == null);
-    return apply(db, plan, new Stamp(author, after, instantMicros), new RecentValues(0)).frame();
+    return apply(db, plan, new Stamp(author, after, instantMicros), new RecentChanges(0)).frame();
   }
 
   /** Decodes a request, reads it against the schema and calls its functions. */
@@ -87,12 +87,13 @@ public final class TxRules {
   }
 
   /**
-   * Reads ahead whatever else applying a plan will read, once its {@link #firstReads} are cached.
-   * The database is the one that the plan was made for.
+   * Rehearses a plan, so that applying it need hardly read. Call it once its {@link #firstReads}
+   * are cached. The database is the one that the plan was made for.
    *
    * @throws VarveException a refusal, which a later database may not repeat, or a failure to read
    */
   public void warm(Host host, Db db, Plan plan) {
+    Reads reads = new Reads(db, plan, null);
     BitSet read = (BitSet) plan.subjects.clone();
     plan.retracts.forEach(retract -> read.set(retract.entity().slot()));
     plan.ensures.forEach(ensure -> read.set(ensure.entity().slot()));
@@ -100,7 +101,7 @@ public final class TxRules {
     List<Scan> scans = new ArrayList<>();
     for (Ref ref : plan.refs) {
       if (ref instanceof Ref.Lookup lookup) {
-        long e = noteHolder(db, plan, lookup.attribute().id(), lookup.value());
+        long e = holder(reads, lookup.attribute().id(), lookup.value());
         if (e != Ids.NONE && read.get(ref.slot())) {
           scans.add(Scan.entity(e, Scan.ANY));
         }
@@ -109,36 +110,33 @@ public final class TxRules {
       }
     }
     for (Plan.Assert unique : plan.uniques) {
-      long e = noteHolder(db, plan, unique.attribute().id(), unique.value());
+      long e = holder(reads, unique.attribute().id(), unique.value());
       if (e != Ids.NONE && Resolver.upserts(unique)) {
         scans.add(Scan.entity(e, Scan.ANY));
       }
     }
     if (plan.key != null) {
-      noteHolder(db, plan, BuiltIns.TX_KEY, plan.key);
+      holder(reads, BuiltIns.TX_KEY, plan.key);
     }
     host.await(db.prefetch(scans));
-    Composites composites = composites(db.schema());
-    if (readsFurther(plan, composites)) {
-      Holders holders = new Holders(db, plan, new RecentValues(0));
-      Changes.of(db, plan, new Resolver(db, plan, holders), holders, composites);
-    }
+    Changes.of(reads, plan, new Resolver(reads, plan), composites(db.schema()));
   }
 
   /** Applies a plan that {@link Plan#holdsAt holds} for this database. */
-  public Outcome apply(Db db, Plan plan, Stamp stamp, RecentValues recent) {
+  public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
     long t = db.t() + 1;
     long instant = stamp.instantMicros(plan.instant);
-    Holders holders = new Holders(db, plan, recent);
-    if (plan.key != null && holders.of(BuiltIns.TX_KEY, plan.key) != Ids.NONE) {
+    Reads reads = new Reads(db, plan, recent);
+    if (plan.key != null && reads.holder(BuiltIns.TX_KEY, plan.key) != Ids.NONE) {
       throw new IllegalStateException("the key " + plan.key + " is saved already");
     }
-    Resolver resolver = new Resolver(db, plan, holders);
-    List<Change> changes = Changes.of(db, plan, resolver, holders, composites(db.schema()));
+    Resolver resolver = new Resolver(reads, plan);
+    List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()));
     List<Datom> datoms = new ArrayList<>(changes.size() + 5);
     List<Change> toSchema = new ArrayList<>();
     for (Change change : changes) {
       datoms.add(new Datom(change.e(), change.a(), change.v(), t, change.added()));
+      recent.familyChanged(Ids.family(change.e()), t);
       if (change.attribute().isUnique()) {
         recent.changed(new UniqueValue(change.a(), change.v()), t);
       }
@@ -177,22 +175,8 @@ public final class TxRules {
     return new Outcome(frame, new TxResult(t, instant, tempids), !toSchema.isEmpty());
   }
 
-  private static long noteHolder(Db db, Plan plan, int a, Object value) {
-    return Ref.within(value).isEmpty()
-        ? plan.holders.computeIfAbsent(new UniqueValue(a, value), _ -> db.lookup(a, value))
-        : Ids.NONE;
-  }
-
-  /** Tells whether a plan's reads depend on what it finds, so that only a rehearsal can tell. */
-  private static boolean readsFurther(Plan plan, Composites composites) {
-    return !plan.retractEntities.isEmpty()
-        || !plan.unchanged.isEmpty()
-        || plan.refs.stream()
-            .anyMatch(
-                ref -> ref instanceof Ref.Lookup lookup && !Ref.within(lookup.value()).isEmpty())
-        || plan.uniques.stream().anyMatch(unique -> !Ref.within(unique.value()).isEmpty())
-        || (!composites.isEmpty()
-            && plan.asserts.stream().anyMatch(add -> composites.involves(add.attribute().id())));
+  private static long holder(Reads reads, int a, Object value) {
+    return Ref.within(value).isEmpty() ? reads.holder(a, value) : Ids.NONE;
   }
 
   private static Frame encode(

@@ -45,7 +45,7 @@ final class Ledger {
 
   final Host host = new SimWorld(1).host("ledger", Role.TRANSACTOR);
   final TxRules rules = new TxRules();
-  final RecentValues recent = new RecentValues(8);
+  final RecentChanges recent = new RecentChanges(8);
   final LiveDb live;
   Position position;
   TxResult last;
