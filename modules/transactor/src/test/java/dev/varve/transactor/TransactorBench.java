@@ -35,6 +35,8 @@ import dev.varve.tx.RecentChanges;
 import dev.varve.tx.Stamp;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxRules;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -187,18 +189,27 @@ class TransactorBench {
       long[] lastHalf = Arrays.stream(waitsNs).skip(waitsNs.length / 2).sorted().toArray();
       Map<String, Double> figures = host.metrics().values();
       System.out.printf(
-          "pipeline %s: %.0f tx/s, %.0f facts/s, serial %.1f us/tx, %.0f%% busy, indexed to %.0f of %d;"
+          "pipeline %s: %.0f tx/s, %.0f facts/s, serial %.1f us/tx of CPU, %.0f%% busy, indexed to %.0f of %d;"
               + " second half p50 %.2f ms, p99 %.2f ms%n",
           name,
           submits.size() / seconds,
           figures.get("transactor_facts") / seconds,
-          figures.get("transactor_apply_nanoseconds") / 1e3 / submits.size(),
+          serialCpuNs() / 1e3 / submits.size(),
           figures.get("transactor_apply_nanoseconds") / 1e7 / seconds,
           figures.get("indexed_t"),
           submits.size(),
           lastHalf[lastHalf.length / 2] / 1e6,
           lastHalf[lastHalf.length * 99 / 100] / 1e6);
     }
+  }
+
+  /** On a shared machine this says more than the time that passed. */
+  private static long serialCpuNs() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return Arrays.stream(threads.dumpAllThreads(false, false))
+        .filter(thread -> thread.getThreadName().equals("transactor-apply"))
+        .mapToLong(thread -> threads.getThreadCpuTime(thread.getThreadId()))
+        .sum();
   }
 
   /** Makes each request name the one before it. Retracting what is not there adds no fact. */

@@ -49,7 +49,7 @@ final class Allocator {
     }
     for (Plan.Assert unique : plan.uniques) {
       if (unique.attribute().id() == BuiltIns.IDENT) {
-        named.set(resolver.root(unique.entity().slot()));
+        named.set(resolver.root(unique.slot()));
       }
     }
     plan.links.forEach(this::link);
@@ -60,7 +60,11 @@ final class Allocator {
 
   /** Tells whether this transaction creates an entity. */
   boolean isNew(Ref ref) {
-    return fresh.get(resolver.root(ref.slot()));
+    return isNewRoot(resolver.root(ref.slot()));
+  }
+
+  boolean isNewRoot(int root) {
+    return fresh.get(root);
   }
 
   private void link(Plan.Assert link) {

@@ -47,7 +47,7 @@ final class Changes {
   static List<Change> of(Reads reads, Plan plan, Resolver resolver, Composites composites) {
     Changes changes = new Changes(reads, plan, resolver);
     plan.expects.forEach(changes::compare);
-    plan.unchanged.forEach(changes::checkUnchanged);
+    changes.checkUnchanged();
     changes.expand();
     changes.reduce(composites);
     changes.checkUniqueness();
@@ -83,7 +83,15 @@ final class Changes {
     }
   }
 
-  private void checkUnchanged(Plan.UnchangedSince check) {
+  /** Takes the earliest t first, so that no entity need be looked at twice. */
+  private void checkUnchanged() {
+    List<Plan.UnchangedSince> checks = new ArrayList<>(plan.unchanged);
+    checks.sort(Comparator.comparingLong(Plan.UnchangedSince::t));
+    Set<Long> seen = new HashSet<>();
+    checks.forEach(check -> checkUnchanged(check, seen));
+  }
+
+  private void checkUnchanged(Plan.UnchangedSince check, Set<Long> seen) {
     if (check.t() > db.t()) {
       throw check.place().invalid("there is no transaction " + check.t() + " yet");
     }
@@ -91,7 +99,7 @@ final class Changes {
       return;
     }
     Datom last = null;
-    for (long e : withComponents(resolver.id(check.entity()), new HashSet<>())) {
+    for (long e : withComponents(resolver.id(check.entity()), seen)) {
       for (Iterator<Datom> since = db.history(Scan.entity(e, Scan.ANY), check.t());
           since.hasNext(); ) {
         Datom datom = since.next();
@@ -129,17 +137,13 @@ final class Changes {
   }
 
   private void expand() {
+    long own = Ids.transaction(db.t() + 1);
     for (Plan.Assert add : plan.asserts) {
-      Ref entity = add.entity();
-      asked.add(
-          new Change(
-              resolver.id(entity),
-              add.attribute(),
-              resolver.value(add.value()),
-              true,
-              entity instanceof Ref.Tx || allocator.isNew(entity),
-              Resolver.upserts(add),
-              add.place()));
+      int root = resolver.root(add.slot());
+      long e = resolver.idOfRoot(root);
+      Object v = add.plain() ? add.value() : resolver.value(add.value());
+      boolean isNew = allocator.isNewRoot(root) || e == own;
+      asked.add(new Change(e, add.attribute(), v, true, isNew, add.upserts(), add.place()));
     }
     for (Plan.Retract retract : plan.retracts) {
       long e = resolver.id(retract.entity());

@@ -3,19 +3,15 @@ package dev.varve.tx;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
-import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
-import dev.varve.model.Scan;
 import dev.varve.model.Symbol;
-import dev.varve.model.Values;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 
-/** Checks on the database as a transaction would leave it. */
+/** Attribute predicates and entity specs. */
 final class Checks {
   private Checks() {}
 
@@ -59,43 +55,6 @@ final class Checks {
           throw failed(place, "fails", rule.v(), specName);
         }
       }
-    }
-  }
-
-  static void singleValued(Db after, Attribute attribute, Place place) {
-    Datom previous = null;
-    for (Iterator<Datom> facts = after.scan(Scan.attribute(attribute.id())); facts.hasNext(); ) {
-      Datom fact = facts.next();
-      if (previous != null && previous.e() == fact.e()) {
-        throw place.conflict(
-            ConflictException.Reason.CONTRADICTION,
-            "%s cannot become single-valued: entity %s has both %s and %s"
-                .formatted(
-                    attribute.ident(),
-                    fact.e(),
-                    Coercion.describe(previous.v()),
-                    Coercion.describe(fact.v())),
-            previous.v(),
-            fact.v());
-      }
-      previous = fact;
-    }
-  }
-
-  static void unique(Db after, Attribute attribute, Place place) {
-    Datom previous = null;
-    for (Iterator<Datom> facts = after.scan(Scan.range(attribute.id(), null, null));
-        facts.hasNext(); ) {
-      Datom fact = facts.next();
-      if (previous != null && Values.compare(previous.v(), fact.v()) == 0) {
-        throw place.conflict(
-            ConflictException.Reason.UNIQUE,
-            "%s cannot become unique: entities %s and %s both have %s"
-                .formatted(attribute.ident(), previous.e(), fact.e(), Coercion.describe(fact.v())),
-            fact.v(),
-            previous.e());
-      }
-      previous = fact;
     }
   }
 

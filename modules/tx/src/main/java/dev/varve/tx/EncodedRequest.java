@@ -42,9 +42,10 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
     checkText("the user", request.user(), Limits.NAME_LENGTH);
     checkText("the reason", request.reason(), Limits.REASON_LENGTH);
     List<Object> data = new ArrayList<>(request.data().size());
+    int[] collections = {0};
     for (Object operation : request.data()) {
       try {
-        data.add(canonical(operation, 0));
+        data.add(canonical(operation, 0, collections));
       } catch (VarveException e) {
         throw Place.DATA.at(data.size()).locate(e);
       }
@@ -78,11 +79,12 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
   }
 
   @SuppressWarnings("JavaUtilDate") // Programs written for Datomic pass dates.
-  private static Object canonical(Object given, int depth) {
+  private static Object canonical(Object given, int depth, int[] collections) {
     Limits.check("the depth of nesting", depth, ValueCodec.MAX_DEPTH);
     return switch (given) {
       case String _, Long _, Keyword _ -> given;
       case Map<?, ?> map -> {
+        Limits.check("the number of lists and maps", ++collections[0], Limits.COLLECTIONS);
         Map<Object, @Nullable Object> sorted = new TreeMap<>(KEY_ORDER);
         for (Map.Entry<?, ?> entry : map.entrySet()) {
           Object key = entry.getKey();
@@ -90,14 +92,15 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
           if (!(key instanceof String || key instanceof Keyword || key instanceof Number)) {
             throw VarveException.invalid("the keys of a map must be attributes");
           }
-          sorted.put(key, value == null ? null : canonical(value, depth + 1));
+          sorted.put(key, value == null ? null : canonical(value, depth + 1, collections));
         }
         yield sorted;
       }
       case Collection<?> items -> {
+        Limits.check("the number of lists and maps", ++collections[0], Limits.COLLECTIONS);
         List<@Nullable Object> list = new ArrayList<>(items.size());
         for (Object item : items) {
-          list.add(item == null ? null : canonical(item, depth + 1));
+          list.add(item == null ? null : canonical(item, depth + 1, collections));
         }
         if (items instanceof Set) {
           list.sort((a, b) -> Arrays.compare(encode(a), encode(b)));

@@ -22,6 +22,12 @@ public final class Limits {
   /** How deep transaction functions may call one another. */
   public static final int CALL_DEPTH = 32;
 
+  /** The most lists and maps in a request, which bounds the memory that decoding it takes. */
+  public static final int COLLECTIONS = 2 * FACTS;
+
+  /** The most {@code db/ensure} checks in a request. */
+  public static final int ENSURES = 10_000;
+
   public static final int TUPLE_SLOTS = 8;
 
   /** The most attributes in a database. */

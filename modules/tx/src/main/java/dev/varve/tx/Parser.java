@@ -213,6 +213,7 @@ final class Parser {
   private void ensure(Ref entity, @Nullable Object spec, Place place) {
     Object ident = spec instanceof String ? new Keyword(ValueReader.name(spec)) : spec;
     plan.ensures.add(new Plan.Ensure(entity, reader.entity(ident, place), place));
+    Limits.check("the number of db/ensure checks", plan.ensures.size(), Limits.ENSURES);
   }
 
   private void add(Ref entity, Attribute attribute, Object value, Place place) {

@@ -6,6 +6,7 @@ import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,38 @@ import org.jspecify.annotations.Nullable;
  * may use it.
  */
 public final class Plan {
-  record Assert(Ref entity, Attribute attribute, Object value, Place place) {}
+  /**
+   * An assertion, with what the serial stage asks of each one kept at hand.
+   *
+   * @param plain whether the value holds no {@link Ref}
+   * @param upserts whether it gives a tempid an identity value
+   */
+  record Assert(
+      int slot,
+      Ref entity,
+      Attribute attribute,
+      Object value,
+      boolean plain,
+      boolean upserts,
+      Place place) {
+    /** New entities take ids in the order of their slots, so this is nearly a frame's order. */
+    static final Comparator<Assert> ORDER =
+        (x, y) ->
+            x.slot != y.slot
+                ? Integer.compare(x.slot, y.slot)
+                : Integer.compare(x.attribute.id(), y.attribute.id());
+
+    Assert(Ref entity, Attribute attribute, Object value, Place place) {
+      this(
+          entity.slot(),
+          entity,
+          attribute,
+          value,
+          Ref.within(value).isEmpty(),
+          entity instanceof Ref.Temp && attribute.uniqueness() == Attribute.Uniqueness.IDENTITY,
+          place);
+    }
+  }
 
   /** Without a value, it retracts every value. */
   record Retract(Ref entity, Attribute attribute, @Nullable Object value, Place place) {}
@@ -61,6 +93,9 @@ public final class Plan {
   final Map<Integer, List<Symbol>> predicates = new HashMap<>();
 
   final Reads.Notes notes = new Reads.Notes();
+
+  /** The new constraints that the data already met at {@code basisT}. */
+  final List<Constraint> surveyed = new ArrayList<>(0);
 
   @Nullable ExplicitInstant instant;
   boolean calledFunctions;

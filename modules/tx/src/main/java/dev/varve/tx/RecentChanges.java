@@ -32,6 +32,6 @@ public final class RecentChanges {
   }
 
   private int cell(long hash) {
-    return (int) (hash * 0x9E3779B97F4A7C15L >>> 32) & (lastT.length - 1);
+    return (int) ((hash * 0x9E3779B97F4A7C15L) >>> 32) & (lastT.length - 1);
   }
 }

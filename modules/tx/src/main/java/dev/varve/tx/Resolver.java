@@ -51,18 +51,13 @@ final class Resolver {
           };
     }
     for (int index = 0; index < plan.uniques.size(); index++) {
-      if (upserts(plan.uniques.get(index))) {
+      if (plan.uniques.get(index).upserts()) {
         upsert(plan.uniques.get(index), index);
       }
     }
     for (Integer index; (index = work.poll()) != null; ) {
       upsert(plan.uniques.get(index), index);
     }
-  }
-
-  static boolean upserts(Plan.Assert assertion) {
-    return assertion.entity() instanceof Ref.Temp
-        && assertion.attribute().uniqueness() == Attribute.Uniqueness.IDENTITY;
   }
 
   /** Returns the slot that stands for all those merged with this one. */
@@ -157,7 +152,7 @@ final class Resolver {
   private void merge(Ref first, Plan.Assert assertion) {
     bind(assertion, id(first));
     int kept = root(first.slot());
-    int merged = root(assertion.entity().slot());
+    int merged = root(assertion.slot());
     if (kept == merged) {
       return;
     }
@@ -172,7 +167,7 @@ final class Resolver {
   }
 
   private void bind(Plan.Assert assertion, long holder) {
-    int root = root(assertion.entity().slot());
+    int root = root(assertion.slot());
     if (holder == Ids.NONE || holder == ids[root]) {
       return;
     }

@@ -10,12 +10,12 @@ import dev.varve.model.Schema;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,22 +92,22 @@ final class SchemaRules {
     Limits.check("the number of attributes", attributes, Limits.ATTRIBUTES);
   }
 
-  /**
-   * Checks that the data, as the transaction leaves it, fits the attributes that became stricter.
-   */
-  void checkData(Supplier<Db> after) {
+  /** Returns the constraints that the checked changes put on attributes which may have data. */
+  List<Constraint> newConstraints() {
+    List<Constraint> constraints = new ArrayList<>();
     for (Definition definition : definitions.values()) {
       Attribute old = schema.attribute(definition.e());
       if (old == null) {
         continue;
       }
       if (old.many() && definition.is(BuiltIns.CARDINALITY, BuiltIns.CARDINALITY_ONE)) {
-        Checks.singleValued(after.get(), old, definition.place());
+        constraints.add(new Constraint(old, Constraint.Kind.SINGLE, definition.place()));
       }
       if (!old.isUnique() && definition.facts().containsKey(BuiltIns.UNIQUE)) {
-        Checks.unique(after.get(), old, definition.place());
+        constraints.add(new Constraint(old, Constraint.Kind.UNIQUE, definition.place()));
       }
     }
+    return constraints;
   }
 
   private static boolean marksAttribute(int a) {

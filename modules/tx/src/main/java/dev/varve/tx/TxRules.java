@@ -62,6 +62,7 @@ public final class TxRules {
     TxRequest request = encoded.decode();
     Plan plan = new Plan(db.t(), request, encoded.digest());
     new Parser(db, extensions, plan).operations(request.data(), Place.DATA);
+    plan.asserts.sort(Plan.Assert.ORDER);
     return plan;
   }
 
@@ -79,7 +80,7 @@ public final class TxRules {
       }
     }
     for (Plan.Assert unique : plan.uniques) {
-      if (Ref.within(unique.value()).isEmpty()) {
+      if (unique.plain()) {
         scans.add(Scan.value(unique.attribute().id(), unique.value()));
       }
     }
@@ -111,7 +112,7 @@ public final class TxRules {
     }
     for (Plan.Assert unique : plan.uniques) {
       long e = holder(reads, unique.attribute().id(), unique.value());
-      if (e != Ids.NONE && Resolver.upserts(unique)) {
+      if (e != Ids.NONE && unique.upserts()) {
         scans.add(Scan.entity(e, Scan.ANY));
       }
     }
@@ -119,7 +120,18 @@ public final class TxRules {
       holder(reads, BuiltIns.TX_KEY, plan.key);
     }
     host.await(db.prefetch(scans));
-    Changes.of(reads, plan, new Resolver(reads, plan), composites(db.schema()));
+    List<Change> changes =
+        Changes.of(reads, plan, new Resolver(reads, plan), composites(db.schema()));
+    List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
+    if (!toSchema.isEmpty()) {
+      SchemaRules rules = new SchemaRules(db, extensions);
+      rules.check(toSchema);
+      for (Constraint constraint : rules.newConstraints()) {
+        if (constraint.holdsIn(db)) {
+          plan.surveyed.add(constraint);
+        }
+      }
+    }
   }
 
   /** Applies a plan that {@link Plan#holdsAt holds} for this database. */
@@ -163,7 +175,13 @@ public final class TxRules {
       rules.check(toSchema);
       // Every node will fold these facts into its schema. If that can fail, it must fail here.
       db.schema().with(datoms);
-      rules.checkData(() -> db.with(frame));
+      for (Constraint constraint : rules.newConstraints()) {
+        if (plan.surveyed.contains(constraint)) {
+          constraint.checkSince(db.with(frame), plan.basisT);
+        } else {
+          constraint.check(db.with(frame));
+        }
+      }
     }
     if (!plan.ensures.isEmpty()) {
       Db after = db.with(frame);

@@ -1,8 +1,10 @@
 package dev.varve.tx;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Keyword;
 import java.util.Map;
 import java.util.TreeMap;
@@ -81,6 +83,28 @@ class SchemaTest {
     ledger.tx(change + "[:db/add 2097152 :claim/amount 2]");
     assertThat(ledger.tx("{:claim/amount \"1.000\" :claim/code 1}"))
         .containsExactly("+1.0 claim/code 1");
+  }
+
+  @Test
+  void aConstraintThatHeldWhenItWasRehearsedIsCheckedAgainstWhatCameSince() {
+    ledger.tx("[:db/retract 1048576 :claim/tags \"b\"] [:db/add :claim/status :db/index true]");
+    ledger.tx("[:db/add 1048576 :claim/status :open] [:db/add 1048576 :note/body \"x\"]");
+    Map<String, String> spoilers =
+        Map.of(
+            "[:db/add :claim/tags :db/cardinality :one]", ":claim/tags \"late\"]",
+            "[:db/add :claim/status :db/unique :value]", ":claim/status :open]",
+            "[:db/add :note/body :db/unique :value]", ":note/body \"x\"]");
+    ledger.tx("[:db/add 2097152 :claim/tags \"early\"]");
+    new TreeMap<>(spoilers)
+        .forEach((change, fact) -> {
+          Plan plan = ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(change)));
+          ledger.rules.warm(ledger.host, ledger.db(), plan);
+          assertThat(plan.surveyed).hasSize(1);
+          ledger.tx("[:db/add 2097152 " + fact);
+          assertThatThrownBy(() -> ledger.commit(plan)).hasMessageContaining("cannot become");
+          ledger.tx("[:db/retract 2097152 " + fact);
+          assertThat(ledger.commit(plan).datoms()).anyMatch(d -> BuiltIns.shapesSchema(d.a()));
+        });
   }
 
   @Test
