@@ -64,7 +64,7 @@ public final class Changes {
       throw VarveException.invalid(
           "a page of history needs a limit of at least 1 and a start of at least 0");
     }
-    long wanted = start.skipped() + Math.min(limit, MAX_ROWS) + 1L;
+    long wanted = 1L + start.skipped() + Math.min(limit, MAX_ROWS);
     List<Datom> oldest = new ArrayList<>();
     Batches batches = new Batches(db);
     Tree tree = new Tree(e);

@@ -2,10 +2,12 @@ package dev.varve.db;
 
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Values;
+import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Operations on sorted streams and lists of datoms. */
 final class Datoms {
+  /** The most values of one entity's attribute that a scan will sort in memory. */
+  private static final int MAX_VALUES = 2_000_000;
+
   private static final Comparator<Datom> BY_VALUE = (x, y) -> Values.compare(x.v(), y.v());
   private static final Comparator<Datom> BY_ENTITY = Comparator.comparingLong(Datom::e);
   private static final Comparator<Datom> BY_ATTRIBUTE = Comparator.comparingInt(Datom::a);
@@ -142,7 +147,18 @@ final class Datoms {
           group.add(following);
           if (group.size() == reduceAt) {
             keepHolding(group, 0);
-            reduceAt = 1024 + 2 * group.size();
+            if (group.size() > MAX_VALUES) {
+              throw new VarveException(
+                  ErrorCode.TOO_LARGE,
+                  "entity "
+                      + first.e()
+                      + " has over "
+                      + MAX_VALUES
+                      + " values of attribute "
+                      + first.a()
+                      + ": read them from its history");
+            }
+            reduceAt = Math.min(2 * group.size(), MAX_VALUES) + 1024;
           }
           following = poll(history);
         }

@@ -8,9 +8,9 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The datoms of one {@link Key} from the beginning, as a few {@link Layer}s, oldest first.
@@ -98,27 +98,42 @@ final class History {
     return out;
   }
 
-  /** Returns what holds at t for a scan's entities and attribute, in EAVT order. */
-  List<Datom> facts(Scan scan, long t, Schema schema) {
-    List<Datom> out = new ArrayList<>();
-    forEachEntity(scan, groups -> addFacts(groups, scan.a(), t, schema, out));
-    return out;
+  /** Streams what holds at t for a scan's entities and attribute, in EAVT order. */
+  Iterator<Datom> facts(Scan scan, long t, Schema schema) {
+    int[] places = placesOf(scan.firstE());
+    List<Datom> facts = new ArrayList<>(1);
+    return new Datoms.Source() {
+      private int taken;
+
+      @Override
+      @Nullable Datom advance() {
+        while (taken == facts.size()) {
+          Layer.Groups groups = nextEntity(places, scan.lastE());
+          if (groups == null) {
+            return null;
+          }
+          facts.clear();
+          taken = 0;
+          addFacts(groups, scan.a(), t, schema, facts);
+        }
+        return facts.get(taken++);
+      }
+    };
   }
 
   /** Returns the datoms of a scan's entities and attribute in a stretch of time, in any order. */
   List<Datom> changes(Scan scan, long afterT, long upToT) {
     List<Datom> out = new ArrayList<>();
-    forEachEntity(
-        scan,
-        newest -> {
-          for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
-            for (; groups.a != Layer.Groups.END; groups.next()) {
-              if (scan.a() == Scan.ANY || scan.a() == groups.a) {
-                groups.changes(afterT, upToT, out);
-              }
-            }
+    int[] places = placesOf(scan.firstE());
+    for (Layer.Groups newest; (newest = nextEntity(places, scan.lastE())) != null; ) {
+      for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
+        for (; groups.a != Layer.Groups.END; groups.next()) {
+          if (scan.a() == Scan.ANY || scan.a() == groups.a) {
+            groups.changes(afterT, upToT, out);
           }
-        });
+        }
+      }
+    }
     return out;
   }
 
@@ -138,27 +153,27 @@ final class History {
     return last;
   }
 
-  private void forEachEntity(Scan scan, Consumer<Layer.Groups> action) {
+  private int[] placesOf(long firstE) {
     int[] places = new int[layers.length];
     for (int i = 0; i < layers.length; i++) {
-      places[i] = layers[i].ceiling(scan.firstE());
+      places[i] = layers[i].ceiling(firstE);
     }
-    while (true) {
-      long e = Long.MAX_VALUE;
-      for (int i = 0; i < layers.length; i++) {
-        e = Math.min(e, layers[i].entityAt(places[i]));
-      }
-      if (e == Long.MAX_VALUE || e > scan.lastE()) {
-        return;
-      }
-      Layer.Groups groups = null;
-      for (int i = 0; i < layers.length; i++) {
-        if (layers[i].entityAt(places[i]) == e) {
-          groups = layers[i].groups(places[i]++, groups);
-        }
-      }
-      action.accept(Objects.requireNonNull(groups));
+    return places;
+  }
+
+  /** Opens the lowest entity at a place in any layer, and moves the places past it. */
+  private Layer.@Nullable Groups nextEntity(int[] places, long lastE) {
+    long e = Long.MAX_VALUE;
+    for (int i = 0; i < layers.length; i++) {
+      e = Math.min(e, layers[i].entityAt(places[i]));
     }
+    Layer.Groups groups = null;
+    for (int i = 0; i < layers.length && e <= Math.min(lastE, Ids.LIMIT); i++) {
+      if (layers[i].entityAt(places[i]) == e) {
+        groups = layers[i].groups(places[i]++, groups);
+      }
+    }
+    return groups;
   }
 
   private static void addFacts(

@@ -169,11 +169,14 @@ final class Snapshot implements Db {
     if (history.isGiant()) {
       return source.scanner.facts(scan, baseT, imagined(scan));
     }
-    List<Datom> facts = history.facts(scan, t, schema);
-    if (scan.index() == Index.VAET && scan.a() == Scan.ANY) {
-      facts.sort(Index.VAET.historyOrder());
+    Iterator<Datom> facts = history.facts(scan, t, schema);
+    if (scan.index() != Index.VAET || scan.a() != Scan.ANY) {
+      return facts;
     }
-    return facts.iterator();
+    List<Datom> byAttribute = new ArrayList<>();
+    facts.forEachRemaining(byAttribute::add);
+    byAttribute.sort(Index.VAET.historyOrder());
+    return byAttribute.iterator();
   }
 
   @Override

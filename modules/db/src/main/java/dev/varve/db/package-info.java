@@ -1,4 +1,11 @@
-/** The database value: runs plus novelty, cut at t. */
+/**
+ * The database value: runs plus novelty, cut at t.
+ *
+ * <p>{@link dev.varve.db.TieredDb} appends frames to {@code Novelty} and adopts runs. Its values
+ * ({@code Snapshot}) send a short read, which is a family or one value's holders, to the {@code
+ * HistoryCache}, and stream any other through the {@code Scanner}. {@link dev.varve.db.Pull} and
+ * {@link dev.varve.db.Changes} work on any {@link dev.varve.db.Db}.
+ */
 @NullMarked
 package dev.varve.db;
 

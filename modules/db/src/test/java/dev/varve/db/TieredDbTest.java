@@ -5,6 +5,7 @@ import static dev.varve.db.Ledger.BODY;
 import static dev.varve.db.Ledger.COVER;
 import static dev.varve.db.Ledger.NUMBER;
 import static dev.varve.db.Ledger.STATUS;
+import static dev.varve.db.Ledger.TAGS;
 import static dev.varve.db.Ledger.list;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -187,6 +188,28 @@ class TieredDbTest {
 
     assertThat(storage.fetches).hasValue(fetches);
     assertThat(host.metrics().values().get("db_cache_bytes")).isLessThanOrEqualTo(100_000);
+  }
+
+  @Test
+  void aValueRevisedThousandsOfTimesReadsRightAtEveryTWhetherCachedOrGiant() {
+    for (int i = 0; i < 1500; i++) {
+      ledger
+          .set(CLAIM, BODY, "v" + (ledger.t() + 1))
+          .retract(CLAIM, TAGS, i - 1L)
+          .set(CLAIM, TAGS, (long) i)
+          .commit();
+    }
+    storage.index(1400);
+
+    for (int maxDatoms : new int[] {100, 100_000}) {
+      Db value =
+          ledger.feed(storage.open(host, new DbConfig(1 << 20, 1 << 20, maxDatoms, 100, 256)));
+      for (long t = 3; t <= value.t(); t += maxDatoms == 100 ? 149 : 1) {
+        assertThat(value.asOf(t).facts(CLAIM))
+            .extracting(Datom::v)
+            .containsExactly("C-1", OPEN, "v" + t, t - 3);
+      }
+    }
   }
 
   @Test
