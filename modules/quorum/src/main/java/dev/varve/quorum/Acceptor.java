@@ -98,7 +98,7 @@ final class Acceptor {
 
   void tick() {
     lease.tick(host.nowNs());
-    gossip.tick();
+    gossip.tick(!early.isEmpty());
     if (!store.hasFailed()) {
       store.tick();
       reader.scrub();

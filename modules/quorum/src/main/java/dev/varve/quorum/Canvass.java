@@ -86,7 +86,7 @@ final class Canvass<R extends Stamped> {
       return;
     }
     boolean decided;
-    boolean split;
+    boolean doubtful;
     synchronized (this) {
       finished.add(node);
       if (reply != null) {
@@ -98,14 +98,16 @@ final class Canvass<R extends Stamped> {
       Map<String, R> ayes = ayes();
       decided =
           group.isQuorum(ayes::containsKey)
-              || !group.isQuorum(n -> ayes.containsKey(n) || !finished.contains(n))
+              || finished.size() == group.everyone().size()
               || electorate.view.group().generation() > group.generation();
-      split = group.isQuorum(Stamp.votes(group, replies)::containsKey);
+      doubtful =
+          group.isQuorum(Stamp.votes(group, replies)::containsKey)
+              || !group.isQuorum(n -> ayes.containsKey(n) || !finished.contains(n));
     }
     if (decided) {
       end();
-    } else if (split) {
-      // The member that would decide it may be paused. Asking again is quicker than waiting.
+    } else if (doubtful) {
+      // A straggler may yet decide it, or name a newer group. But it may also be paused.
       electorate.host.schedule(electorate.config.tick(), this::end);
     }
   }

@@ -337,7 +337,9 @@ final class EpochWriter implements LogWriter {
               "no quorum of log nodes has answered for " + config.patience().toMillis() + " ms"));
       return;
     }
-    announce(!pending.isEmpty());
+    if (stalledTicks > 1 || !inTouch) {
+      announce(!pending.isEmpty());
+    }
     confirmAll();
     if (!pending.isEmpty() && stalledTicks > 1) {
       resend();

@@ -18,7 +18,8 @@ import java.util.function.Function;
 
 /** Polls every member, this one included, and acts on what the reports show together. */
 final class Gossip {
-  private static final int TICKS_UNTIL_SILENT = 6;
+  private static final int TICKS_BETWEEN_POLLS = 4;
+  private static final int TICKS_UNTIL_SILENT = 8;
   private static final int TICKS_BETWEEN_LOOKS = 100;
 
   private record Heard(Address from, Report report, long atNs) {}
@@ -34,7 +35,7 @@ final class Gossip {
   private final Function<Stamp, CompletableFuture<Report>> self;
   private final Map<String, Heard> heard = new TreeMap<>();
   private final Map<String, Long> askedNs = new HashMap<>();
-  private long ticksOutside;
+  private long ticks;
   private long trimmedElsewhereT;
 
   Gossip(Acceptor.Parts parts, Function<Stamp, CompletableFuture<Report>> self, Runnable onCopy) {
@@ -49,7 +50,9 @@ final class Gossip {
     this.catchUp = new CatchUp(host, loop, config, store, onCopy);
   }
 
-  void tick() {
+  /** Polls at every tick while this member is behind or in doubt, and less often otherwise. */
+  void tick(boolean missesAppends) {
+    ticks++;
     long nowNs = host.nowNs();
     long silentNs = config.tick().toNanos() * TICKS_UNTIL_SILENT;
     heard.values().removeIf(last -> nowNs - last.atNs > silentNs);
@@ -57,8 +60,15 @@ final class Gossip {
       watchFromOutside();
       return;
     }
-    // Reports that are a tick old show a real gap, and not an append on its way.
+    // Reports that are at least a tick old show a real gap, and not an append on its way.
     catchUp();
+    boolean unproven =
+        store.chain().mark().position().isAfter(store.chain().committed().position());
+    boolean settled =
+        standing.isVoting() && !store.group().isChanging() && !missesAppends && !unproven;
+    if (settled && ticks % TICKS_BETWEEN_POLLS != 0) {
+      return;
+    }
     for (Member member : store.group().everyone()) {
       Long outstanding = askedNs.get(member.name());
       if (outstanding == null || nowNs - outstanding > silentNs) {
@@ -82,7 +92,7 @@ final class Gossip {
 
   /** A node that is no member only keeps track of the group, so that it can direct clients. */
   private void watchFromOutside() {
-    if (ticksOutside++ % TICKS_BETWEEN_LOOKS == 0) {
+    if (ticks % TICKS_BETWEEN_LOOKS == 1) {
       for (Member member : store.group().everyone()) {
         host.network()
             .call(view.address(member), Protocol.PROBE, Unit.UNIT, config.patience())

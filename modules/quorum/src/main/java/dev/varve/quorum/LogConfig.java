@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * Tunables of the log group and its clients.
  *
- * @param tick how often members poll each other, and a writer resends
+ * @param tick the unit of the pauses between polls and between resends
  * @param lease how long after hearing from a writer a member turns standbys away
  * @param patience how long a writer or a change of a ref goes on without a quorum
  * @param maxClockLead how far an instant may lie ahead of the members' median clock

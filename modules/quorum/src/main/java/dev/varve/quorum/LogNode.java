@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.GroupView;
@@ -90,7 +91,13 @@ public final class LogNode implements AutoCloseable {
     host.network()
         .serve(
             rpc,
-            (_, request) -> {
+            (caller, request) -> {
+              if (request instanceof Protocol.RefCall call
+                  && call.name().equals(Protocol.GROUP_REF)
+                  && caller.role() != Role.ADMIN) {
+                throw new VarveException(
+                    ErrorCode.FORBIDDEN, "only an operator may change the log group");
+              }
               current();
               return Unit.done().thenComposeAsync(_ -> handler.apply(current(), request), loop);
             });

@@ -15,21 +15,26 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailProtocol;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Reads records back from the journal, off the acceptor's loop. Damage fails the journal. */
 final class LogReader {
-  private static final int MAX_READ_BYTES = 16 << 20;
+  private static final int MAX_RUNNING = 4;
+  private static final int MAX_WAITING = 4096;
   private static final int SCRUB_BYTES_PER_TICK = 64 << 10;
 
   private final Host host;
   private final Executor loop;
   private final Store store;
   private final Chain chain;
+  private final Queue<CompletableFuture<Unit>> waiting = new ArrayDeque<>();
+  private int running;
   private boolean scrubbing;
   private long scrubbedT;
   private long scrubDebtBytes;
@@ -52,7 +57,7 @@ final class LogReader {
       return CompletableFuture.completedFuture(
           new TailProtocol.Frames(group, Batch.watermark(committed)));
     }
-    int maxBytes = Math.min(request.maxBytes(), MAX_READ_BYTES);
+    int maxBytes = Math.min(request.maxBytes(), TailProtocol.MAX_READ_BYTES);
     return records(
         afterT,
         chain.spans(afterT, committed.t(), maxBytes),
@@ -110,12 +115,34 @@ final class LogReader {
 
   private <T> CompletableFuture<T> records(
       long afterT, List<Span> spans, Function<List<LogRecord>, T> then) {
-    return store
-        .journal()
-        .durable()
-        // What was written before a failure can still be read.
-        .exceptionally(_ -> Unit.UNIT)
-        .thenCompose(_ -> host.spawn(() -> then.apply(load(afterT, spans))));
+    if (waiting.size() >= MAX_WAITING) {
+      return CompletableFuture.failedFuture(
+          new VarveException(
+              ErrorCode.OVERLOADED, host.name() + " has too many reads of the log waiting"));
+    }
+    CompletableFuture<Unit> turn = new CompletableFuture<>();
+    waiting.add(turn);
+    admit();
+    // What was written before a failure can still be read.
+    CompletableFuture<Unit> written = store.journal().durable().exceptionally(_ -> Unit.UNIT);
+    CompletableFuture<T> result =
+        Unit.all(List.of(turn, written))
+            .thenCompose(_ -> host.spawn(() -> then.apply(load(afterT, spans))));
+    result.whenCompleteAsync(
+        (_, _) -> {
+          running--;
+          admit();
+        },
+        loop);
+    return result;
+  }
+
+  /** Only a few reads hold records at once, however many peers start together. */
+  private void admit() {
+    while (running < MAX_RUNNING && !waiting.isEmpty()) {
+      running++;
+      waiting.remove().complete(Unit.UNIT);
+    }
   }
 
   private List<LogRecord> load(long afterT, List<Span> spans) {

@@ -12,6 +12,8 @@ import java.util.UUID;
 
 /** An acceptor's lasting state. Each change shows at once, and is durable a sync later. */
 final class Store {
+  private static final int TICKS_UNTIL_QUIET = 3;
+
   private final UUID database;
   private final int fileBytes;
   private final Journal journal;
@@ -24,6 +26,7 @@ final class Store {
   private long trimmedT;
   private Damage damage;
   private int checkpointBytes;
+  private long quietTicks;
   private Mark savedCommit = Mark.ORIGIN;
 
   /** Whether the last entry is one that could not be told from a torn write if it were damaged. */
@@ -105,6 +108,7 @@ final class Store {
 
   void link(LogRecord record) {
     promise(record.mark().epoch());
+    quietTicks = 0;
     savedCommit = chain.committed();
     chain.link(record, journal.append(new Entry.Logged(record, savedCommit)));
     exposed = !record.isWatermark();
@@ -154,9 +158,10 @@ final class Store {
     }
   }
 
-  /** Saves what is known to be committed, which also vouches that earlier writes were whole. */
+  /** When no record comes to do it, saves what is committed and vouches for the last write. */
   void tick() {
-    if (journal.durable().isDone() && (exposed || !savedCommit.equals(chain.committed()))) {
+    boolean unsaved = exposed || !savedCommit.equals(chain.committed());
+    if (++quietTicks >= TICKS_UNTIL_QUIET && unsaved && journal.durable().isDone()) {
       link(LogRecord.watermark(chain.mark()));
     }
   }

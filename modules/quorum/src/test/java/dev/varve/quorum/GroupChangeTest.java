@@ -4,6 +4,7 @@ import static dev.varve.quorum.Rig.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
@@ -84,6 +85,8 @@ class GroupChangeTest {
     rig.write(rig.writer("a"), 1, 50);
     rig.run(6000);
     assertThat(rig.figure("s4", "log_committed_t")).isZero();
+    Stream.of("s1", "s2", "s3").forEach(node -> rig.host(node).kill());
+    assertThat(rig.failure(rig.admin().log().read(0, 1))).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test

@@ -165,6 +165,9 @@ class LogTest {
                     peer.log().trim(1),
                     peer.refs().compareAndSet("r", 0, new byte[1]),
                     transactor.log().trim(1),
+                    rig.client("i", Role.INDEXER)
+                        .refs()
+                        .compareAndSet(Protocol.GROUP_REF, 0, new byte[1]),
                     transactor.refs().compareAndSet("r", 0, new byte[1]),
                     rig.client("indexer", Role.INDEXER).log().acquire("indexer", true))
                 .map(rig::failure))

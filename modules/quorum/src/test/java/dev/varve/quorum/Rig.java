@@ -8,6 +8,7 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +36,16 @@ final class Rig {
 
   final SimWorld world;
   final Cluster cluster;
+  private final UnaryOperator<Host> wrapper;
   private final Map<String, SimHost> hosts = new TreeMap<>();
 
   Rig(long seed, int members, int spares) {
+    this(seed, members, spares, UnaryOperator.identity());
+  }
+
+  /** Makes a rig in which the code under test sees each host through a wrapper. */
+  Rig(long seed, int members, int spares, UnaryOperator<Host> wrapper) {
+    this.wrapper = wrapper;
     world = new SimWorld(seed);
     List<Cluster.Node> nodes = new ArrayList<>();
     for (int i = 1; i <= members + spares; i++) {
@@ -58,7 +67,7 @@ final class Rig {
   SimHost start(String name) {
     SimHost host = world.host(cluster.node(name));
     hosts.put(name, host);
-    LogNode.start(host, cluster, SMALL);
+    LogNode.start(wrapper.apply(host), cluster, SMALL);
     return host;
   }
 
@@ -86,7 +95,7 @@ final class Rig {
   QuorumClient client(String name, Role role) {
     SimHost host = world.host(name, role);
     hosts.put(name, host);
-    return new QuorumClient(host, cluster, SMALL);
+    return new QuorumClient(wrapper.apply(host), cluster, SMALL);
   }
 
   QuorumClient admin() {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.Batch;
 import dev.varve.model.Position;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,9 +30,13 @@ class SimulationTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void invariantsHoldUnderFaultsAndWorkGoesOnAfterThem(long seed) {
+    simulate(seed, UnaryOperator.identity());
+  }
+
+  static void simulate(long seed, UnaryOperator<Host> wrapper) {
     int members = List.of(3, 3, 3, 5, 5, 1).get((int) (seed % 6));
     int spares = List.of(0, 0, 3, 0, 1, 3).get((int) (seed % 6));
-    Rig rig = new Rig(seed, members, spares);
+    Rig rig = new Rig(seed, members, spares, wrapper);
     rig.world.network().reorder(rig.world.random().nextBoolean());
     History history = new History();
     Workload workload = new Workload(rig, history);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class Search<Q, R extends Answer> {
   private static final Duration HEDGE = Duration.ofMillis(50);
   private static final Duration WAIT_FOR_MAJORITY = Duration.ofSeconds(1);
+  private static final int SLOW_BYTES_PER_MS = 20_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final Host host;
   private final GroupView view;
+  private final AtomicReference<Member> favourite;
   private final Rpc<Q, R> rpc;
   private final Q request;
   private final CompletableFuture<List<R>> result = new CompletableFuture<>();
@@ -35,19 +38,30 @@ final class Search<Q, R extends Answer> {
   private final Map<String, R> answers = new LinkedHashMap<>();
   private final List<String> failures = new ArrayList<>();
 
-  Search(Host host, GroupView view, Rpc<Q, R> rpc, Q request) {
+  /**
+   * Prepares a search.
+   *
+   * @param favourite the member to ask first. Whoever answers first becomes it
+   */
+  Search(Host host, GroupView view, AtomicReference<Member> favourite, Rpc<Q, R> rpc, Q request) {
     this.host = host;
     this.view = view;
+    this.favourite = favourite;
     this.rpc = rpc;
     this.request = request;
   }
 
   /** Returns the answers, of which there is at least one. */
-  CompletableFuture<List<R>> run() {
+  CompletableFuture<List<R>> run(long expectedBytes) {
     List<Member> members = view.group().everyone();
-    ask(List.of(members.get(host.random().nextInt(members.size()))));
-    after(HEDGE, () -> ask(view.group().everyone()));
-    after(WAIT_FOR_MAJORITY, () -> ask(view.outsiders()));
+    Member first = favourite.get();
+    ask(
+        List.of(
+            first != null && members.contains(first)
+                ? first
+                : members.get(host.random().nextInt(members.size()))));
+    after(HEDGE.plusMillis(expectedBytes / SLOW_BYTES_PER_MS), () -> ask(view.group().everyone()));
+    after(WAIT_FOR_MAJORITY.multipliedBy(2), () -> ask(view.outsiders()));
     return result;
   }
 
@@ -68,15 +82,22 @@ final class Search<Q, R extends Answer> {
       view.learn(answer.group());
     }
     boolean majority;
+    boolean counted;
     synchronized (this) {
-      if (answer != null) {
+      if (answer != null && !answer.group().includes(member.name())) {
+        failures.add(member.name() + ": it is not a member");
+      } else if (answer != null) {
+        if (answers.isEmpty()) {
+          favourite.set(member);
+        }
         answers.put(member.name(), answer);
       } else if (failure != null) {
         failures.add(member.name() + ": " + VarveException.from(failure).getMessage());
       }
       majority = view.group().isQuorum(answers::containsKey);
+      counted = answers.containsKey(member.name());
     }
-    if (answer != null && answer.suffices()) {
+    if (counted && answer != null && answer.suffices()) {
       finish();
     }
     if (result.isDone()) {
@@ -88,7 +109,7 @@ final class Search<Q, R extends Answer> {
     }
     if (allAnswered()) {
       finish();
-    } else if (answer != null) {
+    } else if (counted) {
       after(majority ? HEDGE : WAIT_FOR_MAJORITY, this::finish);
     }
   }

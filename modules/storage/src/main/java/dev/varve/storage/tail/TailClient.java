@@ -12,11 +12,13 @@ import dev.varve.storage.tail.TailProtocol.Frames;
 import dev.varve.storage.tail.TailProtocol.Peeked;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Reads the committed log tail and refs from whichever member has them. Thread-safe. */
 public final class TailClient implements LogTail, RefReader {
   private final Host host;
   private final GroupView view;
+  private final AtomicReference<Group.Member> favourite = new AtomicReference<>();
 
   public TailClient(Host host, Cluster cluster) {
     this(host, new GroupView(cluster));
@@ -29,8 +31,9 @@ public final class TailClient implements LogTail, RefReader {
 
   @Override
   public CompletableFuture<Batch> read(long afterT, int maxBytes) {
-    return new Search<>(host, view, TailProtocol.READ, new TailProtocol.Read(afterT, maxBytes))
-        .run()
+    return new Search<>(
+            host, view, favourite, TailProtocol.READ, new TailProtocol.Read(afterT, maxBytes))
+        .run(Math.min(maxBytes, TailProtocol.MAX_READ_BYTES))
         .thenApply(answers -> best(afterT, answers));
   }
 
@@ -56,8 +59,8 @@ public final class TailClient implements LogTail, RefReader {
 
   @Override
   public CompletableFuture<Ref> peek(String name) {
-    return new Search<>(host, view, TailProtocol.PEEK, new TailProtocol.Peek(name))
-        .run()
+    return new Search<>(host, view, favourite, TailProtocol.PEEK, new TailProtocol.Peek(name))
+        .run(0)
         .thenApply(answers -> newest(name, answers));
   }
 

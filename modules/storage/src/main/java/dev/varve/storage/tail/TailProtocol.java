@@ -10,6 +10,9 @@ public final class TailProtocol {
   public static final Rpc<Read, Frames> READ = Rpc.open("log.read", Read.class, Frames.class);
   public static final Rpc<Peek, Peeked> PEEK = Rpc.open("ref.peek", Peek.class, Peeked.class);
 
+  /** The most that one read returns, unless a single transaction is larger. */
+  public static final int MAX_READ_BYTES = 8 << 20;
+
   private TailProtocol() {}
 
   /** What one member has. */
