@@ -30,9 +30,13 @@ final class Chunk {
   /** How many datoms come before each frame. */
   private final int[] datomsBefore;
 
-  /** One more than the newest link of a hash, or 0. */
+  /**
+   * One more than the newest link of a hash, or 0. The bits above {@link #mask} are taken from the
+   * hash, so that looking for an absent one touches no link.
+   */
   private final int[] heads;
 
+  private final int mask;
   private final long[] wide;
   private final int[] narrow;
   private final int[] previous;
@@ -47,6 +51,7 @@ final class Chunk {
     frames = new Frame[links / 4 + 1];
     datomsBefore = new int[frames.length + 1];
     heads = new int[Integer.highestOneBit(4 * links - 1)];
+    mask = heads.length - 1;
     wide = new long[links * Links.WIDE];
     narrow = new int[links * Links.NARROW];
     previous = new int[links];
@@ -68,13 +73,13 @@ final class Chunk {
     System.arraycopy(links.narrow, 0, narrow, first * Links.NARROW, links.size * Links.NARROW);
     for (int link = first; link < first + links.size; link++) {
       long hash = hash(link);
-      int slot = firstSlot(hash);
-      while (heads[slot] != 0 && hash(heads[slot] - 1) != hash) {
-        slot = (slot + 1) & (heads.length - 1);
+      int slot = high(hash) & mask;
+      while (!endsSearch(heads[slot], hash)) {
+        slot = (slot + 1) & mask;
       }
-      previous[link] = heads[slot] - 1;
+      previous[link] = (heads[slot] & mask) - 1;
       frameOf[link] = place;
-      HEADS.setRelease(heads, slot, link + 1);
+      HEADS.setRelease(heads, slot, (high(hash) & ~mask) | (link + 1));
     }
     int[] counts = datomsByAttribute;
     for (int i = 0; i < links.attributes.size(); i++) {
@@ -92,6 +97,10 @@ final class Chunk {
 
   long lastT() {
     return firstT + frameCount - 1;
+  }
+
+  int links() {
+    return linkCount;
   }
 
   long heapBytes() {
@@ -114,10 +123,10 @@ final class Chunk {
 
   /** Returns the newest link of a hash, or -1. */
   int head(long hash) {
-    for (int slot = firstSlot(hash); ; slot = (slot + 1) & (heads.length - 1)) {
-      int link = (int) HEADS.getAcquire(heads, slot) - 1;
-      if (link < 0 || hash(link) == hash) {
-        return link;
+    for (int slot = high(hash) & mask; ; slot = (slot + 1) & mask) {
+      int head = (int) HEADS.getAcquire(heads, slot);
+      if (endsSearch(head, hash)) {
+        return (head & mask) - 1;
       }
     }
   }
@@ -178,8 +187,12 @@ final class Chunk {
     return wide[link * Links.WIDE];
   }
 
-  private int firstSlot(long hash) {
-    return (int) (hash >>> 32) & (heads.length - 1);
+  private boolean endsSearch(int head, long hash) {
+    return head == 0 || (((head ^ high(hash)) & ~mask) == 0 && hash((head & mask) - 1) == hash);
+  }
+
+  private static int high(long hash) {
+    return (int) (hash >>> 32);
   }
 
   private int framesUpTo(long t) {

@@ -8,7 +8,7 @@ package dev.varve.db;
  * @param maxFamilyDatoms a family with a longer history is read by entity, and such an entity by
  *     attribute
  * @param maxLookupDatoms a value with a longer history is streamed, not cached
- * @param chunkLinks how many hash links one chunk of novelty holds
+ * @param chunkLinks how many hash links the smallest chunk of novelty holds
  */
 public record DbConfig(
     long cacheBytes, long viewBytes, int maxFamilyDatoms, int maxLookupDatoms, int chunkLinks) {

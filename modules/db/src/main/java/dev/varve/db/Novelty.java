@@ -21,18 +21,23 @@ import java.util.function.ToLongFunction;
  *     indexed. It only grows, and is replaced, never changed
  */
 record Novelty(Chunk[] chunks, BitSet linked) {
+  private static final int MAX_GROWTH = 16;
+
   static Novelty empty(Schema schema) {
     return new Novelty(new Chunk[0], linkedIn(schema, new BitSet()));
   }
 
-  /** Adds a frame whose links have been read. */
+  /**
+   * Adds a frame whose links have been read. Chunks grow with novelty, since a lookup probes each.
+   */
   Novelty append(Frame frame, Links links, int chunkLinks) {
     if (chunks.length > 0 && chunks[chunks.length - 1].hasRoom(links)) {
       chunks[chunks.length - 1].append(frame, links);
       return this;
     }
     Chunk[] more = Arrays.copyOf(chunks, chunks.length + 1);
-    more[chunks.length] = new Chunk(frame.t(), Math.max(chunkLinks, links.size));
+    int capacity = Math.clamp(sum(Chunk::links) / 3, chunkLinks, MAX_GROWTH * chunkLinks);
+    more[chunks.length] = new Chunk(frame.t(), Math.max(capacity, links.size));
     more[chunks.length].append(frame, links);
     return new Novelty(more, linked);
   }

@@ -2,18 +2,15 @@ package dev.varve.db;
 
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
-import dev.varve.model.Instants;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -38,7 +35,7 @@ final class Snapshot implements Db {
   /** The last real transaction. Those after it were given to {@link #with}. */
   private final long baseT;
 
-  private final List<Datom> imagined;
+  private final Imagined imagined;
   private final @Nullable Pins pins;
 
   /** The histories that one thread is working through, safe from eviction. */
@@ -54,7 +51,7 @@ final class Snapshot implements Db {
   }
 
   Snapshot(TieredDb source, Tiers now) {
-    this(source, now.t(), now.schema(), now.lastFamily(), List.of(), now.t(), null);
+    this(source, now.t(), now.schema(), now.lastFamily(), Imagined.NONE, now.t(), null);
   }
 
   private Snapshot(
@@ -62,7 +59,7 @@ final class Snapshot implements Db {
       long t,
       Schema schema,
       long lastFamily,
-      List<Datom> imagined,
+      Imagined imagined,
       long baseT,
       @Nullable Pins pins) {
     this.source = source;
@@ -90,25 +87,21 @@ final class Snapshot implements Db {
       throw VarveException.invalid(
           "t = " + earlierT + " is outside this database value, which runs from 0 to " + t);
     }
-    List<Datom> kept =
+    Schema then = schema.asOf(earlierT);
+    Imagined kept =
         earlierT <= baseT
-            ? List.of()
-            : imagined.stream().filter(datom -> datom.t() <= earlierT).toList();
-    return new Snapshot(
-        source, earlierT, schema.asOf(earlierT), lastFamily, kept, Math.min(baseT, earlierT), null);
+            ? Imagined.NONE
+            : new Imagined(imagined.frames.subList(0, (int) (earlierT - baseT)), then);
+    return new Snapshot(source, earlierT, then, lastFamily, kept, Math.min(baseT, earlierT), null);
   }
 
   @Override
   public Db with(Frame frame) {
     TieredDb.requireNext(frame, t);
-    List<Datom> datoms = frame.datoms();
-    long family = lastFamily;
-    for (Datom datom : datoms) {
-      family = Ids.isTransaction(datom.e()) ? family : Math.max(family, Ids.family(datom.e()));
-    }
-    List<Datom> all = new ArrayList<>(imagined);
-    all.addAll(datoms);
-    return new Snapshot(source, t + 1, schema.with(datoms), family, all, baseT, null);
+    Schema next = schema.with(frame.datoms());
+    List<Frame> frames = new ArrayList<>(imagined.frames);
+    frames.add(frame);
+    return new Snapshot(source, t + 1, next, lastFamily, new Imagined(frames, next), baseT, null);
   }
 
   @Override
@@ -154,7 +147,8 @@ final class Snapshot implements Db {
     Attribute only = schema.attribute(a);
     List<Attribute> attributes =
         a == Scan.ANY ? schema.attributes() : only == null ? List.of() : List.of(only);
-    return source.scanner.giantEntity(e, attributes, baseT, imagined(Scan.entity(e, a)));
+    return source.scanner.giantEntity(
+        e, attributes, baseT, imagined.select(Scan.entity(e, a), baseT));
   }
 
   @Override
@@ -167,7 +161,7 @@ final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      return source.scanner.facts(scan, baseT, imagined(scan));
+      return source.scanner.facts(scan, baseT, imagined.select(scan, baseT));
     }
     Iterator<Datom> facts = history.facts(scan, t, schema);
     if (scan.index() != Index.VAET || scan.a() != Scan.ANY) {
@@ -189,8 +183,7 @@ final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      List<Datom> later = imagined(scan).stream().filter(datom -> datom.t() > afterT).toList();
-      return source.scanner.history(scan, afterT, baseT, later);
+      return source.scanner.history(scan, afterT, baseT, imagined.select(scan, afterT));
     }
     List<Datom> changes = history.changes(scan, afterT, t);
     changes.sort(scan.index().historyOrder());
@@ -233,14 +226,8 @@ final class Snapshot implements Db {
 
   @Override
   public CompletableFuture<Long> tAt(long instantMicros) {
-    for (Datom datom : imagined.reversed()) {
-      if (datom.a() == BuiltIns.TX_INSTANT
-          && Instants.toMicros((Instant) datom.v()) <= instantMicros) {
-        return CompletableFuture.completedFuture(datom.t());
-      }
-    }
     Tiers now = source.tiers();
-    long recent = now.novelty().tAt(instantMicros, baseT);
+    long recent = Math.max(imagined.tAt(instantMicros), now.novelty().tAt(instantMicros, baseT));
     long sweptT = Math.min(baseT, now.sweptT());
     return recent >= 0 || sweptT == 0
         ? CompletableFuture.completedFuture(Math.max(0, recent))
@@ -252,7 +239,7 @@ final class Snapshot implements Db {
 
   @Override
   public long nextFamily() {
-    return lastFamily + 1;
+    return Math.max(lastFamily, imagined.lastFamily) + 1;
   }
 
   @Override
@@ -323,8 +310,7 @@ final class Snapshot implements Db {
     if (scan.a() == Scan.ANY) {
       return scan.index() == Index.VAET && value instanceof Long target ? Key.refs(target) : null;
     }
-    return source.tiers().novelty().linked().get(scan.a())
-            && (imagined.isEmpty() || schema.asOf(baseT).attribute(scan.a()) != null)
+    return source.tiers().novelty().linked().get(scan.a()) && imagined.links(scan.a())
         ? Key.value(scan.a(), value)
         : null;
   }
@@ -376,9 +362,7 @@ final class Snapshot implements Db {
     if (history == null && fetch) {
       history = source.host.await(source.cache.load(List.of(key), baseT)).get(key);
     }
-    return history == null || t == baseT || history.isGiant()
-        ? history
-        : history.upTo(baseT).plus(imagined(key.scan()));
+    return history == null ? null : imagined.join(key, history);
   }
 
   /** Reads on from the last answer, so that a growing family is streamed only once. */
@@ -398,10 +382,6 @@ final class Snapshot implements Db {
       source.lastEntities.put(key.id(), new TieredDb.LastEntity(t, last));
     }
     return last;
-  }
-
-  private List<Datom> imagined(Scan scan) {
-    return Datoms.select(imagined, scan, schema);
   }
 
   /** Splits a scan of a whole index. Which attributes AVET has is decided as of t. */
