@@ -5,8 +5,10 @@ import dev.varve.db.LiveDb;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
+import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -17,6 +19,7 @@ import dev.varve.tx.Plan;
 import dev.varve.tx.TxRules;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,6 +50,9 @@ final class Term {
    * A request of this size takes milliseconds to plan, so it gets a thread that can be preempted.
    */
   private static final int HEAVY_BYTES = 64 << 10;
+
+  private static final List<Object> KEY_NAMES =
+      Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
 
   private final Host host;
   private final long epoch;
@@ -225,8 +231,15 @@ final class Term {
   /** Does all that needs no particular database, and fetches what the serial stage will read. */
   private Unit prepare(Attempt attempt) {
     Db db = live.latest();
+    List<String> named = new ArrayList<>(0);
     if (attempt.refusal == null) {
-      rehearse(attempt, () -> attempt.plan = rules.plan(db, attempt.request));
+      rehearse(
+          attempt,
+          () -> {
+            TxRequest request = attempt.request.decode();
+            findKeys(request.data(), named);
+            attempt.plan = rules.plan(db, request, attempt.digest());
+          });
     }
     Plan plan = attempt.plan;
     List<Scan> reads = plan == null ? new ArrayList<>() : TxRules.firstReads(plan);
@@ -239,7 +252,7 @@ final class Term {
     if (plan != null && attempt.saved == Ids.NONE) {
       rehearse(attempt, () -> rules.warm(host, db, plan));
     }
-    List<String> named = plan == null ? List.of() : plan.keysReferredTo();
+
     if (named.isEmpty()) {
       applier.offer(attempt);
     } else {
@@ -259,6 +272,21 @@ final class Term {
       attempt.refusal = Applier.isVerdict(e) ? null : e;
     } catch (RuntimeException | StackOverflowError e) {
       attempt.refusal = VarveException.from(e);
+    }
+  }
+
+  /** Finds lookup refs on keys without the schema, which may itself be still in flight. */
+  private static void findKeys(@Nullable Object data, List<String> keys) {
+    if (data instanceof Map<?, ?> map) {
+      map.values().forEach(value -> findKeys(value, keys));
+    } else if (data instanceof List<?> list) {
+      if (list.size() == 2
+          && list.get(1) instanceof String key
+          && KEY_NAMES.contains(list.get(0))) {
+        keys.add(key);
+      } else {
+        list.forEach(item -> findKeys(item, keys));
+      }
     }
   }
 

@@ -108,6 +108,17 @@ class PipelineTest {
   }
 
   @Test
+  void thatOrderHoldsWhenTheEarlierRequestDefinesWhatTheLaterUses() {
+    rig.world.network().delay(Duration.ZERO, Duration.ZERO);
+    for (int i = 0; i < 50; i++) {
+      rig.a.send(
+          "s" + i, "{:db/ident :new/a%d :db/valueType :long :db/cardinality :one}".formatted(i));
+      rig.a.commit("d" + i, "{:db/id [:db/txKey \"s%d\"] :new/a%d 1}".formatted(i, i));
+    }
+    assertThat(rig.log.end().t()).isEqualTo(101);
+  }
+
+  @Test
   void anIdleWriterKeepsSettlingTheClock() {
     rig.run(5000);
     assertThat(rig.peer.wallMicros() - rig.log.end().settledMicros()).isBetween(0L, 60_000L);

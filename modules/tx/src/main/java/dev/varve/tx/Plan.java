@@ -1,7 +1,6 @@
 package dev.varve.tx;
 
 import dev.varve.model.Attribute;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import java.util.ArrayList;
@@ -116,17 +115,6 @@ public final class Plan {
    */
   public boolean holdsAt(long t, long rulesT) {
     return basisT >= (calledFunctions ? t : rulesT);
-  }
-
-  /** Returns the keys of the transactions that the request names with lookup refs. */
-  public List<String> keysReferredTo() {
-    List<String> keys = new ArrayList<>(0);
-    for (Ref ref : refs) {
-      if (ref instanceof Ref.Lookup lookup && lookup.attribute().id() == BuiltIns.TX_KEY) {
-        keys.add((String) lookup.value());
-      }
-    }
-    return keys;
   }
 
   int size() {

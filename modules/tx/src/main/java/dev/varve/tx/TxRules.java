@@ -59,8 +59,12 @@ public final class TxRules {
 
   /** Decodes a request, reads it against the schema and calls its functions. */
   public Plan plan(Db db, EncodedRequest encoded) {
-    TxRequest request = encoded.decode();
-    Plan plan = new Plan(db.t(), request, encoded.digest());
+    return plan(db, encoded.decode(), encoded.digest());
+  }
+
+  /** Plans a request that {@link EncodedRequest#decode} returned. */
+  public Plan plan(Db db, TxRequest request, long digest) {
+    Plan plan = new Plan(db.t(), request, digest);
     new Parser(db, extensions, plan).operations(request.data(), Place.DATA);
     plan.asserts.sort(Plan.Assert.ORDER);
     return plan;
