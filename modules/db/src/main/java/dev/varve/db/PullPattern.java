@@ -40,6 +40,9 @@ public final class PullPattern {
   final boolean wildcard;
   final List<Selection> selections;
 
+  /** Its names as they were last resolved. The schema seldom changes between pulls. */
+  volatile PullPlan.@Nullable Resolved resolved;
+
   /**
    * One attribute of a pattern.
    *

@@ -2,6 +2,7 @@ package dev.varve.db;
 
 import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ final class PullPlan {
       boolean reverse,
       @Nullable PullPlan nested) {}
 
+  record Resolved(Schema schema, PullPlan plan) {}
+
   private PullPlan(boolean wildcard, Step[] steps) {
     this.wildcard = wildcard;
     this.steps = steps;
@@ -40,7 +43,18 @@ final class PullPlan {
   }
 
   /** Resolves every name, so that an unknown one is an error whatever the data. */
+  @SuppressWarnings("ReferenceEquality")
   static PullPlan of(Db db, PullPattern pattern) {
+    Resolved known = pattern.resolved;
+    // Every database shares its first schema, and each has names of its own after that.
+    if (known == null || known.schema() != db.schema() || known.schema() == Schema.BUILT_IN) {
+      known = new Resolved(db.schema(), resolve(db, pattern));
+      pattern.resolved = known;
+    }
+    return known.plan();
+  }
+
+  private static PullPlan resolve(Db db, PullPattern pattern) {
     Step[] steps = new Step[pattern.selections.size()];
     for (int i = 0; i < steps.length; i++) {
       steps[i] = step(db, pattern.selections.get(i));
@@ -86,6 +100,6 @@ final class PullPlan {
               + attribute.type().label()
               + ", and only a ref can be followed");
     }
-    return new Step(selection, attribute, reverse, nested == null ? null : of(db, nested));
+    return new Step(selection, attribute, reverse, nested == null ? null : resolve(db, nested));
   }
 }

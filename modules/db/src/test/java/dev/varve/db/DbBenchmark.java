@@ -133,13 +133,13 @@ public final class DbBenchmark {
             frames.subList(i, i + 15).stream()
                 .map(frame -> new Frame(frame.bytes().clone()))
                 .toList();
-        long startNs = System.nanoTime();
+        long startNs = cpuNs();
         arrived.forEach(db::append);
-        appendNs += System.nanoTime() - startNs;
+        appendNs += cpuNs() - startNs;
         LockSupport.parkNanos(paced ? 5_000_000 : 0);
       }
       double bytes = db.noveltyBytes() / (double) db.noveltyDatoms();
-      long startNs = System.nanoTime();
+      long startNs = otherThreadsCpuNs();
       db.adopt(periods.get(period).getValue());
       while (db.noveltyBytes() > 0) {
         LockSupport.parkNanos(100_000);
@@ -147,7 +147,7 @@ public final class DbBenchmark {
       if (paced) {
         System.out.printf(
             "following 3,000 tx/s: %.2f%% of a core appending, %.2f%% sweeping; novelty %.0f bytes a datom%n",
-            appendNs / 3e7, (System.nanoTime() - startNs) / 3e7, bytes);
+            appendNs / 3e7, (otherThreadsCpuNs() - startNs) / 3e7, bytes);
       }
     }
     long reads = storage.segments.reads();
@@ -233,6 +233,13 @@ public final class DbBenchmark {
 
   private static long cpuNs() {
     return THREADS.getCurrentThreadCpuTime();
+  }
+
+  private static long otherThreadsCpuNs() {
+    return Arrays.stream(THREADS.getAllThreadIds())
+        .filter(id -> id != Thread.currentThread().threadId())
+        .map(THREADS::getThreadCpuTime)
+        .sum();
   }
 
   private static void check(boolean right) {
