@@ -28,6 +28,7 @@
     <module>modules/cli</module>
     <module>testing/oracle</module>
     <module>testing/bench</module>
+    <module>testing/sim</module>
     <module>testing/system</module>
   </modules>
 

@@ -58,6 +58,13 @@ public final class Metrics {
     return nanos -> histogram.observe(nanos / 1e9);
   }
 
+  /** Returns every counter, by name. */
+  public Map<String, Long> counts() {
+    Map<String, Long> counts = new TreeMap<>();
+    counters.forEach((name, counter) -> counts.put(name, counter.figure().sum()));
+    return counts;
+  }
+
   /** Returns every counter and gauge, by name. */
   public Map<String, Double> values() {
     Map<String, Double> values = new TreeMap<>();

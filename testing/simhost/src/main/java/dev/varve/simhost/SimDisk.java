@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A machine's disk, which outlives its processes, and the faults that it can have. */
@@ -55,6 +56,7 @@ public final class SimDisk {
     public OpenFile create(String path) throws IOException {
       take(CALL_NS);
       SimFile file = new SimFile();
+      file.onSynced = bytes -> watcher.accept(path, bytes);
       move(new Move(file, null, path, parent(path)));
       return new Handle(this, file);
     }
@@ -176,6 +178,7 @@ public final class SimDisk {
   private long capacity = Long.MAX_VALUE;
   private int slowness = 1;
   private int syncsToFail;
+  private BiConsumer<String, byte[]> watcher = (_, _) -> {};
 
   SimDisk(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -194,6 +197,11 @@ public final class SimDisk {
   /** Fails the next so many syncs. As on Linux, a later sync does not save what they dropped. */
   public void failSyncs(int count) {
     syncsToFail = count;
+  }
+
+  /** Shows each write once it is synced, with the path at which its file was created. */
+  public void watch(BiConsumer<String, byte[]> synced) {
+    watcher = synced;
   }
 
   /** Returns the size of every file, by path. */

@@ -2,6 +2,7 @@ package dev.varve.simhost;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ final class SimFile {
   private final Content durable = new Content();
   private final ArrayDeque<Change> unsynced = new ArrayDeque<>();
   private long changes;
+  Consumer<byte[]> onSynced = _ -> {};
 
   SimFile() {}
 
@@ -82,6 +84,9 @@ final class SimFile {
       Change change = unsynced.remove();
       if (succeed) {
         durable.apply(change);
+        if (change.bytes() != null) {
+          onSynced.accept(change.bytes());
+        }
       }
     }
   }

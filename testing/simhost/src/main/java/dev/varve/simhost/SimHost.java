@@ -106,6 +106,10 @@ public final class SimHost implements Host {
     mounted = disk.mount(this);
   }
 
+  public boolean paused() {
+    return paused;
+  }
+
   public boolean alive() {
     return alive;
   }

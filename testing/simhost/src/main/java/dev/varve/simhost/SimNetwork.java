@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 public final class SimNetwork {
   /** A request, or the reply to one, between two named hosts. */
   public record Message(String from, String to, String rpc, boolean reply) {}
+
+  /** Sees calls of one kind as they leave their sender, whether or not they arrive. */
+  public interface Watcher {
+    /** Takes a request, and then the request again with its reply, if that is no error. */
+    void saw(Message message, Object request, @Nullable Object reply);
+  }
 
   /** Catches chosen messages as they are sent, until it is closed. */
   public final class Trap implements AutoCloseable {
@@ -93,6 +100,7 @@ public final class SimNetwork {
       }
       Call<R> call = new Call<>(host, to, rpc, bytes, timeout);
       if (host.alive()) {
+        call.watch(request);
         call.send();
       }
       return call.result;
@@ -114,6 +122,7 @@ public final class SimNetwork {
     private final Rpc<?, R> rpc;
     private final byte[] request;
     private final Timer timer;
+    private BiConsumer<String, byte[]> onReply = (_, _) -> {};
 
     Call(SimHost caller, Address to, Rpc<?, R> rpc, byte[] request, Duration timeout) {
       this.caller = caller;
@@ -125,6 +134,22 @@ public final class SimNetwork {
 
     private void fail(ErrorCode code, String why) {
       result.completeExceptionally(new VarveException(code, rpc.name() + " to " + to + " " + why));
+    }
+
+    void watch(Object sent) {
+      Watcher watcher = watchers.get(rpc.name());
+      if (watcher != null) {
+        watcher.saw(new Message(caller.name(), to.toString(), rpc.name(), false), sent, null);
+        onReply =
+            (callee, outcome) -> {
+              CompletableFuture<R> reply = new CompletableFuture<>();
+              Dispatcher.complete(reply, rpc, outcome);
+              if (!reply.isCompletedExceptionally()) {
+                watcher.saw(
+                    new Message(callee, caller.name(), rpc.name(), true), sent, reply.join());
+              }
+            };
+      }
     }
 
     void send() {
@@ -151,6 +176,7 @@ public final class SimNetwork {
           .dispatch(caller.identity, rpc.name(), request)
           .thenAccept(outcome -> {
             if (callee.unanswered.remove(hangUp)) {
+              onReply.accept(callee.host.name(), outcome);
               answer(callee.host.name(), outcome, () -> Dispatcher.complete(result, rpc, outcome));
             }
           });
@@ -179,6 +205,7 @@ public final class SimNetwork {
   private final Set<String> isolated = new HashSet<>();
   private final List<Trap> traps = new ArrayList<>();
   private final Map<String, Long> calls = new HashMap<>();
+  private final Map<String, Watcher> watchers = new HashMap<>();
   private long minDelayNs = 300_000;
   private long maxDelayNs = 900_000;
   private double loss;
@@ -236,6 +263,11 @@ public final class SimNetwork {
 
   public Trap drop(Predicate<Message> chosen) {
     return new Trap(chosen, false);
+  }
+
+  /** Sets the one watcher of a kind of call. */
+  public void watch(String rpc, Watcher watcher) {
+    watchers.put(rpc, watcher);
   }
 
   /** Chooses the requests of one kind of call. */

@@ -1,0 +1,38 @@
+package dev.varve.sim;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+
+/**
+ * Replaces calls in a class as it is loaded.
+ *
+ * @param callee the name of the method whose calls are replaced
+ * @param replacement finds the receiver and arguments on the stack, and leaves the result there
+ */
+record Patch(
+    String className, String callee, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
+  byte[] apply(byte[] original, ClassFile files) {
+    AtomicBoolean found = new AtomicBoolean();
+    byte[] patched =
+        files.transformClass(
+            files.parse(original),
+            ClassTransform.transformingMethodBodies((code, element) -> {
+              if (element instanceof InvokeInstruction call
+                  && (call.owner().asInternalName() + "." + call.name().stringValue())
+                      .endsWith("/" + callee)) {
+                found.set(true);
+                replacement.accept(code, call);
+              } else {
+                code.with(element);
+              }
+            }));
+    if (!found.get()) {
+      throw new IllegalStateException(className + " no longer calls " + callee);
+    }
+    return patched;
+  }
+}

@@ -1,0 +1,80 @@
+package dev.varve.sim;
+
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A fault put into the system's classes as they are loaded, to show that the checks catch it. */
+public enum Plant {
+  NONE,
+  /** Storage forgets to compare a writer's epoch with the one that it has promised. */
+  FENCING_OFF,
+  /** Storage votes for what it has written, without waiting for the sync. */
+  ACKNOWLEDGING_BEFORE_SYNC,
+  /** The transactor puts a batch on the feed as it sends it to storage. */
+  PUBLISHING_BEFORE_COMMIT,
+  /** A restarted storage node votes at once. */
+  VOTING_ON_AN_OLD_DISK,
+  /** A peer answers from whatever basis it has. */
+  IGNORING_MIN_T,
+  /** A peer answers for a date without waiting for it to be settled. */
+  NO_WATERMARK;
+
+  List<Patch> patches() {
+    ClassDesc feed = ClassDesc.of("dev.varve.feed.FeedServer");
+    ClassDesc committer = ClassDesc.of("dev.varve.transactor.Committer");
+    return switch (this) {
+      case NONE -> List.of();
+      case FENCING_OFF ->
+          List.of(
+              new Patch(
+                  "dev.varve.quorum.Acceptor",
+                  "Store.promised",
+                  (code, _) -> code.pop().lconst_0()));
+      case ACKNOWLEDGING_BEFORE_SYNC ->
+          List.of(
+              new Patch(
+                  "dev.varve.quorum.Acceptor",
+                  "Journal.durable",
+                  (code, call) ->
+                      code.pop()
+                          .invokestatic(
+                              ClassDesc.of("dev.varve.runtime.Unit"), "done", call.typeSymbol())));
+      case PUBLISHING_BEFORE_COMMIT ->
+          List.of(
+              new Patch(
+                  "dev.varve.transactor.Committer", "FeedServer.publish", (code, _) -> code.pop2()),
+              new Patch(
+                  "dev.varve.transactor.Committer",
+                  "LogWriter.append",
+                  (code, call) ->
+                      code.dup()
+                          .aload(0)
+                          .getfield(committer, "feed", feed)
+                          .swap()
+                          .invokevirtual(
+                              feed,
+                              "publish",
+                              MethodTypeDesc.ofDescriptor("(Ldev/varve/model/Batch;)V"))
+                          .with(call)));
+      case VOTING_ON_AN_OLD_DISK ->
+          List.of(
+              new Patch(
+                  "dev.varve.quorum.Standing",
+                  "RestartRule.isMet",
+                  (code, _) -> code.pop2().iconst_1()));
+      case IGNORING_MIN_T ->
+          List.of(
+              new Patch("dev.varve.peer.Bases", "Basis.minT", (code, _) -> code.pop().lconst_0()));
+      case NO_WATERMARK ->
+          Stream.of("dev.varve.peer.Bases", "dev.varve.peer.PeerDatabase")
+              .map(name ->
+                  new Patch(
+                      name,
+                      "Position.settledMicros",
+                      (code, _) -> code.pop().loadConstant(Long.MAX_VALUE)))
+              .toList();
+    };
+  }
+}

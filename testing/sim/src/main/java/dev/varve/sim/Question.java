@@ -1,0 +1,148 @@
+package dev.varve.sim;
+
+import dev.varve.api.Database;
+import dev.varve.api.Fact;
+import dev.varve.api.HistoryRequest;
+import dev.varve.model.Index;
+import dev.varve.oracle.JsonShape;
+import dev.varve.oracle.reference.Datom;
+import dev.varve.oracle.reference.ReferenceDb;
+import dev.varve.oracle.reference.Snapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A read, as a database value answers it and as the model does. Order is left out of answers. */
+record Question(
+    String name, Function<Database, String> ask, BiFunction<ReferenceDb, Long, String> expect) {
+  private static final List<Object> WHOLE =
+      List.of("*", Map.of("claim/party", List.of("party/name")));
+  private static final List<String> ATTRIBUTES =
+      List.of(
+          "claim/number",
+          "claim/reserve",
+          "claim/status",
+          "claim/notes",
+          "note/body",
+          "party/name");
+
+  static Question random(RandomGenerator random) {
+    List<Object> claim = Claims.claim(random.nextInt(Claims.CLAIMS));
+    String attribute = Chance.among(random, ATTRIBUTES);
+    String status = Chance.among(random, Claims.STATUSES);
+    return switch (random.nextInt(10)) {
+      case 0 ->
+          pull(
+              List.of("*", Map.of("claim/_party", List.of("claim/number"))),
+              List.of("party/id", random.nextLong(Claims.PARTIES)));
+      case 1 ->
+          scan(
+              "AEVT " + attribute,
+              db -> db.datoms(Index.AEVT, attribute),
+              Snapshot::facts,
+              d -> d.a().equals(attribute));
+      case 2 ->
+          scan(
+              "history of " + attribute,
+              db -> db.history().datoms(Index.AEVT, attribute),
+              Snapshot::history,
+              d -> d.a().equals(attribute));
+      case 3 ->
+          scan(
+              "AVET " + status,
+              db -> db.datoms(Index.AVET, "claim/status", status),
+              Snapshot::facts,
+              d -> d.v().equals(status));
+      case 4 ->
+          scan(
+              "reserves",
+              db -> db.indexRange("claim/reserve", 0L, null),
+              Snapshot::facts,
+              d -> d.a().equals("claim/reserve"));
+      case 5 -> history(claim);
+      default -> pull(WHOLE, claim);
+    };
+  }
+
+  static Question claim(int number) {
+    return pull(WHOLE, Claims.claim(number));
+  }
+
+  static Question everything() {
+    return scan("everything", db -> db.history().datoms(Index.EAVT), Snapshot::history, _ -> true);
+  }
+
+  private static Question pull(List<Object> pattern, List<Object> entity) {
+    return new Question(
+        "pull " + entity,
+        db -> canonical(db.pull(pattern, entity)),
+        (model, t) -> canonical(model.asOf(t).pull(pattern, entity)));
+  }
+
+  private static Question history(List<Object> claim) {
+    return new Question(
+        "history of " + claim,
+        db ->
+            db.entity(claim) == null
+                ? ""
+                : ofFacts(
+                    db.history(HistoryRequest.of(claim).withComponents()).changes().stream()
+                        .map(row -> row.fact())
+                        .toList()),
+        (model, t) -> {
+          Long e = model.asOf(t).resolve(claim);
+          return e == null ? "" : ofDatoms(model.history(t, e, true).stream());
+        });
+  }
+
+  private static Question scan(
+      String name,
+      Function<Database, Iterable<Fact>> read,
+      Function<Snapshot, List<Datom>> source,
+      Predicate<Datom> wanted) {
+    return new Question(
+        name,
+        db -> ofFacts(read.apply(db)),
+        (model, t) -> ofDatoms(source.apply(model.asOf(t)).stream().filter(wanted)));
+  }
+
+  static String ofFacts(Iterable<Fact> facts) {
+    return ofDatoms(
+        StreamSupport.stream(facts.spliterator(), false)
+            .map(f -> new Datom(f.e(), f.a().text(), JsonShape.of(f.v()), f.t(), f.added())));
+  }
+
+  /** Leaves out the schema and the transactions' own facts, which the model holds otherwise. */
+  static String ofDatoms(Stream<Datom> datoms) {
+    return datoms
+        .filter(d -> !d.a().startsWith("db"))
+        .map(Datom::toString)
+        .sorted()
+        .toList()
+        .toString();
+  }
+
+  private static String canonical(@Nullable Object tree) {
+    Stream<String> parts =
+        switch (tree) {
+          case null -> Stream.of();
+          case Map<?, ?> map ->
+              map.entrySet().stream()
+                  .map(e -> JsonShape.of(e.getKey()) + "=" + canonical(e.getValue()));
+          case List<?> list -> list.stream().map(Question::canonical);
+          default -> Stream.of(JsonShape.of(tree).toString());
+        };
+    return parts.sorted().toList().toString();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

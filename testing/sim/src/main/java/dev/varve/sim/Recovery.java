@@ -1,0 +1,153 @@
+package dev.varve.sim;
+
+import dev.varve.api.Basis;
+import dev.varve.index.log.Stretch;
+import dev.varve.index.root.Catalog;
+import dev.varve.index.run.RunRef;
+import dev.varve.model.Instants;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.LogStatus;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import dev.varve.storage.segment.SegmentClient;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What must happen by itself once faults have stopped. */
+final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final Duration LIMIT = Duration.ofSeconds(30);
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private final Rig rig;
+  private final Writers writers;
+  private final Readers readers;
+  private final Operator operator;
+  private final SimWorld world;
+  private final SegmentClient segments;
+
+  Recovery(Rig rig, Writers writers, Readers readers, Operator operator) {
+    this.rig = rig;
+    this.writers = writers;
+    this.readers = readers;
+    this.operator = operator;
+    this.world = rig.world;
+    this.segments = new SegmentClient(rig.admin, rig.setup.cluster(), rig.quorum.refs());
+  }
+
+  void demand() {
+    writers.rest(true);
+    await("the operator's commands to finish", operator::isIdle);
+    Duration start = world.elapsed();
+    for (String peer : rig.setup.peers()) {
+      await(peer + " to connect", () -> rig.isConnected(peer));
+      Write write = writers.prepare(Claims.setReserve(0, rig.model.t()), true);
+      await(
+          peer + " to write",
+          () -> writers.send(rig.client(peer), write, Duration.ofSeconds(1)) == null);
+    }
+    long seconds = world.elapsed().minus(start).toSeconds();
+    rig.referee.count(
+        "writes resumed within %02d s".formatted(Math.max(1, Long.highestOneBit(seconds) * 2)));
+    long t = rig.ledger.shownT();
+    Basis now = Basis.NEWEST.asOf(Instants.ofMicros(rig.admin.wallMicros()));
+    for (String peer : rig.setup.peers()) {
+      await(
+          peer + " to read as of now",
+          () -> readers.read("in the calm", rig.client(peer), now, Question.claim(0)));
+      await(peer + "'s subscription", () -> readers.deliveredT(peer) >= t);
+    }
+    for (String relay : rig.setup.names(Role.RELAY)) {
+      await(relay + " to catch up", () -> rig.figure(relay, "t") >= t);
+    }
+    for (String transactor : rig.setup.names(Role.TRANSACTOR)) {
+      await(transactor + " to catch up", () -> rig.figure(transactor, "t") >= t);
+    }
+    await(
+        "every member to vote",
+        () ->
+            world.await(rig.quorum.status()).nodes().stream()
+                .allMatch(
+                    node -> node.state() == LogStatus.State.VOTING && node.committedT() >= t));
+    await("the index to catch up", () -> catalog().root().indexed().t() >= t);
+    await(
+        "the tail to be trimmed",
+        () -> operator.storage().stream().anyMatch(node -> rig.figure(node, "log_trimmed_t") >= t));
+    await("three sound copies of every segment", this::isRepaired);
+    writers.rest(false);
+  }
+
+  /** Reads everything from a peer that has just started, once dead jobs have been deleted. */
+  void audit() {
+    writers.rest(true);
+    await("dead jobs to be deleted", () -> catalog().dead(world.await(segments.jobs())).isEmpty());
+    rig.start("auditor");
+    await("a new peer to connect", () -> rig.isConnected("auditor"));
+    Rig.Client auditor = rig.client("auditor");
+    await(
+        "a new peer to read everything",
+        () ->
+            readers.read("audit", auditor, Basis.NEWEST.synced(), Question.everything())
+                && readers.attempt("audit", () -> readers.readLog(auditor, 1, Long.MAX_VALUE)));
+    rig.model.judgeConflicts();
+  }
+
+  private Catalog catalog() {
+    return Catalog.decode(world.await(rig.quorum.refs().read(Catalog.REF)));
+  }
+
+  /** Looks at the disks themselves: three must hold the same bytes for each file in use. */
+  private boolean isRepaired() {
+    Catalog catalog = catalog();
+    List<String> jobs =
+        Stream.concat(
+                catalog.root().runs().stream().map(RunRef::job),
+                catalog.log().stretches().stream().map(Stretch::job))
+            .map(job -> "segments/%x-%x-".formatted(job.epoch(), job.number()))
+            .toList();
+    Map<List<Object>, Integer> copies = new HashMap<>();
+    for (String node : operator.storage()) {
+      world
+          .disk(node)
+          .copy()
+          .files()
+          .forEach((path, bytes) -> {
+            if (jobs.stream().anyMatch(path::startsWith)) {
+              copies.merge(List.of(path, ByteBuffer.wrap(bytes)), 1, Integer::sum);
+            }
+          });
+    }
+    return !copies.isEmpty() && copies.values().stream().allMatch(count -> count >= 3);
+  }
+
+  /** Waits for a condition, which may block or fail. */
+  private void await(String what, BooleanSupplier done) {
+    LOG.info("waiting for {}", what);
+    Duration end = world.elapsed().plus(LIMIT);
+    while (!holds(done)) {
+      rig.referee.require(
+          Invariant.PROGRESS,
+          world.elapsed().compareTo(end) < 0,
+          "waited %d s for %s",
+          LIMIT.toSeconds(),
+          what);
+      world.runFor(PAUSE);
+    }
+  }
+
+  private static boolean holds(BooleanSupplier condition) {
+    try {
+      return condition.getAsBoolean();
+    } catch (VarveException e) {
+      LOG.info("not yet: {}", e.getMessage());
+      return false;
+    }
+  }
+}

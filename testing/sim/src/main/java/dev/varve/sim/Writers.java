@@ -1,0 +1,131 @@
+package dev.varve.sim;
+
+import static dev.varve.sim.Invariant.NO_INTERNAL_ERROR;
+import static dev.varve.sim.Invariant.ONE_HISTORY;
+import static dev.varve.sim.Invariant.REFUSED_MEANS_NOT_SAVED;
+
+import dev.varve.model.BuiltIns;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.simhost.SimHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Clients that write, swap, and send requests again, from any peer. */
+final class Writers {
+  private static final int RESEND_WINDOW = 20;
+
+  private final Rig rig;
+  private final RandomGenerator random;
+  private final List<Write> keyed = new ArrayList<>();
+  private long serial = 1000;
+  private boolean resting;
+
+  Writers(Rig rig) {
+    this.rig = rig;
+    this.random = rig.world.random();
+  }
+
+  void rest(boolean rest) {
+    resting = rest;
+  }
+
+  Write prepare(List<Object> data, boolean withKey) {
+    return rig.model.register(data, withKey, rig.ledger.shownT());
+  }
+
+  /** Writes in bursts, whether or not earlier requests have been answered. */
+  void run(Rig.Client client) {
+    SimHost host = client.host();
+    while (true) {
+      host.await(host.delay(Chance.upTo(random, 20, 200, 1000)));
+      for (int left = resting ? 0 : Chance.among(random, 1, 1, 1, 1, 2, 6); left > 0; left--) {
+        rig.spawn(host, () -> writeOnce(client));
+      }
+    }
+  }
+
+  private void writeOnce(Rig.Client client) {
+    Duration timeout = Duration.ofMillis(Chance.among(random, 2, 100, 1500, 5000, 5000));
+    if (!keyed.isEmpty() && random.nextInt(4) == 0) {
+      int window = random.nextInt(4) == 0 ? keyed.size() : Math.min(keyed.size(), RESEND_WINDOW);
+      Write earlier = keyed.get(keyed.size() - 1 - random.nextInt(window));
+      // A write that was only refused is left so, to be sure that it never shows up.
+      if (earlier.callsInDoubt > 0) {
+        rig.referee.count(
+            earlier.savedT > 0 ? "write resent, saved before" : "write resent, in doubt");
+        send(client, earlier, timeout);
+      }
+      return;
+    }
+    Write write = prepare(data(client), random.nextInt(5) > 0);
+    if (write.request.key() != null) {
+      keyed.add(write);
+    }
+    send(client, write, timeout);
+  }
+
+  private List<Object> data(Rig.Client client) {
+    int number = random.nextInt(random.nextBoolean() ? 2 : Claims.CLAIMS);
+    int kind = random.nextInt(30);
+    if (kind == 0) {
+      return List.of(List.of("db/retractEntity", Claims.claim(number)));
+    }
+    // The reserve as this peer knows it, which may be long out of date.
+    Map<String, Object> seen =
+        rig.model
+            .reference()
+            .asOf(client.peer().db().t())
+            .pull(List.of("claim/reserve"), Claims.claim(number));
+    return kind < 12 && seen != null && seen.get("claim/reserve") instanceof Long reserve
+        ? Claims.swap(number, reserve, serial++)
+        : Claims.change(random, number, serial++);
+  }
+
+  /** Makes one call and checks its reply. Returns null if it succeeded. */
+  @Nullable ErrorCode send(Rig.Client client, Write write, Duration timeout) {
+    Referee referee = rig.referee;
+    long fromT = rig.ledger.shownT();
+    write.callsInDoubt++;
+    try {
+      TxResult result =
+          client.host().await(client.peer().transactAsync(write.request, null, timeout));
+      Frame frame = Objects.requireNonNull(rig.ledger.frame(result.t()));
+      referee.require(
+          ONE_HISTORY,
+          frame.datoms().stream()
+              .anyMatch(d -> d.a() == BuiltIns.TX_USER && d.v().equals(write.request.user())),
+          "%s is acknowledged as %s, which is another request",
+          write,
+          result);
+      referee.count("write acknowledged");
+      return null;
+    } catch (VarveException e) {
+      referee.count("write " + e.code().label());
+      switch (e.code()) {
+        case UNKNOWN_OUTCOME -> {
+          return e.code();
+        }
+        case CONFLICT -> rig.model.conflicted(write, fromT, rig.ledger.proposedT());
+        case UNAVAILABLE, OVERLOADED -> {}
+        default -> referee.require(NO_INTERNAL_ERROR, false, "%s failed: %s", write, e);
+      }
+      write.callsInDoubt--;
+      referee.require(
+          REFUSED_MEANS_NOT_SAVED,
+          write.savedT == 0 || write.callsInDoubt > 0,
+          "%s is saved as %d, and was refused: %s",
+          write,
+          write.savedT,
+          e);
+      return e.code();
+    }
+  }
+}
