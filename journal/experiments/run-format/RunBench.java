@@ -64,7 +64,7 @@ class RunBench {
         String key = new UUID(random.nextLong(), random.nextLong()).toString();
         TxRequest request = TxRequest.of(tx.data()).withKey(key).withUser(tx.user());
         Stamp stamp = new Stamp("peer-" + random.nextInt(500), new Position(t - 1, settled, false), host.wallMicros());
-        Frame frame = rules.apply(db.latest(), rules.plan(db.latest(), EncodedRequest.of(request)), stamp).frame();
+        Frame frame = rules.apply(db.latest(), rules.plan(db.latest(), EncodedRequest.of(request)), stamp, new RecentValues(0)).frame();
         db.append(frame);
         settled = frame.instantMicros();
         out.writeInt(frame.bytes().length);

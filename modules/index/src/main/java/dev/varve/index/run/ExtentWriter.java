@@ -15,7 +15,7 @@ final class ExtentWriter {
   private int sequence;
   private long shard = RunOutput.ANYWHERE;
   private long shardBytes;
-  private CompletableFuture<Unit> storing = CompletableFuture.completedFuture(Unit.UNIT);
+  private CompletableFuture<Unit> storing = Unit.done();
 
   ExtentWriter(RunOutput output) {
     this.output = output;

@@ -29,7 +29,6 @@ final class FilterCache {
 
   private static final long IDLE_NS = Duration.ofMinutes(1).toNanos();
   private static final long STAMP_NS = Duration.ofSeconds(1).toNanos();
-  private static final CompletableFuture<Unit> DONE = CompletableFuture.completedFuture(Unit.UNIT);
 
   /** The place of one attribute's filter in one run. */
   static final class Slot {
@@ -87,7 +86,7 @@ final class FilterCache {
 
   /** Loads as many of a run's filters as there is room for. Never fails. */
   CompletableFuture<Unit> preload(OpenRun run) {
-    CompletableFuture<Unit> all = DONE;
+    CompletableFuture<Unit> all = Unit.done();
     for (AttributeStats stats : run.attributes()) {
       Slot slot = run.filter(stats.a());
       all = slot == null ? all : all.thenCombine(load(slot), (_, done) -> done);
@@ -102,7 +101,7 @@ final class FilterCache {
 
   private CompletableFuture<Unit> load(Slot slot) {
     if (!admit(slot)) {
-      return DONE;
+      return Unit.done();
     }
     return host.spawn(() -> ValueFilter.read(slot.run, slot.stats))
         .handle((filter, failure) -> {

@@ -83,7 +83,7 @@ final class RunOutput {
           && heldBytes + bytes <= config.segmentBytes()) {
         held.put(new Place(piece), piece);
         heldBytes += bytes;
-        return CompletableFuture.completedFuture(Unit.UNIT);
+        return Unit.done();
       }
       parts++;
       id = shard == ANYWHERE ? Manifest.scattered(job, parts) : new SegmentId(job, parts, shard);

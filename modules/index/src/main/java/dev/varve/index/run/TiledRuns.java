@@ -208,8 +208,6 @@ final class TiledRuns implements Runs {
   }
 
   private <T> CompletableFuture<T> finish(boolean inMemory, Supplier<T> work) {
-    return inMemory
-        ? CompletableFuture.completedFuture(Unit.UNIT).thenApply(_ -> work.get())
-        : host.spawn(work::get);
+    return inMemory ? Unit.done().thenApply(_ -> work.get()) : host.spawn(work::get);
   }
 }
