@@ -44,6 +44,20 @@ final class EpochWriter implements LogWriter {
 
   private record Pending(LogRecord record, long sinceNs, Call done) {}
 
+  /**
+   * How far a member has got.
+   *
+   * @param number the last append that it answered. A watermark may repeat a mark, and must not be
+   *     committed by answers from before it was sent
+   */
+  private record Ack(Stamp stamp, Mark mark, long number) implements Stamp.Stamped {
+    Ack then(Ack later) {
+      return stamp.equals(later.stamp)
+          ? new Ack(stamp, mark.max(later.mark), Math.max(number, later.number))
+          : later;
+    }
+  }
+
   /** The way to one member. */
   private static final class Link {
     private final Member member;
@@ -71,7 +85,7 @@ final class EpochWriter implements LogWriter {
   private final Set<Call> unanswered = new LinkedHashSet<>();
   private final NavigableMap<Long, Pending> pending = new TreeMap<>();
   private final Map<String, Link> links = new TreeMap<>();
-  private final Map<String, Vote> acks = new TreeMap<>();
+  private final Map<String, Ack> acks = new TreeMap<>();
   private final List<Call> unconfirmed = new ArrayList<>();
   private Group group;
   private Mark last;
@@ -79,6 +93,7 @@ final class EpochWriter implements LogWriter {
   private long appended;
   private int stalledTicks;
   private int unheardTicks;
+  private int idleTicks;
   private boolean confirming;
 
   /** Takes over a log that ends at a mark. Nothing is committed until the first append is. */
@@ -200,7 +215,8 @@ final class EpochWriter implements LogWriter {
       }
       LogRecord record = next.getValue().record;
       int size = record.frames().length;
-      link.nextNumber = next.getKey() + 1;
+      long number = next.getKey();
+      link.nextNumber = number + 1;
       link.calls++;
       link.bytes += size;
       link.awaited = true;
@@ -211,7 +227,7 @@ final class EpochWriter implements LogWriter {
                 link.calls--;
                 link.bytes -= size;
                 if (vote != null && heard(link, vote)) {
-                  count(link, vote);
+                  count(link, vote, number);
                   send(link);
                 }
               },
@@ -223,6 +239,7 @@ final class EpochWriter implements LogWriter {
   private boolean heard(Link link, Vote vote) {
     link.awaited = false;
     link.silentTicks = 0;
+    idleTicks = 0;
     electorate.view().learn(vote.stamp().group());
     if (vote.promised() > epoch()) {
       onFenced.accept(vote.promised());
@@ -233,7 +250,7 @@ final class EpochWriter implements LogWriter {
     return !ended.isDone();
   }
 
-  private void count(Link link, Vote vote) {
+  private void count(Link link, Vote vote, long number) {
     link.refusesClock = vote.verdict() == Verdict.CLOCK;
     if (link.refusesClock
         && !group.isQuorum(node -> links.containsKey(node) && !links.get(node).refusesClock)) {
@@ -244,12 +261,8 @@ final class EpochWriter implements LogWriter {
                   .formatted(config.maxClockLead().toMillis(), claim.writer())));
       return;
     }
-    acks.merge(
-        link.member.name(),
-        vote,
-        (old, now) ->
-            old.mark().isAfter(now.mark()) && old.stamp().equals(now.stamp()) ? old : now);
-    Map<String, Vote> votes = Stamp.votes(group, acks.values());
+    acks.merge(link.member.name(), new Ack(vote.stamp(), vote.mark(), number), Ack::then);
+    Map<String, Ack> votes = Stamp.votes(group, acks.values());
     List<Pending> done = new ArrayList<>();
     while (!pending.isEmpty() && group.isQuorum(node -> holdsFirst(votes.get(node)))) {
       done.add(pending.pollFirstEntry().getValue());
@@ -269,8 +282,11 @@ final class EpochWriter implements LogWriter {
     }
   }
 
-  private boolean holdsFirst(@Nullable Vote vote) {
-    return vote != null && !pending.firstEntry().getValue().record.mark().isAfter(vote.mark());
+  private boolean holdsFirst(@Nullable Ack ack) {
+    Map.Entry<Long, Pending> first = pending.firstEntry();
+    return ack != null
+        && ack.number >= first.getKey()
+        && !first.getValue().record.mark().isAfter(ack.mark);
   }
 
   private void announce(boolean renew) {
@@ -337,7 +353,7 @@ final class EpochWriter implements LogWriter {
               "no quorum of log nodes has answered for " + config.patience().toMillis() + " ms"));
       return;
     }
-    if (stalledTicks > 1 || !inTouch) {
+    if (stalledTicks > 1 || !inTouch || ++idleTicks > TICKS_BETWEEN_RESENDS) {
       announce(!pending.isEmpty());
     }
     confirmAll();
@@ -347,7 +363,7 @@ final class EpochWriter implements LogWriter {
   }
 
   private void resend() {
-    Map<String, Vote> votes = Stamp.votes(group, acks.values());
+    Map<String, Ack> votes = Stamp.votes(group, acks.values());
     boolean due = stalledTicks % TICKS_BETWEEN_RESENDS == 2;
     for (Link link : links()) {
       if (due && link.bytes < MAX_BYTES_TO_OVERTAKE && !holdsFirst(votes.get(link.member.name()))) {

@@ -97,6 +97,25 @@ class LogTest {
   }
 
   @Test
+  void aWatermarkThatRepeatsItsPositionIsNotCommittedByEarlierAcks() {
+    Rig rig = Rig.of(3);
+    LogWriter old = rig.writer("a");
+    rig.write(old, 1, 1);
+    rig.run(10);
+    rig.world.network().partition(List.of("a", "s1"), List.of("s2", "s3", "b"));
+    rig.writer("b");
+    assertThat(rig.failure(old.append(Batch.watermark(batch(1, "x").end())))).isNotNull();
+  }
+
+  @Test
+  void anIdleWriterLearnsThatItIsFenced() {
+    Rig rig = Rig.of(3);
+    LogWriter old = rig.writer("a");
+    rig.writer("b");
+    assertThat(rig.await(old.ended()).code()).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
   void aRecordOnAMinorityIsNeverReadAndIsDisplaced() {
     Rig rig = Rig.of(3);
     LogWriter old = rig.writer("a");

@@ -96,8 +96,9 @@ class PlantedFaultTest {
             }));
   }
 
+  /** Every sixth seed is a fixed group of three, which is the quickest to run. */
   private static void caught(UnaryOperator<Host> plant) {
-    assertThat(LongStream.range(0, 60).anyMatch(seed -> breaksAnInvariant(seed, plant))).isTrue();
+    assertThat(LongStream.range(0, 100).anyMatch(n -> breaksAnInvariant(6 * n, plant))).isTrue();
   }
 
   /** A run that only fails to make progress does not count. */

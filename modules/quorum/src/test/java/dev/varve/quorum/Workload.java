@@ -108,7 +108,8 @@ final class Workload {
     for (int left = host.random().nextInt(3); left > 0; left--) {
       frames.add(Rig.frame(++t, ++micros, host.name() + "-" + serial++));
     }
-    return new Batch(frames, new Position(t, micros + host.random().nextInt(50), true));
+    return new Batch(
+        frames, new Position(t, micros + (oneIn(host, 3) ? 0 : host.random().nextInt(50)), true));
   }
 
   private void index(Host host, QuorumClient client) {
