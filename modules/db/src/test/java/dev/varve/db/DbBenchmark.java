@@ -52,7 +52,7 @@ public final class DbBenchmark {
     }
   }
 
-  /** Reads claims chosen uniformly, so most are not in the processor's cache. */
+  /** Reads claims chosen uniformly, so that few are in the processor's cache, and by a skew. */
   private void claims(int count, int parts) {
     TieredDb db = indexed(count, parts, DbConfig.defaults());
     Db now = db.latest();
@@ -72,6 +72,14 @@ public final class DbBenchmark {
         name + ", now",
         _ -> {
           SyntheticClaims.Claim claim = anyClaim();
+          read(db.latest(), claim, claim.latest()[1]);
+        });
+    time(
+        name + ", now, skewed",
+        _ -> {
+          // A log-uniform rank is Zipf's law with exponent 1.
+          SyntheticClaims.Claim claim =
+              load.claims.get((int) Math.pow(count, load.random.nextDouble()) - 1);
           read(db.latest(), claim, claim.latest()[1]);
         });
     time(
