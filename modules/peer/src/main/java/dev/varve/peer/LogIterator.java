@@ -67,7 +67,7 @@ final class LogIterator implements Iterator<Transaction> {
   /** The feed can be ahead of what storage knows to be committed, for a moment. */
   private void fetch() {
     long deadlineNs = host.nowNs() + Basis.DEFAULT_TIMEOUT.toNanos();
-    while (!fetched.addAll(host.await(stored.log(afterT, readBytes)).frames())) {
+    while (!fetched.addAll(read(deadlineNs))) {
       if (host.nowNs() - deadlineNs > 0) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE, "no storage node that answers has transaction " + (afterT + 1));
@@ -75,5 +75,17 @@ final class LogIterator implements Iterator<Transaction> {
       host.await(host.delay(RETRY));
     }
     readBytes = Math.min(MAX_READ_BYTES, readBytes * 4);
+  }
+
+  /** Storage that is restarting has nothing for now, until time is up. */
+  private List<Frame> read(long deadlineNs) {
+    try {
+      return host.await(stored.log(afterT, readBytes)).frames();
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.UNAVAILABLE || host.nowNs() - deadlineNs > 0) {
+        throw e;
+      }
+      return List.of();
+    }
   }
 }
