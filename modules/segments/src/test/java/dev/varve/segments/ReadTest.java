@@ -61,6 +61,21 @@ class ReadTest {
   }
 
   @Test
+  void aBacklogWaitsInTheClientAndIsFetchedOnce() {
+    SegmentWorld w = new SegmentWorld(9, 1);
+    SegmentId id = w.put(1, 0);
+    w.world.network().delay(Duration.ofMillis(40), Duration.ofMillis(40));
+    List<CompletableFuture<List<BlockRequest.Reply>>> reads =
+        IntStream.range(0, 2000)
+            .mapToObj(i -> w.client.read(List.of(range(id, 0, i)), SHORT))
+            .toList();
+    w.world.runFor(Duration.ofMillis(60));
+    assertThat(w.total("segment_read_requests")).isEqualTo(16);
+    reads.forEach(w.world::await);
+    assertThat(w.total("segment_read_requests")).isEqualTo(2000);
+  }
+
+  @Test
   void aNodesLimitsDoNotShowInAnswers() {
     SegmentWorld w = new SegmentWorld(3, 2, SegmentConfig.defaults().withReads(1000, 2, 100, 500));
     List<BlockRequest> requests = w.fill(300).stream().map(SegmentWorld::whole).toList();

@@ -16,8 +16,10 @@ import dev.varve.storage.segment.SegmentProtocol.Answers;
 import dev.varve.storage.segment.SegmentProtocol.Outcome;
 import dev.varve.storage.segment.SegmentProtocol.Range;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,11 +38,16 @@ import java.util.function.LongConsumer;
  *
  * <p>Every event (a read, a reply, a timer) is one {@link Step}, which changes state under this
  * object's lock. Checksums are checked before it, and sends and completions come after it.
+ *
+ * <p>Only a few messages are on their way to a keeper at once, and the rest wait in a {@link Lane}.
+ * Without that, a backlog of replies that outlasts the call timeout is all thrown away and asked
+ * for again, and a peer that falls behind once never recovers.
  */
 final class Fetcher {
   private static final Duration SHUN_LACKING = Duration.ofSeconds(2);
   private static final Duration SHUN_OVERLOADED = Duration.ofMillis(100);
   private static final Duration MAX_BACKOFF = Duration.ofMillis(500);
+  private static final int MESSAGES_IN_FLIGHT = 16;
 
   private record Route(Keeper keeper, Priority priority, boolean confirm) {}
 
@@ -59,6 +66,7 @@ final class Fetcher {
   private final Hedging hedging;
   private final Spreading spreading = new Spreading();
   private final Map<Fetch.Key, Fetch> fetches = new HashMap<>();
+  private final Map<Route, Lane> lanes = new HashMap<>();
   private final LongAdder rangeCount;
   private final LongAdder joinedCount;
   private final LongAdder messageCount;
@@ -120,18 +128,12 @@ final class Fetcher {
 
   private void step(Consumer<Step> change) {
     Step step = new Step();
-    Duration hedgeDelay;
     synchronized (this) {
       change.accept(step);
-      hedgeDelay = hedging.delay();
+      step.outbox.forEach((route, asks) -> lanes.computeIfAbsent(route, Lane::new).add(asks, step));
     }
-    step.outbox.forEach((route, asks) -> {
-      for (int from = 0; from < asks.size(); from += SegmentProtocol.MAX_RANGES) {
-        int to = Math.min(asks.size(), from + SegmentProtocol.MAX_RANGES);
-        new Message(route, asks.subList(from, to))
-            .send(route.priority == Priority.SHORT ? hedgeDelay : config.maxHedgeDelay());
-      }
-    });
+    step.starting.forEach(Message::startClock);
+    step.departing.forEach(Message::send);
     step.passedOver.forEach(roster::probe);
     step.afterwards.forEach(Runnable::run);
   }
@@ -140,6 +142,8 @@ final class Fetcher {
   private final class Step {
     final long now = host.nowNs();
     final Map<Route, List<Ask>> outbox = new LinkedHashMap<>();
+    final List<Message> starting = new ArrayList<>();
+    final List<Message> departing = new ArrayList<>();
     final Set<Keeper> passedOver = new LinkedHashSet<>();
     final List<Runnable> afterwards = new ArrayList<>();
     private final List<Fetch> paused = new ArrayList<>();
@@ -218,33 +222,85 @@ final class Fetcher {
     }
   }
 
-  /** One call to one keeper. */
-  private final class Message {
+  /** The messages on one route: those in flight, and those waiting for their turn. */
+  private final class Lane {
     private final Route route;
-    private final List<Ask> asks;
-    private final Roster.Health health;
-    private final long sentNs = host.nowNs();
-    private boolean over;
+    private final Deque<Message> waiting = new ArrayDeque<>();
+    private int inFlight;
 
-    Message(Route route, List<Ask> asks) {
+    Lane(Route route) {
       this.route = route;
-      this.asks = asks;
-      this.health = roster.health(route.keeper);
     }
 
-    void send(Duration hedgeDelay) {
+    void add(List<Ask> asks, Step step) {
+      for (int from = 0; from < asks.size(); from += SegmentProtocol.MAX_RANGES) {
+        int to = Math.min(asks.size(), from + SegmentProtocol.MAX_RANGES);
+        waiting.add(new Message(this, asks.subList(from, to)));
+        step.starting.add(waiting.getLast());
+      }
+      advance(step);
+    }
+
+    void landed(Step step) {
+      inFlight--;
+      advance(step);
+    }
+
+    /** Leaves out whatever another keeper has answered meanwhile. */
+    private void advance(Step step) {
+      while (inFlight < MESSAGES_IN_FLIGHT && !waiting.isEmpty()) {
+        Message next = waiting.remove();
+        next.asks = next.asks.stream().filter(Ask::current).toList();
+        next.over = next.asks.isEmpty();
+        if (!next.over) {
+          inFlight++;
+          next.departed = true;
+          step.departing.add(next);
+        }
+      }
+    }
+  }
+
+  /** One call to one keeper. */
+  private final class Message {
+    private final Lane lane;
+    private final Route route;
+    private final Roster.Health health;
+    private final Duration hedgeDelay;
+    private List<Ask> asks;
+    private volatile long sentNs = host.nowNs();
+    private volatile Timer hedge = () -> {};
+    private boolean departed;
+    private boolean over;
+
+    Message(Lane lane, List<Ask> asks) {
+      this.lane = lane;
+      this.route = lane.route;
+      this.asks = asks;
+      this.health = roster.health(route.keeper);
+      this.hedgeDelay = route.priority == Priority.SHORT ? hedging.delay() : config.maxHedgeDelay();
+    }
+
+    /** Runs from before the message departs, so that none is stuck behind a silent keeper. */
+    void startClock() {
+      hedge = host.schedule(hedgeDelay, () -> step(step -> late(step, false)));
+    }
+
+    void send() {
       messageCount.increment();
+      sentNs = host.nowNs();
       List<Range> ranges = asks.stream().map(Ask::range).toList();
       var read =
           new SegmentProtocol.Read(
               roster.keepers().version(), route.priority, route.confirm, ranges);
-      Timer hedge = host.schedule(hedgeDelay, () -> step(step -> late(step, false)));
       roster
           .call(route.keeper, SegmentProtocol.READ, read, config.callTimeout())
           .thenApply(this::check)
           .whenComplete((accept, failure) -> {
             hedge.cancel();
-            step(failure == null ? accept : step -> failed(step, VarveException.from(failure)));
+            Consumer<Step> outcome =
+                failure == null ? accept : step -> failed(step, VarveException.from(failure));
+            step(outcome.andThen(lane::landed));
           });
     }
 
@@ -253,7 +309,11 @@ final class Fetcher {
       if (over) {
         return;
       }
-      if (!overdue && !health.silent() && !hedging.trySpend()) {
+      if (overdue && !departed) {
+        health.late(step.now - config.maxHedgeDelay().toNanos());
+      }
+      // Waiting behind messages that are being answered says nothing against the keeper.
+      if (!health.silent() && (!departed || (!overdue && !hedging.trySpend()))) {
         step.afterwards.add(
             () -> host.schedule(config.maxHedgeDelay(), () -> step(next -> late(next, true))));
         return;
