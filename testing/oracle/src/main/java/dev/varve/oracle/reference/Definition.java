@@ -19,7 +19,8 @@ public record Definition(
     return !unique.isEmpty();
   }
 
-  boolean same(Object one, Object other) {
+  /** Compares two values, decimals by value. */
+  public boolean same(Object one, Object other) {
     return type.equals("bigdec")
         ? new BigDecimal((String) one).compareTo(new BigDecimal((String) other)) == 0
         : one.equals(other);

@@ -4,12 +4,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Datomic's pull, without its default limit. */
-record Pull(Snapshot db) {
+/** Datomic's pull, without its default limit. An attribute goes by any name that it has today. */
+record Pull(Snapshot db, Snapshot today) {
   private static final List<String> EVERYTHING = List.of("*");
 
   /** Pulls an entity, below others that were pulled whole and so are not expanded again. */
@@ -33,10 +34,19 @@ record Pull(Snapshot db) {
     return result;
   }
 
+  @Nullable Long lookup(String name, Object value) {
+    Definition attribute = attribute(name);
+    return attribute == null ? null : db.holders(attribute, value).findFirst().orElse(null);
+  }
+
+  private @Nullable Definition attribute(String name) {
+    return db.attribute(Objects.requireNonNull(today.attribute(name), name).first());
+  }
+
   private void select(
       Map<String, Object> result, long e, String name, @Nullable List<?> inner, Set<Long> path) {
     boolean reverse = name.contains("/_");
-    Definition attribute = db.attribute(name.replace("/_", "/"));
+    Definition attribute = attribute(name.replace("/_", "/"));
     result.remove(name);
     if (attribute == null) {
       return;

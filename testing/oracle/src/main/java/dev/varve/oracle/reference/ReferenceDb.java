@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Every state that the database has been in. Not thread-safe. */
 public final class ReferenceDb {
@@ -40,6 +41,17 @@ public final class ReferenceDb {
               Stream.concat(now().history().stream(), committed.datoms().stream()).toList()));
     }
     return outcome;
+  }
+
+  /** Pulls with wildcards, names, reverse names and maps. Lists are in no particular order. */
+  public @Nullable Map<String, Object> pull(long t, List<?> pattern, Object entity) {
+    Snapshot db = asOf(t);
+    Pull pull = new Pull(db, now());
+    Long e =
+        entity instanceof List<?> lookup
+            ? pull.lookup((String) lookup.get(0), lookup.get(1))
+            : db.resolve(entity);
+    return e == null || db.about(e).isEmpty() ? null : pull.entity(pattern, e, Set.of());
   }
 
   /**

@@ -103,12 +103,6 @@ public final class Snapshot {
     };
   }
 
-  /** Pulls with wildcards, names, reverse names and maps. Lists are in no particular order. */
-  public @Nullable Map<String, Object> pull(List<?> pattern, Object entity) {
-    Long e = resolve(entity);
-    return e == null || about(e).isEmpty() ? null : new Pull(this).entity(pattern, e, Set.of());
-  }
-
   /** Returns an entity and its components at any depth. */
   public Set<Long> tree(long e) {
     return reach(e, facts, datom -> definition(datom).component());

@@ -33,7 +33,7 @@ class StoriesTest {
     for (long tick = 0; tick < LOAD.scale().pastTicks(); tick++) {
       Write write = LOAD.schedule().at(tick);
       long t = LOAD.past().tOf(tick);
-      assertThat(withoutIds(DB.asOf(t).pull(ClaimsSchema.WHOLE_CLAIM, write.claim().lookupRef())))
+      assertThat(withoutIds(DB.pull(t, ClaimsSchema.WHOLE_CLAIM, write.claim().lookupRef())))
           .isEqualTo(withoutIds(JsonShape.of(LOAD.stories().view(write.claim(), write.version()))));
       assertThat(
               DB.now().history().stream()
@@ -54,7 +54,7 @@ class StoriesTest {
           db.facts().stream()
               .filter(fact -> fact.a().equals(ClaimsSchema.NUMBER))
               .sorted(Comparator.comparing(fact -> (String) fact.v()))
-              .map(fact -> db.pull(List.of("*"), fact.e()))
+              .map(fact -> DB.pull(db.t(), List.of("*"), fact.e()))
               .toList();
       Reports.Versions versions = LOAD.reports().after(ticks);
       assertThat(LOAD.reports().worklist(0, versions))

@@ -63,7 +63,7 @@ class ReferenceDbTest {
                 List.of(
                     new Datom(1, "c/paid", "1.0", 3, false),
                     new Datom(1, "c/paid", "2", 3, true))));
-    assertThat(db.asOf(2).pull(List.of("*"), CLAIM))
+    assertThat(db.pull(2, List.of("*"), CLAIM))
         .isEqualTo(
             Map.of(
                 "db/id",
@@ -74,8 +74,8 @@ class ReferenceDbTest {
                 "1.0",
                 "c/notes",
                 List.of(Map.of("db/id", 2L, "n/body", "Hail"))));
-    assertThat(db.asOf(1).pull(List.of("*"), CLAIM)).isNull();
-    assertThat(db.now().pull(List.of(Map.of("c/_notes", List.of("c/paid"))), 2L))
+    assertThat(db.pull(1, List.of("*"), CLAIM)).isNull();
+    assertThat(db.pull(3, List.of(Map.of("c/_notes", List.of("c/paid"))), 2L))
         .isEqualTo(Map.of("c/_notes", Map.of("c/paid", "2")));
   }
 
@@ -88,7 +88,7 @@ class ReferenceDbTest {
   @Test
   void retractingAnEntityTakesItsComponents() {
     db.transact(List.of(List.of("db/retractEntity", CLAIM)));
-    assertThat(db.now().pull(List.of("*"), 2L)).isNull();
+    assertThat(db.pull(3, List.of("*"), 2L)).isNull();
     assertThat(db.history(3, 1, true)).hasSize(8);
     assertThat(db.diff(1, 2, 3)).hasSize(4).noneMatch(Datom::added);
     assertThat(db.diff(1, 1, 3)).isEmpty();
