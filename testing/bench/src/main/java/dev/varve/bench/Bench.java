@@ -1,0 +1,124 @@
+package dev.varve.bench;
+
+import dev.varve.api.Connection;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code bench} command. */
+@Command(
+    name = "bench",
+    description =
+        "Runs the standard load. `run` does everything on one machine; the others are its parts.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    subcommands = LocalRun.class)
+public final class Bench {
+  /** The folder that the parts of a run share. */
+  static final class Out {
+    @Option(names = "--out", description = "The folder of the plan and the results.")
+    Path path = Path.of("results");
+
+    RunFolder folder() {
+      return new RunFolder(path);
+    }
+  }
+
+  private Bench() {}
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Bench()).execute(arguments));
+  }
+
+  @Command(
+      description =
+          "Import the ten years into a database created with --importing, or go on doing so.")
+  void preload(@Mixin Access access, @Mixin StoreSize size) throws InterruptedException {
+    try (Connection connection = access.connect()) {
+      Preload.run(connection, size.scale());
+    }
+  }
+
+  @Command(description = "Write plan.json, which every driver needs a copy of.")
+  void plan(
+      @Mixin Access access,
+      @Mixin StoreSize size,
+      @Mixin Pace pace,
+      @Mixin Out out,
+      @Option(
+              names = "--drivers",
+              required = true,
+              split = ",",
+              paramLabel = "HOST:PORT",
+              description = "Where each driver will listen, in the order of --index.")
+          List<String> drivers,
+      @Option(
+              names = "--start-in",
+              defaultValue = "60",
+              paramLabel = "SECONDS",
+              description = "Time to start the drivers in.")
+          int startIn)
+      throws IOException {
+    try (Connection connection = access.connect()) {
+      out.folder()
+          .save(Plan.next(connection, size.scale(), pace, drivers, Duration.ofSeconds(startIn), 0));
+    }
+  }
+
+  @Command(description = "Be one driver of the plan.")
+  void drive(
+      @Mixin Access access,
+      @Mixin Out out,
+      @Option(
+              names = "--index",
+              required = true,
+              paramLabel = "N",
+              description = "Which driver, from 0.")
+          int index,
+      @Option(
+              names = "--url",
+              paramLabel = "URL",
+              description = "Call this peer over HTTP, and embed none.")
+          @Nullable URI url,
+      @Option(
+              names = "--token",
+              defaultValue = "token",
+              paramLabel = "FILE",
+              description = "Holds the token for --url.")
+          Path token)
+      throws IOException, InterruptedException, ExecutionException {
+    Plan plan = out.folder().plan();
+    try (Target target =
+        url == null
+            ? new EmbeddedTarget(access.connect())
+            : new HttpTarget(url, Files.readString(token).strip())) {
+      Driver.run(plan, index, target, out.path);
+    }
+  }
+
+  @Command(
+      description =
+          "Hold the drivers' evidence against the log, and ready the store for another run.")
+  void audit(@Mixin Access access, @Mixin Out out) throws IOException {
+    try (Connection connection = access.connect()) {
+      System.out.println(out.folder().audit(connection));
+    }
+  }
+
+  @Command(description = "Merge the drivers' tallies into report.json and a table.")
+  int report(@Mixin Out out) throws IOException {
+    Report report = out.folder().report();
+    System.out.println(report.table());
+    return report.wrongAnswers() == 0 ? 0 : 1;
+  }
+}

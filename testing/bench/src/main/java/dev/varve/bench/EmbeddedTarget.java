@@ -1,0 +1,51 @@
+package dev.varve.bench;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.api.HistoryRequest;
+import dev.varve.api.PeerStatus;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.oracle.load.Claim;
+import dev.varve.oracle.load.ClaimsSchema;
+import dev.varve.oracle.load.Tx;
+import java.util.Optional;
+
+/** A peer in the driver's own process. */
+record EmbeddedTarget(Connection connection) implements Target {
+  static TxRequest request(Tx tx) {
+    return new TxRequest(tx.data(), tx.key(), tx.user(), null);
+  }
+
+  @Override
+  public TxResult transact(Tx tx) {
+    return connection.transact(request(tx));
+  }
+
+  @Override
+  public Pulled pull(Claim claim, Basis basis) {
+    Database db = connection.db(basis);
+    return new Pulled(db.t(), db.pull(ClaimsSchema.WHOLE_CLAIM, claim.lookupRef()));
+  }
+
+  @Override
+  public HistoryRequest.Page history(Claim claim, Basis basis) {
+    return connection.db(basis).history(HistoryRequest.of(claim.lookupRef()).withComponents());
+  }
+
+  @Override
+  public long knownT() {
+    return connection.status().position().t();
+  }
+
+  @Override
+  public Optional<PeerStatus> status() {
+    return Optional.of(connection.status());
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}

@@ -1,0 +1,56 @@
+package dev.varve.bench;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster on this machine, run by the {@code varve} command as a user would. */
+record LocalCluster(Path command, Path dir) implements AutoCloseable {
+  /** Runs the command, and returns what it printed. */
+  String varve(String verb, String... flags) throws IOException {
+    List<String> words =
+        new ArrayList<>(List.of(command.toString(), verb, "--dir", dir.toString()));
+    words.addAll(List.of(flags));
+    Process process = new ProcessBuilder(words).redirectError(Redirect.INHERIT).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(String.join(" ", words) + " failed\n" + output);
+    }
+    return output;
+  }
+
+  List<JsonNode> nodes() throws IOException {
+    return List.copyOf(Json.MAPPER.readTree(varve("status", "--json")).required("nodes").values());
+  }
+
+  List<String> peerUrls() throws IOException {
+    return nodes().stream()
+        .filter(node -> node.required("role").asString().equals("peer"))
+        .map(node -> node.required("url").asString())
+        .toList();
+  }
+
+  /** Returns every node's process, by name. Each must be running. */
+  Map<String, ProcessHandle> processes() throws IOException {
+    Map<String, ProcessHandle> processes = new LinkedHashMap<>();
+    for (JsonNode node : nodes()) {
+      String name = node.required("name").asString();
+      processes.put(
+          name,
+          ProcessHandle.of(node.required("pid").asLong(-1))
+              .orElseThrow(() -> new IOException(name + " is not running")));
+    }
+    return processes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    varve("down");
+  }
+}

@@ -1,0 +1,176 @@
+package dev.varve.bench;
+
+import dev.varve.api.Connection;
+import dev.varve.peer.Varve;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Every part of a run, on one machine. */
+@Command(
+    name = "run",
+    description = "Start a cluster here, preload it, drive it, audit it and report.")
+final class LocalRun implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalRun.class);
+
+  private static final Path BIN = Path.of(System.getProperty("varve.bin", "bin"));
+
+  @Mixin StoreSize size = new StoreSize();
+  @Mixin Pace pace = new Pace();
+
+  @Option(
+      names = "--dir",
+      description = "Holds the cluster and the results. A store found there is used again.")
+  Path dir = Path.of("scratch", "bench");
+
+  @Option(names = "--peers", description = "Driver processes, each with a peer.")
+  int peers = 8;
+
+  @Option(names = "--http", description = "Give each driver a peer process, and call it over HTTP.")
+  boolean http;
+
+  @Option(
+      names = "--kill",
+      description = "End with kill -9 of every node while writes are in flight.")
+  boolean kill;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    RunFolder folder = new RunFolder(dir.resolve("results"));
+    try (LocalCluster cluster = new LocalCluster(BIN.resolve("varve"), dir.resolve("cluster"))) {
+      prepare(cluster, folder);
+      Map<String, ProcessHandle> nodes = cluster.processes();
+      drive(cluster, folder, nodes);
+      Report report = folder.report();
+      try {
+        if (kill) {
+          cluster.varve("up");
+        }
+        try (Connection connection = Varve.connect(cluster.dir())) {
+          System.out.println(folder.audit(connection));
+        }
+      } finally {
+        System.out.println(report.table());
+      }
+      return report.wrongAnswers() == 0 ? 0 : 1;
+    }
+  }
+
+  private void prepare(LocalCluster cluster, RunFolder folder)
+      throws IOException, InterruptedException {
+    if (Files.exists(cluster.dir().resolve("cluster.json"))) {
+      cluster.varve("up");
+    } else {
+      String httpPeers = String.valueOf(http ? peers : 1);
+      cluster.varve(
+          "up",
+          "--importing",
+          "--port",
+          "0",
+          "--storage",
+          "3",
+          "--transactors",
+          "2",
+          "--peers",
+          httpPeers);
+    }
+    try (Connection connection = Varve.connect(cluster.dir())) {
+      long startNs = System.nanoTime();
+      Preload.run(connection, size.scale());
+      LOG.info("preloaded in {} s", (System.nanoTime() - startNs) / Plan.SECOND_NS);
+      if (!connection.status().position().live()) {
+        cluster.varve("import", "--finish");
+      }
+      Duration startIn =
+          Duration.ofSeconds(6 + 4L * peers / Runtime.getRuntime().availableProcessors());
+      folder.save(
+          Plan.next(connection, size.scale(), pace, freeAddresses(), startIn, kill ? 2 : 0));
+    }
+  }
+
+  private void drive(LocalCluster cluster, RunFolder folder, Map<String, ProcessHandle> nodes)
+      throws IOException, InterruptedException {
+    Plan plan = folder.plan();
+    RunClock clock = new RunClock(plan);
+    List<String> urls = http ? cluster.peerUrls() : List.of();
+    List<Process> drivers = new ArrayList<>();
+    try {
+      for (int index = 0; index < peers; index++) {
+        drivers.add(startDriver(cluster.dir(), folder, index, urls));
+      }
+      LOG.info("driving for {} s", plan.endNs() / Plan.SECOND_NS);
+      clock.sleepUntil(plan.warmupSeconds() * Plan.SECOND_NS);
+      Map<String, Long> before = cpuMillis(nodes);
+      clock.sleepUntil(plan.endNs());
+      Map<String, Double> cores = new LinkedHashMap<>();
+      cpuMillis(nodes)
+          .forEach((name, ms) ->
+              cores.put(
+                  name,
+                  Math.rint((ms - before.getOrDefault(name, 0L)) / 10.0 / plan.seconds()) / 100));
+      if (kill) {
+        clock.sleepUntil(plan.endNs() + Plan.SECOND_NS);
+        nodes.values().forEach(ProcessHandle::destroyForcibly);
+        nodes.values().forEach(node -> node.onExit().join());
+        System.out.println("Killed with writes in flight: " + nodes.keySet());
+      }
+      System.out.println("Cores used by nodes: " + cores);
+      for (Process driver : drivers) {
+        if (driver.waitFor() != 0) {
+          throw new IOException(
+              "driver " + drivers.indexOf(driver) + " ended with " + driver.exitValue());
+        }
+      }
+    } finally {
+      drivers.forEach(Process::destroyForcibly);
+    }
+  }
+
+  private static Process startDriver(Path cluster, RunFolder folder, int index, List<String> urls)
+      throws IOException {
+    List<String> words = new ArrayList<>(List.of(BIN.resolve("bench").toString(), "drive"));
+    words.addAll(List.of("--out=" + folder.path(), "--index=" + index));
+    if (urls.isEmpty()) {
+      words.addAll(
+          List.of(
+              "--cluster=" + cluster.resolve("cluster.json"),
+              "--credentials=" + cluster.resolve("credentials/peer.pem")));
+    } else {
+      words.addAll(
+          List.of("--url=" + urls.get(index % urls.size()), "--token=" + cluster.resolve("token")));
+    }
+    return new ProcessBuilder(words).inheritIO().start();
+  }
+
+  private static Map<String, Long> cpuMillis(Map<String, ProcessHandle> nodes) {
+    Map<String, Long> millis = new LinkedHashMap<>();
+    nodes.forEach((name, node) ->
+        node.info().totalCpuDuration().ifPresent(cpu -> millis.put(name, cpu.toMillis())));
+    return millis;
+  }
+
+  private List<String> freeAddresses() throws IOException {
+    Set<String> addresses = new LinkedHashSet<>();
+    while (addresses.size() < peers) {
+      try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        addresses.add(probe.getInetAddress().getHostAddress() + ":" + probe.getLocalPort());
+      }
+    }
+    return List.copyOf(addresses);
+  }
+}

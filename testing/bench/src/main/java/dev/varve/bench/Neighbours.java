@@ -1,0 +1,194 @@
+package dev.varve.bench;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.oracle.Dice;
+import dev.varve.oracle.load.Claim;
+import dev.varve.oracle.load.Write;
+import dev.varve.runtime.Address;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has other drivers read what this one just wrote. Clocks on two machines cannot be compared, so
+ * the wait runs from the acknowledgment until the neighbour's word comes back: a whole round trip
+ * more than the read.
+ *
+ * <p>A request is an id, a rank, a generation, a version and t. A reply is the id and whether there
+ * was an answer.
+ */
+final class Neighbours implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Neighbours.class);
+  private static final int MOST_NEIGHBOURS = 4;
+  private static final long PATIENCE_NS = 30 * Plan.SECOND_NS;
+  private static final Measure[] MEASURES = {Measure.CLAIM, Measure.OWN_WRITE};
+
+  private final Seat seat;
+  private final Reads reads;
+  private final ServerSocket server;
+  private final List<Socket> links = new ArrayList<>();
+  private final AtomicInteger clients = new AtomicInteger();
+  private final AtomicLong ids = new AtomicLong();
+  private final Map<Long, Long> askedNs = new ConcurrentHashMap<>();
+
+  private interface Conversation {
+    void hear(DataInputStream in) throws IOException;
+  }
+
+  /** Listens, and waits until this driver's neighbours do. */
+  Neighbours(Seat seat, Reads reads) throws IOException {
+    this.seat = seat;
+    this.reads = reads;
+    server = new ServerSocket();
+    server.bind(address(seat.index()));
+    Thread.ofPlatform().daemon().start(this::accept);
+    int others = Math.clamp(seat.plan().drivers().size() - 1L, 1, MOST_NEIGHBOURS);
+    for (int i = 1; i <= others; i++) {
+      Socket link = connect(address(seat.index() + i));
+      links.add(link);
+      listen(link, in -> answered(in.readLong(), in.readBoolean()));
+    }
+  }
+
+  void ask(int times, Write write, long t, Dice dice) {
+    long nowNs = seat.clock().nowNs();
+    int first = dice.index(links.size());
+    for (int i = 0; i < times; i++) {
+      long id = ids.incrementAndGet();
+      askedNs.put(id, nowNs);
+      ByteBuffer request = ByteBuffer.allocate(28).putLong(id);
+      request
+          .putInt(write.claim().rank())
+          .putInt(write.claim().generation())
+          .putInt(write.version())
+          .putLong(t);
+      if (!send(links.get((first + i) % links.size()), request)) {
+        answered(id, false);
+      }
+    }
+  }
+
+  /** Waits for the answers to this driver's questions, and then for its neighbours to hang up. */
+  @Override
+  public void close() throws IOException {
+    await(askedNs::isEmpty);
+    List.copyOf(askedNs.keySet()).forEach(id -> answered(id, false));
+    for (Socket link : links) {
+      link.close();
+    }
+    await(() -> clients.get() == 0);
+    server.close();
+  }
+
+  private void await(BooleanSupplier done) {
+    long limitNs = seat.clock().nowNs() + PATIENCE_NS;
+    while (!done.getAsBoolean() && seat.clock().nowNs() < limitNs) {
+      pause();
+    }
+  }
+
+  private void pause() {
+    seat.clock().sleepUntil(seat.clock().nowNs() + Plan.SECOND_NS / 20);
+  }
+
+  private void answered(long id, boolean ok) {
+    Long sinceNs = askedNs.remove(id);
+    if (sinceNs != null && ok) {
+      seat.tally().waited(sinceNs, seat.clock().nowNs(), MEASURES);
+    } else if (sinceNs != null) {
+      seat.tally()
+          .failed(
+              sinceNs,
+              new VarveException(ErrorCode.UNAVAILABLE, "a neighbour had no answer"),
+              MEASURES);
+    }
+  }
+
+  private void accept() {
+    try {
+      while (true) {
+        Socket client = server.accept();
+        clients.incrementAndGet();
+        listen(
+                client,
+                in -> {
+                  long id = in.readLong();
+                  Write write = new Write(new Claim(in.readInt(), in.readInt()), in.readInt());
+                  reads.ownWrite(
+                      write,
+                      in.readLong(),
+                      ok ->
+                          send(
+                              client, ByteBuffer.allocate(9).putLong(id).put((byte) (ok ? 1 : 0))));
+                })
+            .thenRun(clients::decrementAndGet);
+      }
+    } catch (IOException e) {
+      LOG.debug("stopped listening", e);
+    }
+  }
+
+  private static CompletableFuture<Void> listen(Socket socket, Conversation conversation)
+      throws IOException {
+    socket.setTcpNoDelay(true);
+    DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    return CompletableFuture.runAsync(
+        () -> {
+          try (socket) {
+            while (true) {
+              conversation.hear(in);
+            }
+          } catch (IOException e) {
+            LOG.debug("{} hung up", socket, e);
+          }
+        },
+        Thread.ofPlatform().daemon()::start);
+  }
+
+  private static boolean send(Socket socket, ByteBuffer message) {
+    try {
+      synchronized (socket) {
+        socket.getOutputStream().write(message.array(), message.arrayOffset(), message.position());
+      }
+      return true;
+    } catch (IOException e) {
+      LOG.debug("could not reach {}", socket, e);
+      return false;
+    }
+  }
+
+  private Socket connect(InetSocketAddress address) throws IOException {
+    while (true) {
+      try {
+        return new Socket(address.getAddress(), address.getPort());
+      } catch (IOException e) {
+        if (seat.clock().nowNs() > PATIENCE_NS) {
+          throw new IOException("no driver is listening at " + address, e);
+        }
+        pause();
+      }
+    }
+  }
+
+  private InetSocketAddress address(int driver) throws IOException {
+    List<String> drivers = seat.plan().drivers();
+    Address address = Address.parse(drivers.get(driver % drivers.size()));
+    return new InetSocketAddress(InetAddress.getByName(address.host()), address.port());
+  }
+}

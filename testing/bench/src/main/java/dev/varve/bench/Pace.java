@@ -1,0 +1,21 @@
+package dev.varve.bench;
+
+import picocli.CommandLine.Option;
+
+/** The flags that say how hard and how long to drive. */
+final class Pace {
+  @Option(names = "--writes", description = "Transactions a second, over all peers.")
+  double writesPerSecond = 3000;
+
+  @Option(names = "--reads", description = "Reads a second, over all peers.")
+  double readsPerSecond = 1280;
+
+  @Option(names = "--warmup", description = "Seconds of load that are checked but not timed.")
+  int warmupSeconds = 45;
+
+  @Option(names = "--seconds", description = "Seconds of timed load.")
+  int seconds = 60;
+
+  @Option(names = "--route-by-claim", description = "Send all reads of a claim to one peer.")
+  boolean routeByClaim;
+}

@@ -1,0 +1,150 @@
+package dev.varve.bench;
+
+import dev.varve.api.Basis;
+import dev.varve.api.HistoryRequest;
+import dev.varve.model.VarveException;
+import dev.varve.oracle.Dice;
+import dev.varve.oracle.load.Claim;
+import dev.varve.oracle.load.Past;
+import dev.varve.oracle.load.Write;
+import java.util.BitSet;
+import java.util.function.Consumer;
+
+/** One driver's reads: a Poisson stream of its own, and own-write reads for its neighbours. */
+final class Reads {
+  static final double OWN_WRITE_SHARE = 0.10;
+  private static final double HISTORY_SHARE = 0.05;
+  private static final double PAST_SHARE = 0.40;
+
+  /** Commits are not quite in tick order, so readers choose among ticks at least this old. */
+  private static final double REORDERING_SECONDS = 0.05;
+
+  /** Two claims that share a bit make the second count as read before. */
+  private static final int SEEN_BITS = 1 << 24;
+
+  private final Seat seat;
+  private final Plan plan;
+  private final Checker checker;
+  private final Calls calls = new Calls();
+  private final BitSet seen = new BitSet(SEEN_BITS);
+
+  Reads(Seat seat) {
+    this.seat = seat;
+    plan = seat.plan();
+    checker = new Checker(seat.load(), seat.evidence()::add);
+  }
+
+  void run() {
+    Dice dice = new Dice(plan.scale().seed(), plan.startMicros(), seat.index());
+    // To route by claim, each driver draws the whole load and keeps what is its own.
+    int sharers = plan.routeByClaim() ? 1 : plan.drivers().size();
+    double gapNs = Plan.SECOND_NS * sharers / (plan.readsPerSecond() * (1 - OWN_WRITE_SHARE));
+    for (double at = gapNs * dice.exponential();
+        at < (double) plan.endNs();
+        at += gapNs * dice.exponential()) {
+      long ticks = ticks();
+      Claim claim = seat.load().readers().claim(dice, ticks);
+      if (!plan.routeByClaim() || plan.ownerOf(claim.rank()) == seat.index()) {
+        send((long) at, claim, ticks, dice);
+      }
+    }
+  }
+
+  /** Waits for the reads in flight. */
+  void drain() throws InterruptedException {
+    calls.drain();
+  }
+
+  /**
+   * Reads a claim that another peer has just written.
+   *
+   * @param done told whether there was an answer, before that is checked
+   */
+  void ownWrite(Write write, long t, Consumer<Boolean> done) {
+    calls.startEventually(() -> {
+      Basis basis = Basis.NEWEST.atLeast(t);
+      markSeen(write.claim());
+      Target.Pulled answer = null;
+      try {
+        answer = seat.target().pull(write.claim(), basis);
+        done.accept(true);
+        if (checker.checkClaim(write.claim(), basis, answer) < write.version()) {
+          throw new WrongAnswer("%s is missing at t = %d", write, answer.t());
+        }
+      } catch (RuntimeException e) {
+        seat.tally().failed(seat.clock().nowNs(), e);
+        if (answer == null) {
+          done.accept(false);
+        }
+      }
+    });
+  }
+
+  /** Returns how many ticks this peer can be expected to hold. */
+  private long ticks() {
+    long reordered = Writes.TICKS_PER_BLOCK + (long) (plan.writesPerSecond() * REORDERING_SECONDS);
+    return Math.max(
+        plan.firstTick(), seat.load().past().ticksAt(seat.target().knownT()) - reordered);
+  }
+
+  private void send(long intendedNs, Claim claim, long ticks, Dice dice) {
+    boolean history = dice.fraction() * (1 - OWN_WRITE_SHARE) < HISTORY_SHARE;
+    Measure moment =
+        dice.fraction() * (1 - OWN_WRITE_SHARE) >= PAST_SHARE
+            ? Measure.NEWEST
+            : dice.percent(50) ? Measure.BY_DATE : Measure.BY_NUMBER;
+    Basis basis =
+        moment == Measure.NEWEST
+            ? Basis.NEWEST
+            : past(seat.load().readers().tickInLife(dice, claim, ticks), moment, dice);
+    Measure novelty = markSeen(claim) ? Measure.READ_BEFORE : Measure.FIRST_READ;
+    Measure[] measures =
+        history ? new Measure[] {Measure.HISTORY} : new Measure[] {Measure.CLAIM, moment, novelty};
+    seat.clock().sleepUntil(intendedNs);
+    try {
+      calls.start(() -> read(intendedNs, claim, basis, history, measures));
+    } catch (VarveException e) {
+      seat.tally().failed(intendedNs, e, measures);
+    }
+  }
+
+  private Basis past(long tick, Measure moment, Dice dice) {
+    Past past = seat.load().past();
+    if (moment == Measure.BY_NUMBER) {
+      return Basis.NEWEST.asOf(past.tOf(tick));
+    }
+    return Basis.NEWEST.asOf(
+        tick < plan.scale().pastTicks()
+            ? past.instant(past.tOf(tick)).plusMillis(dice.below(2))
+            : plan.dateOf(tick));
+  }
+
+  private void read(
+      long intendedNs, Claim claim, Basis basis, boolean history, Measure[] measures) {
+    try {
+      // The newest basis never goes back, so it must cover what the peer has shown already.
+      Basis owed = basis.equals(Basis.NEWEST) ? basis.atLeast(seat.target().knownT()) : basis;
+      long doneNs;
+      if (history) {
+        HistoryRequest.Page answer = seat.target().history(claim, basis);
+        doneNs = seat.clock().nowNs();
+        checker.checkHistory(claim, owed, answer);
+      } else {
+        Target.Pulled answer = seat.target().pull(claim, basis);
+        doneNs = seat.clock().nowNs();
+        checker.checkClaim(claim, owed, answer);
+      }
+      seat.tally().waited(intendedNs, doneNs, measures);
+    } catch (RuntimeException e) {
+      seat.tally().failed(intendedNs, e, measures);
+    }
+  }
+
+  /** Returns whether the claim had been read here already. */
+  private synchronized boolean markSeen(Claim claim) {
+    int bit = new Dice(claim.rank(), claim.generation()).index(SEEN_BITS);
+    boolean before = seen.get(bit);
+    seen.set(bit);
+    return before;
+  }
+}

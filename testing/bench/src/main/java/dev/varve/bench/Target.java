@@ -1,0 +1,33 @@
+package dev.varve.bench;
+
+import dev.varve.api.Basis;
+import dev.varve.api.HistoryRequest;
+import dev.varve.api.PeerStatus;
+import dev.varve.model.TxResult;
+import dev.varve.oracle.load.Claim;
+import dev.varve.oracle.load.Tx;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The peer that a driver uses. Calls block, and fail with a {@code VarveException}. */
+interface Target extends AutoCloseable {
+  /** A whole claim, or null if there is none at t. */
+  record Pulled(long t, @Nullable Map<?, ?> claim) {}
+
+  TxResult transact(Tx tx);
+
+  Pulled pull(Claim claim, Basis basis);
+
+  /** Lists every change to a claim and its components. */
+  HistoryRequest.Page history(Claim claim, Basis basis);
+
+  /** Returns a basis that the peer has reached, without asking another process. */
+  long knownT();
+
+  /** Returns the peer's progress if it runs in this process. */
+  Optional<PeerStatus> status();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,134 @@
+package dev.varve.bench;
+
+import dev.varve.bench.Evidence.Statement;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.oracle.Dice;
+import dev.varve.oracle.load.Claim;
+import dev.varve.oracle.load.Schedule;
+import dev.varve.oracle.load.Tx;
+import dev.varve.oracle.load.Write;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * One driver's transactions: the ticks of the ranks that it owns. A claim's writes go one after
+ * another, and the time spent behind the one before counts.
+ */
+final class Writes {
+  /** Ticks are sent at random moments within blocks of this many, so the rate never drifts. */
+  static final int TICKS_PER_BLOCK = 64;
+
+  private static final long PATIENCE_NS = 10 * Plan.SECOND_NS;
+  private static final long RETRY_NS = Plan.SECOND_NS / 20;
+
+  private final Seat seat;
+  private final Plan plan;
+  private final Neighbours neighbours;
+  private final Calls calls = new Calls();
+
+  /** Whether the last write sent to each claim was saved, while that is not known to be so. */
+  private final Map<Claim, CompletableFuture<Boolean>> unfinished = new ConcurrentHashMap<>();
+
+  Writes(Seat seat, Neighbours neighbours) {
+    this.seat = seat;
+    this.neighbours = neighbours;
+    plan = seat.plan();
+  }
+
+  void run() {
+    Schedule schedule = seat.load().schedule();
+    double blockNs = TICKS_PER_BLOCK * Plan.SECOND_NS / plan.writesPerSecond();
+    double[] moments = new double[TICKS_PER_BLOCK];
+    for (long block = 0; block * blockNs < (double) stopNs(); block++) {
+      Dice dice = new Dice(plan.scale().seed(), block);
+      Arrays.setAll(moments, _ -> dice.fraction());
+      Arrays.sort(moments);
+      for (int i = 0; i < TICKS_PER_BLOCK; i++) {
+        long tick = plan.firstTick() + block * TICKS_PER_BLOCK + i;
+        long intendedNs = (long) ((block + moments[i]) * blockNs);
+        if (intendedNs < stopNs() && plan.ownerOf(schedule.rankAt(tick)) == seat.index()) {
+          send(intendedNs, schedule.at(tick));
+        }
+      }
+    }
+  }
+
+  /** Waits for the writes in flight. */
+  void drain() throws InterruptedException {
+    calls.drain();
+  }
+
+  private long stopNs() {
+    return plan.endNs() + plan.tailSeconds() * Plan.SECOND_NS;
+  }
+
+  private void send(long intendedNs, Write write) {
+    Tx tx = seat.load().stories().transaction(write);
+    CompletableFuture<Boolean> saved = new CompletableFuture<>();
+    CompletableFuture<Boolean> before = unfinished.put(write.claim(), saved);
+    seat.clock().sleepUntil(intendedNs);
+    calls.startEventually(() -> {
+      if (before == null || before.join()) {
+        saved.complete(commit(intendedNs, write, tx));
+      } else {
+        giveUp(intendedNs, write);
+        saved.complete(false);
+      }
+      if (saved.join()) {
+        unfinished.remove(write.claim(), saved);
+      }
+    });
+  }
+
+  /** A refused write counts as failed, and is sent again so that the claim's story can go on. */
+  private boolean commit(long intendedNs, Write write, Tx tx) {
+    boolean refused = false;
+    while (seat.clock().nowNs() < stopNs() + PATIENCE_NS) {
+      try {
+        TxResult result = seat.target().transact(tx);
+        if (!refused) {
+          seat.tally().waited(intendedNs, seat.clock().nowNs(), Measure.COMMIT);
+        }
+        if (intendedNs < plan.endNs()) {
+          readElsewhere(write, result.t());
+        }
+        seat.evidence()
+            .add(
+                new Statement(
+                    true, write.claim(), write.version(), result.t(), result.instantMicros()));
+        return true;
+      } catch (RuntimeException e) {
+        if (!refused || !Tally.isPassing(e)) {
+          seat.tally().failed(intendedNs, e, Measure.COMMIT);
+        }
+        if (!Tally.isPassing(e)) {
+          return false;
+        }
+        refused = true;
+        seat.clock().sleepUntil(seat.clock().nowNs() + RETRY_NS);
+      }
+    }
+    if (!refused) {
+      giveUp(intendedNs, write);
+    }
+    return false;
+  }
+
+  private void giveUp(long intendedNs, Write write) {
+    seat.tally()
+        .failed(
+            intendedNs,
+            new VarveException(ErrorCode.TIMEOUT, write + " was never sent"),
+            Measure.COMMIT);
+  }
+
+  private void readElsewhere(Write write, long t) {
+    Dice dice = new Dice(t);
+    double each = Reads.OWN_WRITE_SHARE * plan.readsPerSecond() / plan.writesPerSecond();
+    neighbours.ask((int) (each + dice.fraction()), write, t, dice);
+  }
+}

@@ -1,0 +1,11 @@
+package dev.varve.bench;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The database broke a promise. */
+final class WrongAnswer extends RuntimeException {
+  WrongAnswer(String format, @Nullable Object... arguments) {
+    super(String.format(Locale.ROOT, format, arguments));
+  }
+}
