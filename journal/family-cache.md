@@ -48,8 +48,8 @@ An attribute's revisions are in order of time, and every eighth has a mark with 
 | A whole claim of six facts | 653,000 and 783,000 | 575,000 and 518,000 | 1.1 and 1.5 |
 | One value alone | 5.8 and 5.7 million | 2.1 and 1.7 million | 2.8 and 3.5 |
 
-The first marks held only an offset, so each step of the search touched the entries too, and one value took
-4.2 times as long. A history is a stack of layers, each four times the next, so a hot counter does not copy
+The first marks held only an offset, so each step of the search touched the entries too, and the ratio for
+one value was 4.2. A history is a stack of layers, each four times the next, so a hot counter does not copy
 its past for every transaction. Past 262,144 datoms a family is cached by entity. Past that again, a single
 value is one seek in each run, and is not cached here.
 
