@@ -29,6 +29,7 @@
     <module>testing/oracle</module>
     <module>testing/bench</module>
     <module>testing/sim</module>
+    <module>testing/faults</module>
     <module>testing/system</module>
   </modules>
 
@@ -153,6 +154,11 @@
       <dependency>
         <groupId>dev.varve</groupId>
         <artifactId>varve-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.varve</groupId>
+        <artifactId>varve-faults</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,66 @@
+package dev.varve.faults;
+
+import dev.varve.faults.check.Checker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code faults} command. Each part exits with 0 only if all was well. */
+@Command(
+    name = "faults",
+    description = "Hold a cluster of real processes to its promises while its nodes fail.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT)
+public final class Faults {
+  private Faults() {}
+
+  public static void main(String[] args) {
+    // Not exit, which would wait for the hook that lets a signal end the load.
+    Runtime.getRuntime()
+        .halt(
+            new CommandLine(new Faults()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+  }
+
+  @Command(description = "Drive a new cluster and record every call, until time is up or SIGTERM.")
+  int load(
+      @Option(names = "--dir", required = true, description = "The cluster's directory.") Path dir,
+      @Option(names = "--record", required = true, description = "The file to write.") Path record,
+      @Option(names = "--seconds", required = true) int seconds,
+      @Mixin Pace pace)
+      throws IOException, InterruptedException {
+    try (Workload workload = new Workload(dir, pace, record)) {
+      CompletableFuture<Boolean> signalled = new CompletableFuture<>();
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread(() -> {
+                signalled.complete(true);
+                new CompletableFuture<>().join();
+              }));
+      signalled.completeOnTimeout(false, seconds, TimeUnit.SECONDS).join();
+      List<String> failures = workload.finish();
+      System.out.println(failures.isEmpty() ? "Every peer works." : "FAILED: " + failures);
+      return failures.isEmpty() ? 0 : 1;
+    }
+  }
+
+  @Command(description = "Check a record against the cluster's log.")
+  int check(
+      @Option(names = "--dir", required = true, description = "The cluster's directory.") Path dir,
+      @Option(names = "--record", required = true, description = "The file to read.") Path record,
+      @Option(
+              names = "--writers-only",
+              description = "Only transactors were hurt, so no read at a known basis may fail.")
+          boolean writersOnly)
+      throws IOException {
+    Audit audit =
+        Audit.of(dir, record, writersOnly ? Checker.Faults.WRITERS_ONLY : Checker.Faults.ANY);
+    System.out.println(audit.report());
+    return audit.passed() ? 0 : 1;
+  }
+}

@@ -1,0 +1,215 @@
+package dev.varve.faults;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Connection;
+import dev.varve.faults.check.Outcome;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.oracle.Dice;
+import dev.varve.oracle.load.Claim;
+import dev.varve.oracle.load.Write;
+import dev.varve.peer.Varve;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.ClusterFile;
+import dev.varve.runtime.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives a new database at a steady pace, and records every call. While two seconds' worth of
+ * errands are unfinished no more start, and at most a second of lost time is made up afterwards.
+ */
+final class Workload implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
+  private static final long SECOND_NS = Duration.ofSeconds(1).toNanos();
+  private static final Duration RECOVERY = Duration.ofMinutes(2);
+  private static final int EMBEDDED_PEERS = 2;
+
+  private interface Errand {
+    void run() throws InterruptedException;
+  }
+
+  private final Subjects subjects;
+  private final List<Target> targets = new ArrayList<>();
+  private final CallFile file;
+  private final Recorder recorder;
+  private final Clients clients;
+  private final long seed;
+  private final ExecutorService errands = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<Thread> pacers = new ArrayList<>();
+
+  /** Whether each claim's last write was saved, while that is not known to be so. */
+  private final Map<Claim, CompletableFuture<Boolean>> unfinished = new ConcurrentHashMap<>();
+
+  private final AtomicInteger running = new AtomicInteger();
+  private volatile long ticks = 1;
+  private volatile boolean stopping;
+
+  /** Sets the database up, and starts the load. */
+  Workload(Path clusterDir, Pace pace, Path record) throws IOException {
+    seed = pace.seed;
+    subjects = Subjects.of(seed, pace.openClaims());
+    Connection first = Varve.connect(clusterDir);
+    Outcome.Saved setUp = setUp(first);
+    for (int i = 1; i <= EMBEDDED_PEERS; i++) {
+      targets.add(new EmbeddedTarget("embedded-" + i, i == 1 ? first : Varve.connect(clusterDir)));
+    }
+    for (Cluster.Node peer :
+        ClusterFile.read(clusterDir.resolve("cluster.json")).nodes(Role.PEER)) {
+      targets.add(new HttpTarget(peer, clusterDir));
+    }
+    file =
+        new CallFile(
+            record, new CallFile.Header(seed, pace.openClaims(), Instant.now().toEpochMilli()));
+    recorder = new Recorder(subjects, file::add, 0);
+    clients =
+        new Clients(
+            subjects,
+            recorder,
+            targets.subList(0, EMBEDDED_PEERS),
+            targets.subList(EMBEDDED_PEERS, targets.size()),
+            setUp);
+    targets.forEach(this::awaitWorking);
+    pace(pace.writes, this::nextWrite);
+    pace(pace.reads, n -> () -> clients.ask(ticks, new Dice(seed, 2, n)));
+    pace(pace.swaps, n -> () -> clients.swap(new Dice(seed, 3, n)));
+    pace(0.2, _ -> () -> LOG.info("writer: {}", first.status().writer()));
+    pace(0.2, _ -> recorder::logProgress);
+  }
+
+  /** Reads the clock that the calls are timed on. */
+  long nowNs() {
+    return recorder.nowNs();
+  }
+
+  /**
+   * Stops the load, once faults have stopped.
+   *
+   * @return what failed to recover
+   */
+  List<String> finish() throws InterruptedException {
+    stopping = true;
+    for (Thread pacer : pacers) {
+      pacer.interrupt();
+      pacer.join();
+    }
+    List<String> failures = new ArrayList<>();
+    if (!eventually(() -> running.get() == 0)) {
+      failures.add(running + " calls were still unfinished after " + RECOVERY.toSeconds() + " s");
+    }
+    clients.abandon();
+    targets.stream()
+        .filter(target -> !awaitWorking(target))
+        .forEach(target -> failures.add(target.name() + " does not take writes and sync reads"));
+    errands.shutdown();
+    if (!errands.awaitTermination(RECOVERY.toSeconds(), TimeUnit.SECONDS)) {
+      failures.add("some calls never returned");
+    }
+    recorder.logProgress();
+    return failures;
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopping = true;
+    clients.abandon();
+    pacers.forEach(Thread::interrupt);
+    targets.forEach(Target::close);
+    file.close();
+  }
+
+  private Outcome.Saved setUp(Connection connection) {
+    if (connection.db(Basis.NEWEST.synced().within(RECOVERY)).t() > 0) {
+      throw VarveException.invalid("the load needs a new database, and this one has transactions");
+    }
+    TxResult last = null;
+    for (TxRequest request : subjects.setup()) {
+      last = connection.transactAsync(request, null, RECOVERY).join();
+    }
+    return new Outcome.Saved(Objects.requireNonNull(last).t(), last.instantMicros());
+  }
+
+  private boolean awaitWorking(Target target) {
+    return eventually(() -> clients.works(target));
+  }
+
+  private Errand nextWrite(long tick) {
+    Write write = subjects.load().schedule().at(tick);
+    CompletableFuture<Boolean> saved = new CompletableFuture<>();
+    CompletableFuture<Boolean> before = unfinished.put(write.claim(), saved);
+    ticks = tick + 1;
+    return () -> {
+      saved.complete(
+          (before == null || before.join())
+              && clients.write(write, new Dice(seed, 1, tick), errands));
+      if (saved.join()) {
+        unfinished.remove(write.claim(), saved);
+      }
+    };
+  }
+
+  private void pace(double perSecond, LongFunction<Errand> source) {
+    if (perSecond > 0) {
+      pacers.add(Thread.ofPlatform().daemon().start(() -> repeat(perSecond, source)));
+    }
+  }
+
+  private void repeat(double perSecond, LongFunction<Errand> source) {
+    Semaphore room = new Semaphore(1 + (int) (2 * perSecond));
+    long dueNs = nowNs();
+    try {
+      for (long n = 0; !stopping; n++) {
+        room.acquire();
+        dueNs = Math.max(dueNs + (long) (SECOND_NS / perSecond), nowNs() - SECOND_NS);
+        LockSupport.parkNanos(dueNs - nowNs());
+        start(source.apply(n), room);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void start(Errand errand, Semaphore room) {
+    running.incrementAndGet();
+    errands.execute(() -> {
+      try {
+        errand.run();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } finally {
+        running.decrementAndGet();
+        room.release();
+      }
+    });
+  }
+
+  private boolean eventually(BooleanSupplier condition) {
+    long deadlineNs = nowNs() + RECOVERY.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (nowNs() > deadlineNs) {
+        return false;
+      }
+      LockSupport.parkNanos(SECOND_NS / 10);
+    }
+    return true;
+  }
+}

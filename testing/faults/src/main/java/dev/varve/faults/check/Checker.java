@@ -1,0 +1,231 @@
+package dev.varve.faults.check;
+
+import dev.varve.faults.check.Violation.Kind;
+import dev.varve.model.ErrorCode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds the promises that a record breaks. It needs about 500 bytes of heap for each call. */
+public final class Checker {
+  /** Of each kind, so many violations are described and the rest only counted. */
+  private static final int EXAMPLES = 10;
+
+  private static final Set<ErrorCode> REFUSALS =
+      EnumSet.of(ErrorCode.NOT_READY, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED);
+
+  /** Which faults a run had, which decides whether reads may fail. */
+  public enum Faults {
+    /** At most the transactors were hurt, so every read at a known basis must work. */
+    WRITERS_ONLY,
+    ANY
+  }
+
+  /** How often each promise was broken, with the first few cases of each. */
+  public record Verdict(Map<Kind, Long> counts, List<Violation> examples) {
+    public boolean holds() {
+      return counts.isEmpty();
+    }
+  }
+
+  private record Question(String subject, String view, long value) {}
+
+  private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
+  private final List<Violation> examples = new ArrayList<>();
+  private final Faults faults;
+  private final FinalLog log;
+
+  /** By time, the highest transaction that any answer had shown. */
+  private final Staircase shown = new Staircase();
+
+  private final Map<String, Staircase> readAtPeer = new HashMap<>();
+
+  /** By transaction, the latest time at which it or an earlier one was first sent. */
+  private final Staircase sent = new Staircase();
+
+  /** For each key, the first attempt that was not refused. */
+  private final Map<String, Call.Swap> firstAttempts = new HashMap<>();
+
+  private final Map<String, Call.Swap> refusals = new HashMap<>();
+  private final Map<Question, Call.Read> firstAnswers = new HashMap<>();
+
+  private Checker(List<Entry> entries, Faults faults) {
+    this.faults = faults;
+    this.log = new FinalLog(entries, this::report);
+  }
+
+  /**
+   * Checks a record against the log.
+   *
+   * @param calls every attempt that was made, in any order, with silence as an unknown outcome
+   * @param log every transaction from the first, read after the last call was answered
+   */
+  public static Verdict check(List<? extends Call> calls, List<Entry> log, Faults faults) {
+    Checker checker = new Checker(log, faults);
+    calls.stream().sorted(Comparator.comparingLong(Call::doneNs)).forEachOrdered(checker::index);
+    checker.log.entries().forEach(checker::checkOrigin);
+    for (Call call : calls) {
+      switch (call) {
+        case Call.Swap swap -> checker.checkSwap(swap);
+        case Call.Read read -> checker.checkRead(read);
+      }
+    }
+    return new Verdict(checker.counts, checker.examples);
+  }
+
+  private void index(Call call) {
+    shown.add(call.doneNs(), call.shownT());
+    switch (call) {
+      case Call.Read read -> readAt(read.peer()).add(read.doneNs(), read.shownT());
+      case Call.Swap swap ->
+          (isRefusal(swap.outcome()) ? refusals : firstAttempts)
+              .merge(swap.key(), swap, (a, b) -> a.sentNs() <= b.sentNs() ? a : b);
+    }
+  }
+
+  private void checkOrigin(Entry entry) {
+    Call.Swap first = firstAttempts.get(entry.key());
+    if (first == null) {
+      Call.Swap refused = refusals.get(entry.key());
+      if (refused != null) {
+        report(Kind.REFUSED_BUT_SAVED, refused, "is in the log as " + entry);
+      } else if (entry.subject() != null) {
+        report(Kind.ALTERED_WRITE, entry, "was never sent");
+      }
+      return;
+    }
+    if (!first.subject().equals(entry.subject())
+        || first.to() != entry.to()
+        || first.content() != entry.content()) {
+      report(Kind.ALTERED_WRITE, first, "is in the log as " + entry);
+    } else if (first.from() != entry.from()) {
+      report(Kind.SWAP_NOT_ATOMIC, first, "is in the log as " + entry);
+    }
+    // This also catches a refused attempt that was saved, where a retry hides it.
+    long floorT = shown.highestBefore(first.sentNs());
+    if (entry.t() <= floorT) {
+      report(Kind.WRITE_OUT_OF_ORDER, first, "got " + entry.t() + " after " + floorT + " was seen");
+    }
+    sent.add(entry.t(), first.sentNs());
+  }
+
+  private void checkSwap(Call.Swap swap) {
+    Entry entry = log.withKey(swap.key());
+    switch (swap.outcome()) {
+      case Outcome.Saved(long t, long instantMicros) -> {
+        if (entry == null || entry.t() != t || entry.instantMicros() != instantMicros) {
+          report(Kind.LOST_WRITE, swap, "but under its key the log has " + entry);
+        }
+      }
+      case Outcome.Conflict(long actual) -> {
+        long fromT = shown.highestBefore(swap.sentNs());
+        long toT = sent.firstAbove(swap.doneNs()) - 1;
+        // Numbers never come back, so a swap that has once conflicted can never commit.
+        if (entry != null && firstAttempts.containsKey(swap.key())) {
+          report(Kind.REFUSED_BUT_SAVED, swap, "is in the log as " + entry);
+        } else if (actual == swap.from() || !log.heldBetween(swap.subject(), actual, fromT, toT)) {
+          report(Kind.FALSE_CONFLICT, swap, "between " + fromT + " and " + toT);
+        }
+      }
+      case Outcome.Failed(ErrorCode code) -> {
+        if (!REFUSALS.contains(code) && code != ErrorCode.UNKNOWN_OUTCOME) {
+          report(Kind.UNEXPECTED_ERROR, swap, "");
+        }
+      }
+    }
+  }
+
+  private void checkRead(Call.Read read) {
+    switch (read.answer()) {
+      case Answer.Found found -> {
+        checkBasis(read, found.t());
+        checkResult(read, found);
+      }
+      case Answer.Failed(ErrorCode code) -> {
+        if (!REFUSALS.contains(code)
+            && code != ErrorCode.TIMEOUT
+            && code != ErrorCode.UNKNOWN_OUTCOME) {
+          report(Kind.UNEXPECTED_ERROR, read, "");
+        } else if (faults == Faults.WRITERS_ONLY && hasKnownBasis(read)) {
+          report(Kind.KNOWN_BASIS_FAILED, read, "");
+        }
+      }
+    }
+  }
+
+  private void checkBasis(Call.Read read, long t) {
+    switch (read.moment()) {
+      case Moment.Newest _ -> {}
+      case Moment.AfterOwnWrite(long own) ->
+          within(read, own, Long.MAX_VALUE, Kind.OWN_WRITE_MISSING);
+      case Moment.AtLeast(long least) -> within(read, least, Long.MAX_VALUE, Kind.WRONG_BASIS);
+      case Moment.Synced _ ->
+          within(read, shown.highestBefore(read.sentNs()), Long.MAX_VALUE, Kind.STALE_SYNC);
+      case Moment.AsOf(long asked) -> within(read, asked, asked, Kind.WRONG_BASIS);
+      case Moment.AsOfDate(long micros) ->
+          within(read, log.tAt(micros), log.tAt(micros), Kind.CHANGED_DATE);
+    }
+    if (t > log.lastT()) {
+      report(Kind.UNCOMMITTED_READ, read, "but the log ends at " + log.lastT());
+    }
+  }
+
+  private void within(Call.Read read, long lowestT, long highestT, Kind kind) {
+    if (read.shownT() < lowestT || read.shownT() > highestT) {
+      report(kind, read, "should be at " + lowestT + (highestT > lowestT ? " or later" : ""));
+    }
+  }
+
+  private void checkResult(Call.Read read, Answer.Found found) {
+    long expected = log.valueAt(read.subject(), found.t());
+    if (found.value() != expected || !found.whole()) {
+      report(Kind.WRONG_ANSWER, read, "should show all of " + expected);
+      return;
+    }
+    Call.Read first =
+        firstAnswers.putIfAbsent(new Question(read.subject(), read.view(), expected), read);
+    if (first != null
+        && first.answer() instanceof Answer.Found earlier
+        && earlier.digest() != found.digest()) {
+      report(Kind.CHANGED_ANSWER, read, "differs from " + first);
+    }
+  }
+
+  private boolean hasKnownBasis(Call.Read read) {
+    long knownT = readAt(read.peer()).highestBefore(read.sentNs());
+    return switch (read.moment()) {
+      case Moment.Newest _, Moment.AfterOwnWrite _ -> true;
+      case Moment.Synced _ -> false;
+      case Moment.AtLeast(long t) -> t <= knownT;
+      case Moment.AsOf(long t) -> t <= knownT;
+      case Moment.AsOfDate(long micros) -> log.tAt(micros) < knownT;
+    };
+  }
+
+  private Staircase readAt(String peer) {
+    return readAtPeer.computeIfAbsent(peer, _ -> new Staircase());
+  }
+
+  private static boolean isRefusal(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Saved _ -> false;
+      case Outcome.Conflict _ -> true;
+      case Outcome.Failed(ErrorCode code) -> REFUSALS.contains(code);
+    };
+  }
+
+  private void report(Kind kind, Object culprit, String why) {
+    report(new Violation(kind, (culprit + " " + why).strip()));
+  }
+
+  private void report(Violation violation) {
+    if (counts.merge(violation.kind(), 1L, Long::sum) <= EXAMPLES) {
+      examples.add(violation);
+    }
+  }
+}
