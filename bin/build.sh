@@ -15,7 +15,7 @@ build() {
   chmod 755 "$next"
   touch "$next/started"
   echo "Building Varve. This takes a minute or two the first time."
-  if ! "$home/bin/mvn" --quiet -Djansi.noreset=true --threads 1C -Dquick -DskipTests -Dmaven.test.skip -pl modules/cli -am package; then
+  if ! MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}" "$home/bin/mvn" --quiet --threads 1C -Dquick -DskipTests -Dmaven.test.skip -pl modules/cli -am package; then
     rm -rf "$next"
     echo "The build failed."
     exit 1

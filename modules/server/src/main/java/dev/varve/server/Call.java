@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One admitted request: its body as it arrives, and then its fields. */
 final class Call {
-  private static final int BYTES_PER_VALUE = 8;
+  // What a body costs on the heap: each byte is held raw, as text and in a value, and each value
+  // is an object or two, however short it is.
+  private static final int COPIES = 3;
+  private static final int HEAP_PER_VALUE = 64;
+  private static final int VALUES_PER_CHARGE = 64;
+  private static final int BODY_BYTES_PER_VALUE = 16;
 
   final Route route;
   final Format replyFormat;
@@ -26,6 +31,8 @@ final class Call {
   private final int maxBodyBytes;
   private byte[] body = new byte[0];
   private int bodyBytes;
+  private int values;
+  private int charged;
   private volatile @Nullable Request request;
 
   Call(
@@ -55,10 +62,7 @@ final class Call {
   void append(ByteBuf content) {
     int length = content.readableBytes();
     checkSize((long) bodyBytes + length);
-    if (!budget.tryAcquire(length)) {
-      throw new VarveException(
-          ErrorCode.OVERLOADED, "this peer is working on too many large requests: try again");
-    }
+    charge(length * COPIES);
     bodyBytes += length;
     if (bodyBytes > body.length) {
       body = Arrays.copyOf(body, Math.clamp(2L * body.length, bodyBytes, maxBodyBytes));
@@ -66,10 +70,10 @@ final class Call {
     content.readBytes(body, bodyBytes - length, length);
   }
 
-  /** Gives back the body's share of the budget, which also stands for the data read from it. */
+  /** Gives back what the body and its values took of the budget. */
   void release() {
-    budget.release(bodyBytes);
-    bodyBytes = 0;
+    budget.release(charged);
+    charged = 0;
   }
 
   /** Reads the fields. */
@@ -90,13 +94,31 @@ final class Call {
     return request;
   }
 
+  private void countValue() {
+    if (++values > maxBodyBytes / BODY_BYTES_PER_VALUE) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, "the body holds more than " + (values - 1) + " values");
+    }
+    if (values % VALUES_PER_CHARGE == 0) {
+      charge(VALUES_PER_CHARGE * HEAP_PER_VALUE);
+    }
+  }
+
+  private void charge(int heapBytes) {
+    if (!budget.tryAcquire(heapBytes)) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, "this peer is working on too many large requests: try again");
+    }
+    charged += heapBytes;
+  }
+
   private Map<?, ?> bodyFields() {
     if (!uri.rawQuery().isEmpty()) {
       throw VarveException.invalid(route.path() + " takes its fields in the body, not in the URL");
     }
     byte[] bytes = bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes);
     body = new byte[0];
-    List<Object> values = bodyFormat.read(bytes, maxBodyBytes / BYTES_PER_VALUE);
+    List<Object> values = bodyFormat.read(bytes, this::countValue);
     if (values.size() == 1 && values.getFirst() instanceof Map<?, ?> fields) {
       return fields;
     }

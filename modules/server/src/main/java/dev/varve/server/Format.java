@@ -35,13 +35,13 @@ public enum Format {
 
   /** Reads every top-level value of UTF-8, or of UTF-16 that begins with a byte order mark. */
   public List<Object> read(byte[] bytes) {
-    return read(bytes, Long.MAX_VALUE);
+    return read(bytes, () -> {});
   }
 
-  /** Tiny values take many times their size in memory, so their number has a limit of its own. */
-  List<Object> read(byte[] bytes, long maxValues) {
+  /** As {@link #read(byte[])}, with a call for each value, nested ones too, that may refuse it. */
+  List<Object> read(byte[] bytes, Runnable eachValue) {
     String text = decode(bytes);
-    return this == JSON ? Json.parseAll(text, maxValues) : Edn.parseAll(text, maxValues);
+    return this == JSON ? Json.parseAll(text, eachValue) : Edn.parseAll(text, eachValue);
   }
 
   /** Writes data as one line of UTF-8. */
@@ -82,9 +82,12 @@ public enum Format {
     char mark = bytes.length < 2 ? 0 : in.getChar(0);
     Charset charset =
         mark == 0xFEFF || mark == 0xFFFE ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8;
-    String text;
+    String text = new String(bytes, charset);
     try {
-      text = charset.newDecoder().decode(in).toString();
+      // The strict decoder takes twice the memory, so it only checks what may have been replaced.
+      if (text.indexOf('\uFFFD') >= 0) {
+        charset.newDecoder().decode(in);
+      }
     } catch (CharacterCodingException e) {
       throw new VarveException(
           ErrorCode.INVALID,

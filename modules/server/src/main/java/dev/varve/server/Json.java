@@ -54,18 +54,17 @@ final class Json {
           .build();
 
   private final JsonParser in;
-  private final long maxValues;
-  private long values;
+  private final Runnable eachValue;
 
-  private Json(JsonParser in, long maxValues) {
+  private Json(JsonParser in, Runnable eachValue) {
     this.in = in;
-    this.maxValues = maxValues;
+    this.eachValue = eachValue;
   }
 
-  static List<Object> parseAll(String text, long maxValues) {
+  static List<Object> parseAll(String text, Runnable eachValue) {
     try (JsonParser in = FACTORY.createParser(ObjectReadContext.empty(), text)) {
       try {
-        Json reader = new Json(in, maxValues);
+        Json reader = new Json(in, eachValue);
         List<Object> values = new ArrayList<>();
         while (in.nextToken() != null) {
           Object value = reader.read();
@@ -96,12 +95,7 @@ final class Json {
   }
 
   private @Nullable Object read() {
-    if (++values > maxValues) {
-      throw error(
-          ErrorCode.TOO_LARGE,
-          in.currentTokenLocation(),
-          "there are more than " + maxValues + " values");
-    }
+    eachValue.run();
     return switch (in.currentToken()) {
       case VALUE_STRING -> in.getString();
       case VALUE_TRUE -> true;
@@ -112,14 +106,14 @@ final class Json {
               ? in.getBigIntegerValue()
               : (Object) in.getLongValue();
       case START_ARRAY -> {
-        List<@Nullable Object> items = new ArrayList<>();
+        List<@Nullable Object> items = new ArrayList<>(4);
         while (in.nextToken() != JsonToken.END_ARRAY) {
           items.add(read());
         }
         yield items;
       }
       case START_OBJECT -> {
-        Map<String, @Nullable Object> map = new LinkedHashMap<>();
+        Map<String, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(3);
         for (String key = in.nextName(); key != null; key = in.nextName()) {
           if (map.containsKey(key)) {
             throw invalid(in, "the object has the key " + Coercion.describe(key) + " twice");

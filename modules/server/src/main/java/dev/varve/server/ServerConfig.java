@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The limits of one server.
  *
- * @param bodyBudgetBytes the most that all request bodies may hold at once
+ * @param bodyBudgetBytes the most heap that all request bodies, and their values, may take at once
  * @param replyBudgetBytes the most that all unsent replies to reads may hold at once
  * @param maxCalls the most reads, and apart from them the most writes, in progress
  * @param grace how long a call may go on after its {@code timeoutMs}, which it may have spent
@@ -23,7 +23,7 @@ public record ServerConfig(
   public static ServerConfig defaults() {
     return new ServerConfig(
         16 << 20,
-        24 << 20,
+        116 << 20,
         64 << 20,
         80 << 20,
         4096,

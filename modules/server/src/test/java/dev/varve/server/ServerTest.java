@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ServerTest {
   private static final String PULL = "{'entity': 1, 'pattern': ['*'], 'timeoutMs': %d}";
   private static final ServerConfig SMALL =
-      new ServerConfig(1000, 1500, 5000, 8000, 1, Duration.ofMillis(50), Duration.ofMinutes(1));
+      new ServerConfig(1000, 3500, 5000, 8000, 1, Duration.ofMillis(50), Duration.ofMinutes(1));
 
   @TempDir Path dir;
   private final CountDownLatch entered = new CountDownLatch(1);
@@ -111,6 +111,19 @@ class ServerTest {
         assertThat(http.ok("pull", PULL.formatted(60_000)).at("result", "a"))
             .isEqualTo("x".repeat(4000));
       }
+    }
+  }
+
+  @Test
+  void valuesCountTowardTheMemoryBudget() {
+    ServerConfig config =
+        new ServerConfig(
+            100_000, 50_000, 5000, 8000, 1, Duration.ofMinutes(1), Duration.ofMinutes(1));
+    try (TestServer http = new TestServer(dir, null, config)) {
+      assertThat(http.post("transact", "{'data': [" + "{},".repeat(1000) + "{}]}").outcome())
+          .isEqualTo("503 overloaded");
+      assertThat(http.post("transact", "{'data': ['" + "x".repeat(15_000) + "']}").outcome())
+          .isEqualTo("503 not-ready");
     }
   }
 

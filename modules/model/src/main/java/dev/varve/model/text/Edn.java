@@ -33,17 +33,19 @@ public final class Edn {
 
   /** Reads a text that holds exactly one form, which is not {@code nil}. */
   public static Object parse(String text) {
-    return new EdnReader(text, Long.MAX_VALUE).only();
+    return new EdnReader(text, () -> {}).only();
   }
 
   /** Reads every form of a text. None may be {@code nil}. */
   public static List<Object> parseAll(String text) {
-    return parseAll(text, Long.MAX_VALUE);
+    return parseAll(text, () -> {});
   }
 
-  /** As {@link #parseAll(String)}, refusing more than so many forms, nested ones included. */
-  public static List<Object> parseAll(String text, long maxForms) {
-    return new EdnReader(text, maxForms).all();
+  /**
+   * As {@link #parseAll(String)}, with a call for each form, nested ones too, that may refuse it.
+   */
+  public static List<Object> parseAll(String text, Runnable eachForm) {
+    return new EdnReader(text, eachForm).all();
   }
 
   /** Writes data on one line, so that {@link #parse} reads it back. */

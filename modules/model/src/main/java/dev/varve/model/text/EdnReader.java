@@ -73,14 +73,14 @@ final class EdnReader {
   private final Scanner scanner = Scanners.newScanner();
   private final Cursor cursor = new Cursor();
   private final String text;
-  private final long maxForms;
-  private long forms;
+  private final Runnable eachForm;
+
   private int position;
   private int tokenStart;
 
-  EdnReader(String text, long maxForms) {
+  EdnReader(String text, Runnable eachForm) {
     this.text = text;
-    this.maxForms = maxForms;
+    this.eachForm = eachForm;
   }
 
   Object only() {
@@ -159,9 +159,7 @@ final class EdnReader {
 
   private @Nullable Object form(Object token, int depth) {
     int start = tokenStart;
-    if (++forms > maxForms) {
-      throw error(ErrorCode.TOO_LARGE, start, "there are more than " + maxForms + " values");
-    }
+    eachForm.run();
     return switch (token) {
       case Token.NIL -> null;
       case Token.BEGIN_VECTOR -> items(Token.END_VECTOR, depth);
@@ -215,7 +213,7 @@ final class EdnReader {
     if (items.size() % 2 != 0) {
       throw invalid(start, "the map has a key with no value");
     }
-    Map<Object, @Nullable Object> map = new LinkedHashMap<>();
+    Map<Object, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(items.size() / 2);
     for (int i = 0; i < items.size(); i += 2) {
       Object key = items.get(i);
       if (key == null) {
