@@ -67,6 +67,15 @@ step, not built, is to encode the frame in the rehearsal too and patch in only t
 order cost more because the predecessor's key is never there to be noted; sending many transactions in
 one request would remove that.
 
+## A retry is not rare
+
+The first version read the log once for each retry of a saved key, on the guess that retries are rare. A
+fault run on real processes showed otherwise. After a failover every write in flight is resent, each one
+fetched and decoded a 128 KiB block of the sealed log, replies came late, and clients sent again. In 12 s
+the successor took 35,611 retries and read 2.7 GB, and commits took 440 ms. Now one read at a time sweeps
+through the wanted transactions, and its batches are kept. In simulation 6,000 retries take fewer than 30
+reads. Retries of old keys that lie far apart still go one round trip after another.
+
 ## Decisions that were reasoned, not measured
 
 **Attempts with one key go one after another.** Checking the key in the serial stage is enough to commit

@@ -8,21 +8,19 @@ import dev.varve.model.Frame;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Answers a request whose key is already saved, from the transaction's frame in the log. */
 final class Retries {
-  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
   private final Host host;
-  private final StoredDatabase stored;
+  private final CommittedFrames frames;
   private final LongAdder repeated;
 
   Retries(Host host, StoredDatabase stored) {
     this.host = host;
-    this.stored = stored;
+    this.frames = new CommittedFrames(host, stored);
     this.repeated =
         host.metrics().counter("transactor_retries", "Requests whose key was already saved");
   }
@@ -37,7 +35,9 @@ final class Retries {
   /** Gives the first reply again, or says that the key was reused. Transaction t has committed. */
   void repeat(Attempt attempt, long t) {
     repeated.increment();
-    host.spawn(() -> firstReply(attempt, read(t)))
+    frames
+        .get(t)
+        .thenCompose(first -> host.spawn(() -> firstReply(attempt, first)))
         .whenComplete((result, failure) -> {
           if (failure == null) {
             attempt.reply.complete(result);
@@ -61,19 +61,5 @@ final class Retries {
               ConflictException.Reason.KEY_REUSED, List.of("key"), key, first.t()));
     }
     return TxResult.of(first);
-  }
-
-  /** The copy of the log that answers may lag. */
-  private Frame read(long t) {
-    for (Duration pause = Duration.ofMillis(5);
-        pause.compareTo(LONGEST_PAUSE) < 0;
-        pause = pause.multipliedBy(2)) {
-      List<Frame> frames = host.await(stored.log(t - 1, 1)).frames();
-      if (!frames.isEmpty()) {
-        return frames.getFirst();
-      }
-      host.await(host.delay(pause));
-    }
-    throw new VarveException(ErrorCode.UNAVAILABLE, "no copy of the log that answered has it");
   }
 }

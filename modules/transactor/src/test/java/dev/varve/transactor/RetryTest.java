@@ -7,9 +7,11 @@ import dev.varve.model.Ids;
 import dev.varve.model.TxResult;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RetryTest {
@@ -64,6 +66,25 @@ class RetryTest {
     again.awaitWriting();
     assertThat(again.commit("k", NEW_CLAIM)).isEqualTo(first);
     assertThat(again.commit("next", NEW_CLAIM).tempids()).isEqualTo(Map.of("c", Ids.of(2, 0)));
+  }
+
+  @Test
+  void thousandsOfRetriesShareAFewReadsOfTheSealedLog() {
+    List<String> keys = IntStream.range(0, 3000).mapToObj(i -> "k" + i).toList();
+    List<CompletableFuture<TxResult>> first =
+        keys.stream().map(key -> rig.a.send(key, NEW_CLAIM)).toList();
+    rig.world.await(Unit.all(first));
+    rig.startIndexer();
+    rig.world.runUntil(() -> rig.log.trimmedT() == 3001);
+    rig.a.host.kill();
+    rig.failOver();
+    for (int round = 0; round < 2; round++) {
+      List<CompletableFuture<TxResult>> again =
+          keys.stream().map(key -> rig.b.send(key, NEW_CLAIM)).toList();
+      assertThat(again.stream().map(rig.world::await).toList())
+          .isEqualTo(first.stream().map(CompletableFuture::join).toList());
+    }
+    assertThat(rig.b.figure("transactor_retry_reads")).isLessThan(30);
   }
 
   @Test
