@@ -141,7 +141,7 @@ final class LocalRun implements Callable<Integer> {
     }
   }
 
-  private static Process startDriver(Path cluster, RunFolder folder, int index, List<String> urls)
+  private Process startDriver(Path cluster, RunFolder folder, int index, List<String> urls)
       throws IOException {
     List<String> words = new ArrayList<>(List.of(BIN.resolve("bench").toString(), "drive"));
     words.addAll(List.of("--out=" + folder.path(), "--index=" + index));
@@ -154,7 +154,18 @@ final class LocalRun implements Callable<Integer> {
       words.addAll(
           List.of("--url=" + urls.get(index % urls.size()), "--token=" + cluster.resolve("token")));
     }
-    return new ProcessBuilder(words).inheritIO().start();
+    // A JVM that takes the whole machine for its own starts a carrier and a collector thread for
+    // each
+    // core, and together those starve every peer's one network thread.
+    int cores = Math.max(2, Runtime.getRuntime().availableProcessors() / 2 / peers);
+    ProcessBuilder driver = new ProcessBuilder(words).inheritIO();
+    driver
+        .environment()
+        .merge(
+            "VARVE_JAVA_OPTS",
+            "-XX:ActiveProcessorCount=" + cores,
+            (given, sized) -> sized + " " + given);
+    return driver.start();
   }
 
   private static Map<String, Long> cpuMillis(Map<String, ProcessHandle> nodes) {
