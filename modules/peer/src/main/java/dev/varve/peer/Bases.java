@@ -44,7 +44,14 @@ final class Bases {
     Timer timer =
         host.schedule(
             basis.timeout().minusNanos(host.nowNs() - startNs),
-            () -> reached.completeExceptionally(notReady(follower.position(), goal)));
+            () -> {
+              Position held = follower.position();
+              if (goal.isAfter(held)) {
+                reached.completeExceptionally(notReady(held, goal));
+              } else {
+                reached.complete(held);
+              }
+            });
     try {
       host.await(reached);
     } finally {
