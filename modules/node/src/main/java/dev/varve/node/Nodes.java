@@ -24,7 +24,7 @@ import java.time.Duration;
 
 /** Puts each role together from its parts. */
 public final class Nodes {
-  private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration CREATE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration CREATE_RETRY = Duration.ofMillis(50);
 
   /** A running role. Closing it stops the role gracefully and leaves its host running. */

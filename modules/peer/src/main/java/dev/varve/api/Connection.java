@@ -17,7 +17,10 @@ public interface Connection extends AutoCloseable {
   /** Returns the identity of the database. */
   DatabaseInfo info();
 
-  /** Returns the database at this peer's newest basis, without waiting. */
+  /**
+   * Returns the database at this peer's newest basis, which includes this connection's acknowledged
+   * writes. It waits only if the feed has stalled just after one of them.
+   */
   Database db();
 
   /**

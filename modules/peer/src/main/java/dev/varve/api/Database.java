@@ -3,6 +3,8 @@ package dev.varve.api;
 import dev.varve.model.Index;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -63,4 +65,21 @@ public interface Database {
    * Returns the net change in an entity and its components between an earlier value and this one.
    */
   List<Change> diff(Object entity, Database earlier);
+
+  /** Runs a Datalog query in which {@code $} is this value. */
+  QueryResult query(Query query);
+
+  /** Runs a query with the default limits, and returns its {@link QueryResult#value}. */
+  default @Nullable Object query(String edn, Object... args) {
+    return query(Query.of(edn, args)).value();
+  }
+
+  /**
+   * Applies a transaction to this value without saving it. Nobody else sees the outcome.
+   * Transaction functions and checks must be on this process's class path.
+   */
+  Speculation with(TxRequest request);
+
+  /** The value after a transaction that was not saved, and the reply that it would have had. */
+  record Speculation(Database after, TxResult result) {}
 }

@@ -12,6 +12,7 @@ import dev.varve.runtime.Timer;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Waits until a peer may answer at a basis, and refuses the bases that a restore has lost. */
 final class Bases {
@@ -19,6 +20,7 @@ final class Bases {
   private final DatabaseInfo database;
   private final Follower follower;
   private final WriterClient writer;
+  private final AtomicLong ownT = new AtomicLong();
 
   Bases(Host host, DatabaseInfo database, Follower follower, WriterClient writer) {
     this.host = host;
@@ -27,10 +29,18 @@ final class Bases {
     this.writer = writer;
   }
 
+  /** Notes a write of this peer's own, which its newest basis must include from now on. */
+  void acknowledged(long t) {
+    ownT.accumulateAndGet(t, Math::max);
+  }
+
   /** Returns a view that has reached everything the basis asks for. It is not cut yet. */
   Follower.View reach(Basis basis) {
     checkIdentity(basis);
-    long t = Math.max(basis.minT(), basis.asOfT() == null ? 0 : basis.asOfT());
+    long t =
+        Math.max(
+            basis.minT(),
+            basis.asOfT() != null ? basis.asOfT() : basis.asOfInstant() != null ? 0 : ownT.get());
     long micros = basis.asOfInstant() == null ? Position.NEVER : checkedMicros(basis.asOfInstant());
     Follower.View view = follower.view();
     if (!basis.sync() && view.position().t() >= t && view.position().settledMicros() >= micros) {

@@ -1,6 +1,5 @@
 package dev.varve.peer;
 
-import dev.varve.api.Basis;
 import dev.varve.api.Change;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Provenance;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -27,7 +27,7 @@ final class Histories {
 
   private Histories() {}
 
-  static HistoryRequest.Page page(Db newest, Bases bases, HistoryRequest request) {
+  static HistoryRequest.Page page(Db newest, LongFunction<Db> atBasis, HistoryRequest request) {
     Db db = newest;
     Changes.Start start = Changes.Start.at(request.fromT());
     if (request.cursor() != null) {
@@ -36,8 +36,7 @@ final class Histories {
         throw VarveException.invalid(
             Coercion.describe(request.cursor()) + " is not a cursor of a history");
       }
-      long t = Long.parseLong(cursor.group(1));
-      db = (t <= db.t() ? db : bases.reach(Basis.NEWEST.atLeast(t)).db()).asOf(t);
+      db = atBasis.apply(Long.parseLong(cursor.group(1)));
       start = new Changes.Start(Long.parseLong(cursor.group(2)), Integer.parseInt(cursor.group(3)));
     }
     Attribute only = request.attribute() == null ? null : db.attribute(request.attribute());

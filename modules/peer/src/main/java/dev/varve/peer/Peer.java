@@ -21,11 +21,13 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import dev.varve.query.Datalog;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Timer;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
+import dev.varve.tx.TxRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +42,10 @@ public final class Peer implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
   private static final Duration CONNECT_RETRY = Duration.ofMillis(100);
 
-  /** How long an acknowledgment waits for its own transaction to come down the feed. */
+  /**
+   * How long an acknowledgment waits for its transaction to come down the feed, to spare reads that
+   * wait.
+   */
   private static final Duration OWN_WRITE_PATIENCE = Duration.ofSeconds(1);
 
   /** How long a new peer spends catching up before it reads at whatever basis it has. */
@@ -75,7 +80,9 @@ public final class Peer implements Connection {
     this.follower = Follower.start(host, cluster, stored, root, live, config.feed());
     this.writer = new WriterClient(host, cluster);
     this.bases = new Bases(host, info, follower, writer);
-    this.shared = new PeerDatabase.Shared(host, bases, new Patterns());
+    this.shared =
+        new PeerDatabase.Shared(
+            host, bases, new Patterns(), new Datalog(host, config.queryBytes()), new TxRules());
   }
 
   /** Starts a peer, and blocks until it can read. Closing it leaves the host running. */
@@ -109,8 +116,7 @@ public final class Peer implements Connection {
 
   @Override
   public Database db() {
-    requireOpen();
-    return PeerDatabase.of(shared, follower.view());
+    return db(Basis.NEWEST);
   }
 
   @Override
@@ -137,7 +143,10 @@ public final class Peer implements Connection {
                 host.schedule(OWN_WRITE_PATIENCE, () -> visible.complete(follower.position()));
             visible.thenRun(timer::cancel);
           }
-          return visible.thenApply(_ -> saved);
+          return visible.thenApply(_ -> {
+            bases.acknowledged(saved.t());
+            return saved;
+          });
         });
   }
 

@@ -12,6 +12,11 @@ public record PeerConfig(DbConfig db, RunConfig runs, FeedConfig feed, Duration 
         DbConfig.defaults(), RunConfig.defaults(), FeedConfig.defaults(), Duration.ofSeconds(60));
   }
 
+  /** Returns the heap that all running queries may hold together: a fifth of it. */
+  public long queryBytes() {
+    return Runtime.getRuntime().maxMemory() / 5;
+  }
+
   /** Sets how much heap the cached histories of entities may take. */
   public PeerConfig withCacheBytes(long bytes) {
     return new PeerConfig(db.withCacheBytes(bytes), runs, feed, connectTimeout);

@@ -1,28 +1,33 @@
 package dev.varve.peer;
 
+import dev.varve.api.Basis;
 import dev.varve.api.Change;
 import dev.varve.api.Database;
 import dev.varve.api.Entity;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
+import dev.varve.api.Query;
+import dev.varve.api.QueryResult;
 import dev.varve.db.Db;
+import dev.varve.db.Lookups;
 import dev.varve.db.Pull;
 import dev.varve.db.PullPattern;
 import dev.varve.feed.Follower;
-import dev.varve.model.Attribute;
-import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
+import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
-import dev.varve.model.Scan;
 import dev.varve.model.Schema;
-import dev.varve.model.ValueType;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.query.Datalog;
+import dev.varve.query.Source;
 import dev.varve.runtime.Host;
+import dev.varve.tx.TxRules;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerDatabase implements Database {
   /** What all of one peer's values have in common. */
-  record Shared(Host host, Bases bases, Patterns patterns) {}
+  record Shared(Host host, Bases bases, Patterns patterns, Datalog datalog, TxRules rules) {}
 
   private static final long NOT_SINCE = -1;
 
@@ -84,8 +89,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(long t) {
-    return new PeerDatabase(
-        shared, origin, CompletableFuture.completedFuture(db().asOf(t)), sinceT, history);
+    return cutAt(db().asOf(t));
   }
 
   @Override
@@ -120,7 +124,7 @@ final class PeerDatabase implements Database {
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
     PullPattern parsed = shared.patterns().parse(pattern);
     if (entities.size() > 1 || !cut.isDone()) {
-      shared.host().await(origin.db().prefetch(lookups(entities)));
+      shared.host().await(origin.db().prefetch(Lookups.scans(origin.db(), entities)));
     }
     Db db = db();
     long[] ids = new long[entities.size()];
@@ -150,13 +154,42 @@ final class PeerDatabase implements Database {
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
     return Histories.page(
-        db(), shared.bases(), request.from(Math.max(request.fromT(), sinceT + 1)));
+        db(), t -> at(t).db(), request.from(Math.max(request.fromT(), sinceT + 1)));
   }
 
   @Override
   public List<Change> diff(Object entity, Database earlier) {
     return Histories.diff(
         earlier.t() > t() ? ((PeerDatabase) earlier).db() : db().asOf(earlier.t()), db(), entity);
+  }
+
+  @Override
+  public QueryResult query(Query query) {
+    return Queries.run(shared.datalog(), this, query);
+  }
+
+  @Override
+  public Speculation with(TxRequest request) {
+    Db db = db();
+    Frame frame =
+        shared.rules().speculate(db, request, shared.host().name(), shared.host().wallMicros());
+    return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
+  }
+
+  Source source() {
+    return new Source.Facts(visible(), history);
+  }
+
+  /**
+   * Returns this view at the basis that a cursor names, which another peer may have reached first.
+   */
+  PeerDatabase at(long t) {
+    Db db = db();
+    return cutAt((t <= db.t() ? db : shared.bases().reach(Basis.NEWEST.atLeast(t)).db()).asOf(t));
+  }
+
+  private PeerDatabase cutAt(Db db) {
+    return new PeerDatabase(shared, origin, CompletableFuture.completedFuture(db), sinceT, history);
   }
 
   @Override
@@ -194,22 +227,5 @@ final class PeerDatabase implements Database {
           .map(datom -> Rows.fact(db.schema(), datom))
           .iterator();
     };
-  }
-
-  /** Returns the scans behind the well-formed lookup refs. The others get their error later. */
-  private List<Scan> lookups(List<?> entities) {
-    List<Scan> scans = new ArrayList<>();
-    for (Object entity : entities) {
-      if (entity instanceof List<?> ref && ref.size() == 2 && ref.getFirst() != null) {
-        Attribute attribute = origin.db().attribute(ref.getFirst());
-        if (attribute != null
-            && attribute.isUnique()
-            && !attribute.isRef()
-            && attribute.type() != ValueType.TUPLE) {
-          scans.add(Scan.value(attribute.id(), Coercion.to(attribute.type(), ref.getLast())));
-        }
-      }
-    }
-    return scans;
   }
 }

@@ -87,4 +87,10 @@ public interface Host extends AutoCloseable {
     limited.whenComplete((_, _) -> timer.cancel());
     return limited;
   }
+
+  /**
+   * Lets other tasks run. A long computation on a cheap thread calls this, since nothing preempts
+   * it.
+   */
+  void giveWay();
 }

@@ -183,6 +183,14 @@ public final class SystemHost implements Host {
   }
 
   @Override
+  @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, yielding is not a mere hint.
+  public void giveWay() {
+    if (Thread.currentThread().isVirtual()) {
+      Thread.yield();
+    }
+  }
+
+  @Override
   public Network network() {
     return network;
   }

@@ -228,6 +228,10 @@ public final class SimHost implements Host {
     }
   }
 
+  /** Computing takes no simulated time, so nobody is kept waiting. */
+  @Override
+  public void giveWay() {}
+
   @Override
   public Network network() {
     return endpoint;

@@ -1,0 +1,25 @@
+package dev.varve.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a {@link Query}, in its one canonical order. Iterating gives its rows, or the
+ * values of {@code [?x ...]}, and makes their pulls as it goes.
+ */
+public interface QueryResult extends Iterable<@Nullable Object> {
+  /** Returns the basis, which a cursor keeps. */
+  long t();
+
+  /** Tells whether {@code :find} asks for one value or one tuple, rather than all. */
+  boolean isSingle();
+
+  /** Returns the whole answer: a list, or if it is single its one item or null. */
+  @Nullable Object value();
+
+  /** Returns the cursor of the next page, or null if no limit left rows out. */
+  @Nullable String next();
+
+  /** Explains the query: a line for each step that ran, with its method and its rows in and out. */
+  List<String> plan();
+}

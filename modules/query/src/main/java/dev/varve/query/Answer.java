@@ -1,0 +1,130 @@
+package dev.varve.query;
+
+import dev.varve.db.Db;
+import dev.varve.db.Pull;
+import dev.varve.db.PullPattern;
+import dev.varve.model.Keyword;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a query found, in order. Its pulls are made a batch at a time as it is iterated, so a large
+ * answer can be streamed.
+ */
+public final class Answer implements Iterable<@Nullable Object> {
+  /** The four forms of {@code :find}. */
+  public enum Shape {
+    /** {@code ?a ?b}: rows. */
+    RELATION,
+    /** {@code [?a ...]}: values. */
+    COLLECTION,
+    /** {@code [?a ?b]}: the first row. */
+    TUPLE,
+    /** {@code ?a .}: the first value. */
+    SCALAR;
+
+    public boolean isSingle() {
+      return this == TUPLE || this == SCALAR;
+    }
+  }
+
+  /** How to pull one column. */
+  record Puller(int column, Db db, PullPattern pattern) {}
+
+  private static final int PULL_TOGETHER = 128;
+
+  private final Find find;
+  private final List<@Nullable Object[]> tuples;
+  private final List<Puller> pullers;
+  private final boolean more;
+  private final Stage plan;
+
+  Answer(
+      Find find, List<@Nullable Object[]> tuples, List<Puller> pullers, boolean more, Stage plan) {
+    this.find = find;
+    this.tuples = tuples;
+    this.pullers = pullers;
+    this.more = more;
+    this.plan = plan;
+  }
+
+  public Shape shape() {
+    return find.shape();
+  }
+
+  public int size() {
+    return tuples.size();
+  }
+
+  /** Tells whether a limit left rows out. */
+  public boolean hasMore() {
+    return more;
+  }
+
+  /** Returns a line for each step that ran, with its method and its rows in and out. Ask once. */
+  public List<String> plan() {
+    return plan.describe();
+  }
+
+  /** Streams the rows, as lists or maps, or the values of a collection or scalar. */
+  @Override
+  public Iterator<@Nullable Object> iterator() {
+    return new Iterator<>() {
+      private final List<@Nullable Object[]> batch = new ArrayList<>();
+      private int next;
+
+      @Override
+      public boolean hasNext() {
+        return next < tuples.size();
+      }
+
+      @Override
+      public @Nullable Object next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        if (next % PULL_TOGETHER == 0) {
+          batch.clear();
+          tuples
+              .subList(next, Math.min(tuples.size(), next + PULL_TOGETHER))
+              .forEach(tuple -> batch.add(Arrays.copyOf(tuple, find.columns().size())));
+          pullers.forEach(puller -> pull(puller, batch));
+        }
+        return shaped(batch.get(next++ % PULL_TOGETHER));
+      }
+    };
+  }
+
+  private static void pull(Puller puller, List<@Nullable Object[]> batch) {
+    long[] entities =
+        batch.stream()
+            .mapToLong(row -> Probe.entity(puller.db(), Given.of(row[puller.column()])))
+            .toArray();
+    List<@Nullable Map<Keyword, Object>> pulled =
+        Pull.pullMany(puller.db(), puller.pattern(), entities);
+    for (int i = 0; i < entities.length; i++) {
+      batch.get(i)[puller.column()] = pulled.get(i);
+    }
+  }
+
+  private @Nullable Object shaped(@Nullable Object[] row) {
+    if (find.shape() == Shape.COLLECTION || find.shape() == Shape.SCALAR) {
+      return row[0];
+    }
+    if (find.keys().isEmpty()) {
+      return Collections.<@Nullable Object>unmodifiableList(Arrays.asList(row));
+    }
+    Map<Object, @Nullable Object> map = new LinkedHashMap<>();
+    for (int i = 0; i < row.length; i++) {
+      map.put(find.keys().get(i), row[i]);
+    }
+    return Collections.<Object, @Nullable Object>unmodifiableMap(map);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.varve.query;
+
+import dev.varve.model.Coercion;
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** How an argument or a function's result is spread over variables. */
+sealed interface Binding {
+  /** {@code ?x} or {@code _}. */
+  record Scalar(Term term) implements Binding {}
+
+  /** {@code [?x ?y]}. */
+  record Tuple(List<Binding> parts) implements Binding {}
+
+  /** {@code [?x ...]}, and {@code [[?x ?y]]} when each is a tuple. */
+  record Each(Binding each) implements Binding {}
+
+  default List<Term> terms() {
+    return switch (this) {
+      case Scalar(Term term) -> List.of(term);
+      case Tuple(List<Binding> parts) ->
+          parts.stream().flatMap(part -> part.terms().stream()).toList();
+      case Each(Binding each) -> each.terms();
+    };
+  }
+
+  /** Tells whether one value binds in at most one way. */
+  default boolean isSingle() {
+    return this instanceof Scalar
+        || (this instanceof Tuple(List<Binding> parts)
+            && parts.stream().allMatch(Binding::isSingle));
+  }
+
+  /**
+   * Passes on a row for each way in which a value fits. The parts of a given value are given too.
+   */
+  default void bind(@Nullable Object[] row, Object value, Consumer<@Nullable Object[]> out) {
+    switch (this) {
+      case Scalar(Term term) -> {
+        @Nullable Object[] next = row.clone();
+        if (Rows.unify(next, term, value)) {
+          out.accept(next);
+        }
+      }
+      case Each(Binding each) ->
+          parts(value, "a collection").forEach(part -> each.bind(row, part, out));
+      case Tuple(List<Binding> bindings) -> {
+        List<Object> parts = parts(value, "a tuple");
+        if (parts.size() < bindings.size()) {
+          throw VarveException.invalid(
+              Coercion.describe(Given.plain(value))
+                  + " is too short for a tuple of "
+                  + bindings.size());
+        }
+        bindFrom(0, bindings, parts, row, out);
+      }
+    }
+  }
+
+  private static void bindFrom(
+      int i,
+      List<Binding> bindings,
+      List<Object> parts,
+      @Nullable Object[] row,
+      Consumer<@Nullable Object[]> out) {
+    if (i == bindings.size()) {
+      out.accept(row);
+    } else {
+      bindings.get(i).bind(row, parts.get(i), next -> bindFrom(i + 1, bindings, parts, next, out));
+    }
+  }
+
+  private static List<Object> parts(Object value, String wanted) {
+    if (!(Given.plain(value) instanceof Collection<?> items)) {
+      throw VarveException.invalid(Coercion.describe(Given.plain(value)) + " is not " + wanted);
+    }
+    List<Object> parts = new ArrayList<>(items.size());
+    for (Object item : items) {
+      Object part = item == null ? Given.Nil.NIL : item;
+      parts.add(value instanceof Given ? new Given(part) : part);
+    }
+    return parts;
+  }
+}

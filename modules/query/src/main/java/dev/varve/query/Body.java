@@ -1,0 +1,56 @@
+package dev.varve.query;
+
+import dev.varve.model.Symbol;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clauses that must all hold.
+ *
+ * @param head the variables that its caller sees
+ * @param variables the name of each slot
+ */
+record Body(List<Term.Variable> head, List<Clause> clauses, List<Symbol> variables) {
+  /** Says why this body cannot run with only these variables bound, or returns null if it can. */
+  @Nullable String obstacle(BitSet boundAtFirst) {
+    BitSet bound = (BitSet) boundAtFirst.clone();
+    List<Clause> left = new ArrayList<>(clauses);
+    int before;
+    do {
+      before = left.size();
+      for (Iterator<Clause> each = left.iterator(); each.hasNext(); ) {
+        Clause clause = each.next();
+        if (clause.canRun(bound)) {
+          bound.or(clause.slots());
+          each.remove();
+        }
+      }
+    } while (left.size() < before);
+    if (!left.isEmpty()) {
+      return why(left.getFirst(), bound);
+    }
+    String missing = unbound(head, bound);
+    return missing.isEmpty() ? null : "no clause binds " + missing;
+  }
+
+  private static String why(Clause stuck, BitSet bound) {
+    List<Term> needed =
+        stuck instanceof Clause.Call call ? call.args() : ((Clause.Use) stuck).args();
+    if (stuck instanceof Clause.Use use && (!use.negated() || unbound(needed, bound).isEmpty())) {
+      return stuck.text() + ": " + use.rule().obstacle(use.known(bound));
+    }
+    return stuck.text() + " needs " + unbound(needed, bound) + ", which no other clause binds";
+  }
+
+  private static String unbound(List<? extends Term> terms, BitSet bound) {
+    return terms.stream()
+        .filter(term -> !term.isBound(bound))
+        .map(term -> term instanceof Term.Variable variable ? variable.name().text() : "_")
+        .distinct()
+        .collect(Collectors.joining(" and "));
+  }
+}

@@ -1,0 +1,89 @@
+package dev.varve.query;
+
+import dev.varve.db.Db;
+import dev.varve.model.Coercion;
+import dev.varve.model.Keyword;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A function that a query may call.
+ *
+ * @param readsDatabase whether its arguments are a source, an entity and then attributes
+ */
+record Builtin(
+    String name, int minArgs, int maxArgs, boolean readsDatabase, Implementation implementation) {
+  /** Returns the result. Null and, for a predicate, false reject the row. */
+  interface Implementation {
+    @Nullable Object apply(Arguments args);
+  }
+
+  /**
+   * The arguments of one call.
+   *
+   * @param held as they are in the row, given or not
+   * @param db the source named in the call, or else the clause's own if it is a database
+   */
+  record Arguments(List<@Nullable Object> held, @Nullable Db db) {
+    int size() {
+      return held.size();
+    }
+
+    @Nullable Object value(int i) {
+      return Given.plain(held.get(i));
+    }
+
+    List<@Nullable Object> values() {
+      List<@Nullable Object> values = new ArrayList<>(size());
+      held.forEach(one -> values.add(Given.plain(one)));
+      return values;
+    }
+
+    Number number(int i) {
+      return Numbers.of(held.get(i));
+    }
+
+    long whole(int i) {
+      return (Long) Coercion.to(ValueType.LONG, number(i));
+    }
+
+    String text(int i) {
+      return (String) Coercion.to(ValueType.STRING, value(i));
+    }
+
+    Keyword keyword(int i) {
+      return (Keyword) Coercion.to(ValueType.KEYWORD, value(i));
+    }
+
+    Collection<?> items(int i) {
+      return switch (value(i)) {
+        case Collection<?> items -> items;
+        case Map<?, ?> map -> map.keySet();
+        case null, default ->
+            throw VarveException.invalid(Coercion.describe(value(i)) + " is not a collection");
+      };
+    }
+
+    boolean same(int i, int j) {
+      return Ordering.same(held.get(i), held.get(j), db);
+    }
+
+    int compare(int i, int j) {
+      Object a = Given.like(held.get(i), held.get(j), db);
+      Object b = Given.like(held.get(j), held.get(i), db);
+      if (a instanceof Number x && b instanceof Number y) {
+        return Numbers.compare(x, y);
+      }
+      if (a != null && b != null && Given.typeOf(a) != Given.typeOf(b)) {
+        throw VarveException.invalid(
+            "cannot compare " + Coercion.describe(a) + " with " + Coercion.describe(b));
+      }
+      return Ordering.compare(a, b);
+    }
+  }
+}

@@ -1,0 +1,350 @@
+package dev.varve.query;
+
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Instants;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every function that a query can call. None reads a clock, chance or locale, and there is no
+ * other.
+ */
+final class Builtins {
+  private static final int ANY = Integer.MAX_VALUE;
+  private static final int MAX_TEXT = 1 << 20;
+  private static final int MAX_RANGE = 100_000;
+  private static final Map<String, Builtin> ALL = new HashMap<>();
+
+  static {
+    comparisons();
+    arithmetic();
+    text();
+    collections();
+    database();
+  }
+
+  private Builtins() {}
+
+  static Builtin find(Symbol name, int arguments) {
+    Builtin function = ALL.get(name.text().replaceFirst("^(clojure\\.core|datomic\\.api)/", ""));
+    if (function == null) {
+      throw VarveException.invalid(name + " is not a function that queries can call");
+    }
+    if (arguments < function.minArgs() || arguments > function.maxArgs()) {
+      throw VarveException.invalid(
+          name
+              + " takes "
+              + (function.minArgs() == function.maxArgs()
+                  ? ""
+                  : arguments < function.minArgs() ? "at least " : "at most ")
+              + Math.clamp(arguments, function.minArgs(), function.maxArgs())
+              + " arguments, not "
+              + arguments);
+    }
+    return function;
+  }
+
+  static boolean isTrue(@Nullable Object result) {
+    Object value = Given.plain(result);
+    return value != null && !value.equals(false);
+  }
+
+  private static void comparisons() {
+    define(
+        "= .equals",
+        2,
+        ANY,
+        args -> IntStream.range(1, args.size()).allMatch(i -> args.same(i - 1, i)));
+    define("!= not=", 2, 2, args -> !args.same(0, 1));
+    ordered("==", order -> order == 0);
+    ordered("< .before .isBefore", order -> order < 0);
+    ordered("<=", order -> order <= 0);
+    ordered("> .after .isAfter", order -> order > 0);
+    ordered(">=", order -> order >= 0);
+    define("compare", 2, 2, args -> (long) Integer.signum(args.compare(0, 1)));
+    define("min", 1, ANY, args -> extreme(args, -1));
+    define("max", 1, ANY, args -> extreme(args, 1));
+    define("not", 1, 1, args -> !isTrue(args.value(0)));
+    define("nil?", 1, 1, args -> args.value(0) == null);
+    define("some?", 1, 1, args -> args.value(0) != null);
+    define("true?", 1, 1, args -> Objects.equals(args.value(0), true));
+    define("false?", 1, 1, args -> Objects.equals(args.value(0), false));
+    define("string?", 1, 1, args -> args.value(0) instanceof String);
+    define("keyword?", 1, 1, args -> args.value(0) instanceof Keyword);
+    define("number?", 1, 1, args -> args.value(0) instanceof Number);
+    define("int?", 1, 1, args -> args.value(0) instanceof Long);
+  }
+
+  private static void arithmetic() {
+    define("+", 0, ANY, args -> fold(Numbers.ADD, 0L, args));
+    define("*", 0, ANY, args -> fold(Numbers.MULTIPLY, 1L, args));
+    define("-", 1, ANY, args -> fold(Numbers.SUBTRACT, 0L, args));
+    define("/", 2, ANY, args -> fold(Numbers.DIVIDE, 1L, args));
+    define("quot", 2, 2, args -> fold(Numbers.QUOTIENT, 1L, args));
+    define("rem", 2, 2, args -> fold(Numbers.REMAINDER, 1L, args));
+    define("mod", 2, 2, args -> Numbers.modulo(args.number(0), args.number(1)));
+    define("inc", 1, 1, args -> Numbers.ADD.apply(args.number(0), 1L));
+    define("dec", 1, 1, args -> Numbers.SUBTRACT.apply(args.number(0), 1L));
+    define(
+        "abs",
+        1,
+        1,
+        args ->
+            Numbers.sign(args.number(0)) < 0 ? fold(Numbers.SUBTRACT, 0L, args) : args.number(0));
+    define("zero?", 1, 1, args -> Numbers.sign(args.number(0)) == 0);
+    define("pos?", 1, 1, args -> Numbers.sign(args.number(0)) > 0);
+    define("neg?", 1, 1, args -> Numbers.sign(args.number(0)) < 0);
+    define("even?", 1, 1, args -> args.whole(0) % 2 == 0);
+    define("odd?", 1, 1, args -> args.whole(0) % 2 != 0);
+    define("long", 1, 1, args -> Numbers.decimal(args.number(0)).toBigInteger().longValueExact());
+    define("double", 1, 1, args -> Coercion.to(ValueType.DOUBLE, args.number(0)));
+    define(
+        "bigdec",
+        1,
+        1,
+        args ->
+            Coercion.to(
+                ValueType.BIGDEC,
+                args.value(0) instanceof Number number ? Numbers.decimal(number) : args.value(0)));
+    define(
+        "inst-ms .getTime",
+        1,
+        1,
+        args -> ((Instant) Coercion.to(ValueType.INSTANT, args.value(0))).toEpochMilli());
+  }
+
+  private static void text() {
+    define("str", 0, ANY, Builtins::concatenate);
+    define(
+        "subs .substring",
+        2,
+        3,
+        args ->
+            args.text(0)
+                .substring(
+                    Math.toIntExact(args.whole(1)),
+                    args.size() == 3 ? Math.toIntExact(args.whole(2)) : args.text(0).length()));
+    define(
+        "clojure.string/starts-with? .startsWith",
+        2,
+        2,
+        args -> args.text(0).startsWith(args.text(1)));
+    define(
+        "clojure.string/ends-with? .endsWith", 2, 2, args -> args.text(0).endsWith(args.text(1)));
+    define("clojure.string/includes? .contains", 2, 2, args -> args.text(0).contains(args.text(1)));
+    define(
+        "clojure.string/lower-case .toLowerCase",
+        1,
+        1,
+        args -> args.text(0).toLowerCase(Locale.ROOT));
+    define(
+        "clojure.string/upper-case .toUpperCase",
+        1,
+        1,
+        args -> args.text(0).toUpperCase(Locale.ROOT));
+    define("clojure.string/trim", 1, 1, args -> args.text(0).strip());
+    define("clojure.string/blank?", 1, 1, args -> args.value(0) == null || args.text(0).isBlank());
+    define(
+        "name", 1, 1, args -> args.value(0) instanceof String text ? text : args.keyword(0).name());
+    define(
+        "namespace",
+        1,
+        1,
+        args -> args.keyword(0).namespace().isEmpty() ? null : args.keyword(0).namespace());
+    define(
+        "keyword",
+        1,
+        2,
+        args -> args.size() == 1 ? args.keyword(0) : Keyword.of(args.text(0) + "/" + args.text(1)));
+  }
+
+  private static void collections() {
+    define("ground identity untuple", 1, 1, args -> args.value(0));
+    define(
+        "tuple vector list",
+        0,
+        ANY,
+        args -> Collections.<@Nullable Object>unmodifiableList(args.values()));
+    define(
+        "count .length",
+        1,
+        1,
+        args ->
+            (long) (args.value(0) instanceof String text ? text.length() : args.items(0).size()));
+    define("first", 1, 1, args -> item(args, 0));
+    define("second", 1, 1, args -> item(args, 1));
+    define("last", 1, 1, args -> item(args, args.items(0).size() - 1));
+    define(
+        "nth", 2, 2, args -> item(args, Objects.checkIndex(args.whole(1), args.items(0).size())));
+    define(
+        "get",
+        2,
+        3,
+        args -> {
+          Object found =
+              args.value(0) instanceof Map<?, ?> map
+                  ? map.get(args.value(1))
+                  : item(args, args.whole(1));
+          return found == null && args.size() == 3 ? args.value(2) : found;
+        });
+    define("contains?", 2, 2, Builtins::contains);
+    define(
+        "range",
+        1,
+        2,
+        args -> {
+          long from = args.size() == 1 ? 0 : args.whole(0);
+          long to = args.whole(args.size() - 1);
+          if (Math.subtractExact(to, from) > MAX_RANGE) {
+            throw VarveException.invalid("a range has at most " + MAX_RANGE + " numbers");
+          }
+          return LongStream.range(from, to).boxed().toList();
+        });
+  }
+
+  private static void database() {
+    define("t->tx", 1, 1, args -> Ids.transaction(args.whole(0)));
+    define(
+        "tx->t",
+        1,
+        1,
+        args -> Ids.isTransaction(args.whole(0)) ? Ids.t(args.whole(0)) : args.whole(0));
+    reading("missing?", 3, 3, args -> facts(args, 2).isEmpty());
+    reading(
+        "get-else",
+        4,
+        4,
+        args -> {
+          if (args.value(3) == null) {
+            throw VarveException.invalid("the default cannot be nil");
+          }
+          Datom found = sole(args, 2);
+          return found == null ? args.value(3) : found.v();
+        });
+    reading(
+        "get-some",
+        3,
+        ANY,
+        args ->
+            IntStream.range(2, args.size())
+                .boxed()
+                .flatMap(i -> Stream.ofNullable(sole(args, i)))
+                .findFirst()
+                .map(found -> List.of((long) found.a(), found.v()))
+                .orElse(null));
+  }
+
+  private static List<Datom> facts(Builtin.Arguments args, int attributeAt) {
+    Db db = Objects.requireNonNull(args.db());
+    Attribute attribute =
+        db.attribute(Objects.requireNonNullElse(args.value(attributeAt), Given.Nil.NIL));
+    long e = Probe.entity(db, Objects.requireNonNull(args.held().get(1)));
+    return attribute == null || e == Ids.NONE ? List.of() : db.facts(e, attribute.id());
+  }
+
+  private static @Nullable Datom sole(Builtin.Arguments args, int attributeAt) {
+    Attribute attribute =
+        Objects.requireNonNull(args.db())
+            .attribute(Objects.requireNonNullElse(args.value(attributeAt), Given.Nil.NIL));
+    if (attribute != null && attribute.many()) {
+      throw VarveException.invalid(attribute.ident() + " is many-valued");
+    }
+    List<Datom> facts = facts(args, attributeAt);
+    return facts.isEmpty() ? null : facts.getFirst();
+  }
+
+  /** Asks about the members of a vector too, which is all that JSON can send. */
+  private static boolean contains(Builtin.Arguments args) {
+    boolean given = args.held().getFirst() instanceof Given;
+    for (Object item : args.items(0)) {
+      if (Ordering.same(
+          given && item != null ? new Given(item) : item, args.held().get(1), args.db())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable Object item(Builtin.Arguments args, long index) {
+    List<?> items = new ArrayList<>(args.items(0));
+    return index >= 0 && index < items.size() ? items.get((int) index) : null;
+  }
+
+  private static String concatenate(Builtin.Arguments args) {
+    StringBuilder text = new StringBuilder();
+    for (Object value : args.values()) {
+      text.append(
+          value == null
+              ? ""
+              : value instanceof Instant instant
+                  ? Instants.format(instant)
+                  : value instanceof Collection || value instanceof Map ? Edn.print(value) : value);
+      if (text.length() > MAX_TEXT) {
+        throw VarveException.invalid("the text would be longer than " + MAX_TEXT + " characters");
+      }
+    }
+    return text.toString();
+  }
+
+  private static Number fold(Numbers.Operation operation, Number unit, Builtin.Arguments args) {
+    Number result = args.size() > 1 ? args.number(0) : unit;
+    for (int i = args.size() > 1 ? 1 : 0; i < args.size(); i++) {
+      result = operation.apply(result, args.number(i));
+    }
+    return result;
+  }
+
+  private static @Nullable Object extreme(Builtin.Arguments args, int sign) {
+    int best = 0;
+    for (int i = 1; i < args.size(); i++) {
+      best = args.compare(i, best) * sign >= 0 ? i : best;
+    }
+    return args.value(best);
+  }
+
+  private static void ordered(String names, IntPredicate holds) {
+    define(
+        names,
+        2,
+        ANY,
+        args ->
+            holds.test(args.compare(0, 1))
+                && (args.size() == 2
+                    || IntStream.range(2, args.size())
+                        .allMatch(i -> holds.test(args.compare(i - 1, i)))));
+  }
+
+  private static void reading(
+      String name, int minArgs, int maxArgs, Builtin.Implementation implementation) {
+    ALL.put(name, new Builtin(name, minArgs, maxArgs, true, implementation));
+  }
+
+  /** The first of the names is the one that the planner knows the function by. */
+  private static void define(
+      String names, int minArgs, int maxArgs, Builtin.Implementation implementation) {
+    List<String> all = List.of(names.split(" ", -1));
+    all.forEach(name ->
+        ALL.put(name, new Builtin(all.getFirst(), minArgs, maxArgs, false, implementation)));
+  }
+}

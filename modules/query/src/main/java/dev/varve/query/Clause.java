@@ -1,0 +1,77 @@
+package dev.varve.query;
+
+import dev.varve.model.Symbol;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One condition of a body. */
+sealed interface Clause {
+  /** Returns the clause as it was written, for messages. */
+  String text();
+
+  /** Returns every variable in it. All are bound once it has run. */
+  BitSet slots();
+
+  /** Tells whether it can run once these variables are bound. */
+  boolean canRun(BitSet bound);
+
+  /** {@code [e a v tx added]}, or the columns of a source that is a list of tuples. */
+  record Pattern(String text, Symbol source, List<Term> terms) implements Clause {
+    Term at(int position) {
+      return position < terms.size() ? terms.get(position) : Term.BLANK;
+    }
+
+    @Override
+    public BitSet slots() {
+      return Term.slots(terms);
+    }
+
+    @Override
+    public boolean canRun(BitSet bound) {
+      return true;
+    }
+  }
+
+  /** {@code [(f args) binding]}, or a predicate if it has no binding. */
+  record Call(
+      String text, Symbol source, Builtin function, List<Term> args, @Nullable Binding binding)
+      implements Clause {
+    @Override
+    public BitSet slots() {
+      BitSet slots = Term.slots(args);
+      if (binding != null) {
+        slots.or(Term.slots(binding.terms()));
+      }
+      return slots;
+    }
+
+    @Override
+    public boolean canRun(BitSet bound) {
+      return args.stream().allMatch(arg -> arg.isBound(bound));
+    }
+  }
+
+  /** A use of a rule, or of the nameless rule that an {@code or} or a {@code not} stands for. */
+  record Use(String text, Rule rule, List<Term> args, boolean negated) implements Clause {
+    /** Returns the positions of the arguments that are bound. */
+    BitSet known(BitSet bound) {
+      BitSet known = new BitSet();
+      for (int i = 0; i < args.size(); i++) {
+        known.set(i, args.get(i).isBound(bound));
+      }
+      return known;
+    }
+
+    @Override
+    public BitSet slots() {
+      return Term.slots(args);
+    }
+
+    @Override
+    public boolean canRun(BitSet bound) {
+      BitSet known = known(bound);
+      return (!negated || known.cardinality() == args.size()) && rule.obstacle(known) == null;
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.varve.query;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.varve.db.Db;
+import dev.varve.db.Pull;
+import dev.varve.db.PullPattern;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Symbol;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import dev.varve.runtime.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one peer's queries, within the memory that they share. Thread-safe. */
+public final class Datalog {
+  private static final int MAX_CACHED_CHARACTERS = 1 << 20;
+
+  /**
+   * How much of an answer is wanted, and what it may cost.
+   *
+   * @param skip rows to pass over, after the query's own {@code :offset}
+   * @param rows the most rows, or fewer if the query has a lower {@code :limit}
+   */
+  public record Limits(long skip, long rows, Duration timeout, long maxBytes) {}
+
+  private record Text(String query, @Nullable String rules) {}
+
+  private final Host host;
+  private final Budget.Pool pool;
+  private final Cache<String, QueryParser> read =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .<String, QueryParser>weigher((text, _) -> text.length())
+          .build();
+  private final Cache<Text, Program> parsed =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .<Text, Program>weigher(
+              (text, _) -> text.query().length() + String.valueOf(text.rules()).length())
+          .build();
+
+  public Datalog(Host host, long sharedBytes) {
+    this.host = host;
+    this.pool = new Budget.Pool(sharedBytes, new AtomicLong());
+    host.metrics()
+        .gauge(
+            "query_bytes", "Memory held by running queries", () -> pool.usedBytes().doubleValue());
+  }
+
+  /**
+   * Returns the entries of a query's {@code :in}, as they are written, such as {@code $} and {@code
+   * [?x ...]}.
+   */
+  public List<String> inputs(Object query) {
+    return parser(query).inputs().stream()
+        .map(form -> form instanceof Symbol(String name) ? name : Edn.print(form))
+        .toList();
+  }
+
+  /**
+   * Runs a query.
+   *
+   * @param query EDN text, or the data that it stands for
+   * @param arguments one for each of {@link #inputs}. A database is a {@link Source}
+   */
+  public Answer run(Object query, List<@Nullable Object> arguments, Limits limits) {
+    List<String> inputs = inputs(query);
+    if (inputs.size() != arguments.size()) {
+      throw new IllegalArgumentException(arguments.size() + " arguments for " + inputs);
+    }
+    try (Budget budget =
+        new Budget(host, pool, limits.timeout(), Math.min(limits.maxBytes(), pool.limitBytes()))) {
+      Object rules = inputs.contains("%") ? arguments.get(inputs.indexOf("%")) : null;
+      Program ready =
+          query instanceof String text && (rules == null || rules instanceof String)
+              ? parsed.get(new Text(text, (String) rules), _ -> parser(query).parse(rules))
+              : parser(query).parse(rules);
+      return run(ready, new Arguments(ready, arguments), limits, budget);
+    } catch (StackOverflowError e) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, "the query's rules or values are nested too deeply", e);
+    }
+  }
+
+  private QueryParser parser(Object query) {
+    return query instanceof String text ? read.get(text, QueryParser::new) : new QueryParser(query);
+  }
+
+  private static Answer run(Program query, Arguments arguments, Limits limits, Budget budget) {
+    Context context = new Context(arguments.named(), budget);
+    Find find = query.find();
+    int slots = query.body().variables().size();
+    Checks.run(context, query, arguments.values(slots));
+    List<Answer.Puller> pullers = pullers(context, find);
+
+    long skip =
+        Math.min(find.offset(), Integer.MAX_VALUE) + Math.min(limits.skip(), Integer.MAX_VALUE);
+    long end =
+        skip
+            + Math.min(
+                Math.min(limits.rows(), find.limit()),
+                find.shape().isSingle() ? 1 : Integer.MAX_VALUE);
+    boolean streaming =
+        find.aggregates()
+            && arguments.bound(binding -> !binding.isSingle()).isEmpty()
+            && Distinctness.isCertain(context, query, arguments.bound(_ -> true));
+    Results results =
+        new Results(
+            find,
+            budget,
+            column -> Aggregates.start(column.function(), count(context, column), budget),
+            streaming,
+            end + 1);
+
+    Stage.Plan plan =
+        new Stage.Plan(
+            context, new Fixpoint(context), Term.slots(find.variables()), results, false);
+    Stage first =
+        new Stage(
+            plan,
+            query.body().clauses().stream().filter(clause -> !Arguments.isGround(clause)).toList(),
+            arguments.bound(_ -> true));
+    arguments.rows(slots, new Rows.Out(budget, first));
+
+    List<@Nullable Object[]> tuples = results.finish();
+    List<@Nullable Object[]> page =
+        tuples.subList((int) Math.min(skip, tuples.size()), (int) Math.min(end, tuples.size()));
+    return new Answer(
+        find, page, pullers, tuples.size() > end && end > skip && !find.shape().isSingle(), first);
+  }
+
+  private static List<Answer.Puller> pullers(Context context, Find find) {
+    List<Answer.Puller> pullers = new ArrayList<>();
+    for (int i = 0; i < find.columns().size(); i++) {
+      if (find.columns().get(i) instanceof Find.Pulled pulled) {
+        Db db = Syntax.at("pull", () -> context.database(pulled.source()));
+        PullPattern pattern = PullPattern.parse(argument(context, pulled.pattern()));
+        // Pulling nothing still checks the pattern's attributes.
+        Pull.pullMany(db, pattern);
+        pullers.add(new Answer.Puller(i, db, pattern));
+      }
+    }
+    return pullers;
+  }
+
+  private static @Nullable Long count(Context context, Find.Aggregated column) {
+    if (column.count() == null) {
+      return null;
+    }
+    if (Given.normal(argument(context, column.count()), 0) instanceof Long count && count >= 0) {
+      return count;
+    }
+    throw VarveException.invalid(column.text() + ": the count is a whole number, 0 or more");
+  }
+
+  /** Returns a constant as it is, and for a name the argument given. */
+  private static Object argument(Context context, Object form) {
+    Object value = form instanceof Symbol name ? context.named().get(name) : form;
+    if (value == null) {
+      throw VarveException.invalid(form + " is not in :in");
+    }
+    return value;
+  }
+}

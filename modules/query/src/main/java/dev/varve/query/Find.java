@@ -1,0 +1,48 @@
+package dev.varve.query;
+
+import dev.varve.model.Symbol;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a query returns.
+ *
+ * @param with further variables that tell rows apart
+ * @param keys the key of each column if rows are maps, or else empty
+ * @param limit the most rows, or {@link Long#MAX_VALUE}
+ */
+record Find(
+    Answer.Shape shape,
+    List<Column> columns,
+    List<Term.Variable> with,
+    List<Object> keys,
+    List<Order> order,
+    long offset,
+    long limit) {
+  /** One element of {@code :find}. */
+  sealed interface Column {
+    Term.Variable variable();
+  }
+
+  record Plain(Term.Variable variable) implements Column {}
+
+  /** The pattern is a {@link PullPattern}, or the name of an argument. */
+  record Pulled(Term.Variable variable, Symbol source, Object pattern) implements Column {}
+
+  /** The count is that of {@code (min 3 ?x)}: a number, the name of an argument, or null. */
+  record Aggregated(Term.Variable variable, String function, @Nullable Object count, String text)
+      implements Column {}
+
+  /** A position among the columns and then the {@code with} variables. */
+  record Order(int position, boolean descending) {}
+
+  boolean aggregates() {
+    return columns.stream().anyMatch(Aggregated.class::isInstance);
+  }
+
+  /** Returns the variable of each column, and then those of {@code with}. */
+  List<Term.Variable> variables() {
+    return Stream.concat(columns.stream().map(Column::variable), with.stream()).toList();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.varve.query;
+
+import dev.varve.db.Db;
+import dev.varve.model.Bytes;
+import dev.varve.model.Coercion;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ValueCodec;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value that the caller wrote, as an argument or a constant. It takes the type of whatever it is
+ * matched or compared with. A value that came from the database or a function never does.
+ */
+record Given(Object raw) {
+  /** Stands in a row for a variable that is bound to nil. */
+  enum Nil {
+    NIL
+  }
+
+  static Given of(@Nullable Object written) {
+    return new Given(Objects.requireNonNullElse(normal(written, 0), Nil.NIL));
+  }
+
+  /** Returns what a row holds as a plain value. */
+  static @Nullable Object plain(@Nullable Object held) {
+    Object value = held instanceof Given given ? given.raw : held;
+    return value instanceof Nil ? null : value;
+  }
+
+  /**
+   * Returns a value as one to be compared with another: in the other's type, if it is given and can
+   * be.
+   */
+  static @Nullable Object like(@Nullable Object held, @Nullable Object other, @Nullable Db db) {
+    if (!(held instanceof Given(Object raw)) || other instanceof Given || other == null) {
+      return plain(held);
+    }
+    if (db != null && other instanceof Long && namesEntity(raw)) {
+      return db.resolve(raw);
+    }
+    if (raw instanceof List<?> slots && other instanceof List<?> others) {
+      List<@Nullable Object> typed = new ArrayList<>();
+      for (Object slot : slots) {
+        typed.add(
+            like(of(slot), typed.size() < others.size() ? others.get(typed.size()) : null, db));
+      }
+      return typed;
+    }
+    ValueType type = typeOf(other);
+    if (type == null
+        || type == typeOf(raw)
+        || (raw instanceof Number && type != ValueType.DOUBLE && type != ValueType.FLOAT)) {
+      return plain(held);
+    }
+    try {
+      return Coercion.to(type, raw);
+    } catch (VarveException e) {
+      return plain(held);
+    }
+  }
+
+  static boolean namesEntity(Object raw) {
+    return raw instanceof Keyword
+        || raw instanceof List
+        || (raw instanceof String text && text.startsWith(":"));
+  }
+
+  /** Returns the type of a value. A ref counts as a long. */
+  static @Nullable ValueType typeOf(Object value) {
+    return switch (value) {
+      case Long _ -> ValueType.LONG;
+      case String _ -> ValueType.STRING;
+      case Keyword _ -> ValueType.KEYWORD;
+      case Instant _ -> ValueType.INSTANT;
+      case BigDecimal _ -> ValueType.BIGDEC;
+      case UUID _ -> ValueType.UUID;
+      case Boolean _ -> ValueType.BOOLEAN;
+      case Double _ -> ValueType.DOUBLE;
+      case Float _ -> ValueType.FLOAT;
+      case BigInteger _ -> ValueType.BIGINT;
+      case Bytes _ -> ValueType.BYTES;
+      case URI _ -> ValueType.URI;
+      case Symbol _ -> ValueType.SYMBOL;
+      case List<?> _ -> ValueType.TUPLE;
+      default -> null;
+    };
+  }
+
+  /** Converts Java's other spellings to the classes of values. A set becomes a sorted one. */
+  static @Nullable Object normal(@Nullable Object written, int depth) {
+    if (depth > ValueCodec.MAX_DEPTH) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, "an argument is nested more than " + ValueCodec.MAX_DEPTH + " deep");
+    }
+    return switch (written) {
+      case null -> null;
+      case Integer _, Short _, Byte _ -> ((Number) written).longValue();
+      case Date _, OffsetDateTime _, ZonedDateTime _ -> Coercion.to(ValueType.INSTANT, written);
+      case byte[] bytes -> Bytes.copyOf(bytes);
+      case BigDecimal number -> Coercion.to(ValueType.BIGDEC, number);
+      case Object[] items -> normal(Arrays.asList(items), depth);
+      case Collection<?> items -> {
+        Collection<@Nullable Object> copy =
+            items instanceof Set ? new TreeSet<>(Ordering::compare) : new ArrayList<>();
+        items.forEach(item -> copy.add(normal(item, depth + 1)));
+        yield copy;
+      }
+      case Map<?, ?> map -> {
+        Map<@Nullable Object, @Nullable Object> copy = new TreeMap<>(Ordering::compare);
+        map.forEach((key, value) -> copy.put(normal(key, depth + 1), normal(value, depth + 1)));
+        yield copy;
+      }
+      default -> {
+        if (typeOf(written) == null) {
+          throw VarveException.invalid(
+              "a " + written.getClass().getName() + " cannot be used in a query");
+        }
+        yield written;
+      }
+    };
+  }
+}

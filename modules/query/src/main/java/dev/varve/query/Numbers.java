@@ -1,0 +1,108 @@
+package dev.varve.query;
+
+import dev.varve.model.Coercion;
+import dev.varve.model.ValueType;
+import dev.varve.model.Values;
+import dev.varve.model.VarveException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.util.function.BinaryOperator;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Arithmetic across the numeric types. The result has the widest type among the operands, in the
+ * order long, big integer, decimal, double. Longs do not wrap: overflow is an error.
+ */
+final class Numbers {
+  /** One operation, for each type. */
+  record Operation(
+      LongBinaryOperator longs,
+      BinaryOperator<BigInteger> integers,
+      BinaryOperator<BigDecimal> decimals,
+      DoubleBinaryOperator doubles) {
+    Number apply(Number a, Number b) {
+      if (a instanceof Long x && b instanceof Long y) {
+        return longs.applyAsLong(x, y);
+      }
+      if (isFloating(a) || isFloating(b)) {
+        double result = doubles.applyAsDouble(a.doubleValue(), b.doubleValue());
+        if (!Double.isFinite(result)) {
+          throw new ArithmeticException("the result is not a finite number");
+        }
+        return result + 0.0;
+      }
+      if (a instanceof BigDecimal || b instanceof BigDecimal) {
+        return (Number) Coercion.to(ValueType.BIGDEC, decimals.apply(decimal(a), decimal(b)));
+      }
+      return (Number)
+          Coercion.to(
+              ValueType.BIGINT,
+              integers.apply(decimal(a).toBigInteger(), decimal(b).toBigInteger()));
+    }
+  }
+
+  static final Operation ADD =
+      new Operation(Math::addExact, BigInteger::add, BigDecimal::add, Double::sum);
+  static final Operation SUBTRACT =
+      new Operation(
+          Math::subtractExact, BigInteger::subtract, BigDecimal::subtract, (a, b) -> a - b);
+  static final Operation MULTIPLY =
+      new Operation(
+          Math::multiplyExact, BigInteger::multiply, BigDecimal::multiply, (a, b) -> a * b);
+
+  /** Whole numbers divide to a whole number. A decimal quotient keeps up to 34 digits. */
+  static final Operation DIVIDE =
+      new Operation(
+          Math::divideExact,
+          BigInteger::divide,
+          (a, b) -> a.divide(b, MathContext.DECIMAL128),
+          (a, b) -> a / b);
+
+  static final Operation QUOTIENT =
+      new Operation(
+          Math::divideExact,
+          BigInteger::divide,
+          BigDecimal::divideToIntegralValue,
+          (a, b) -> a / b < 0 ? Math.ceil(a / b) : Math.floor(a / b));
+  static final Operation REMAINDER =
+      new Operation((a, b) -> a % b, BigInteger::remainder, BigDecimal::remainder, (a, b) -> a % b);
+
+  private Numbers() {}
+
+  static Number of(@Nullable Object value) {
+    if (Given.plain(value) instanceof Number number) {
+      return number;
+    }
+    throw VarveException.invalid(Coercion.describe(Given.plain(value)) + " is not a number");
+  }
+
+  static Number modulo(Number a, Number b) {
+    Number remainder = REMAINDER.apply(a, b);
+    return sign(remainder) != 0 && sign(remainder) != sign(b) ? ADD.apply(remainder, b) : remainder;
+  }
+
+  static int sign(Number number) {
+    return compare(number, 0L);
+  }
+
+  static int compare(Number a, Number b) {
+    return a.getClass() == b.getClass() ? Values.compare(a, b) : decimal(a).compareTo(decimal(b));
+  }
+
+  static boolean isFloating(Number number) {
+    return number instanceof Double || number instanceof Float;
+  }
+
+  /** Converts without loss. A double counts as its shortest decimal spelling, so 0.1 is 0.1. */
+  static BigDecimal decimal(Number number) {
+    return switch (number) {
+      case BigDecimal decimal -> decimal;
+      case BigInteger integer -> new BigDecimal(integer);
+      case Long whole -> BigDecimal.valueOf(whole);
+      default -> BigDecimal.valueOf(number.doubleValue());
+    };
+  }
+}

@@ -1,0 +1,80 @@
+package dev.varve.query;
+
+import dev.varve.db.Db;
+import dev.varve.model.Values;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The canonical order of whatever a query can hold, and when two such things are the same. */
+final class Ordering {
+  private Ordering() {}
+
+  /**
+   * As {@link Values#compare}, but numbers of different types sort by value, and sets and maps
+   * last.
+   */
+  static int compare(@Nullable Object left, @Nullable Object right) {
+    if (left instanceof Number a && right instanceof Number b && a.getClass() != b.getClass()) {
+      int byValue = Numbers.compare(a, b);
+      return byValue != 0 ? byValue : Values.compare(a, b);
+    }
+    int byKind = Integer.compare(kind(left), kind(right));
+    if (byKind != 0 || kind(left) == 0) {
+      return byKind != 0 ? byKind : Values.compare(left, right);
+    }
+    Iterator<?> a = items(left).iterator();
+    Iterator<?> b = items(right).iterator();
+    while (a.hasNext() && b.hasNext()) {
+      int order = compare(a.next(), b.next());
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Boolean.compare(a.hasNext(), b.hasNext());
+  }
+
+  /** Tells whether two things in rows are one value. A given one first takes the other's type. */
+  static boolean same(@Nullable Object left, @Nullable Object right, @Nullable Db db) {
+    Object a = Given.like(left, right, db);
+    Object b = Given.like(right, left, db);
+    if (a instanceof Number x
+        && b instanceof Number y
+        && (left instanceof Given || right instanceof Given)) {
+      return Numbers.compare(x, y) == 0;
+    }
+    return compare(a, b) == 0;
+  }
+
+  /** Chooses between spellings of one value, such as 1.0 and 1.00, whichever was met first. */
+  static boolean isFiner(@Nullable Object value, @Nullable Object than) {
+    if (value instanceof List<?> a && than instanceof List<?> b && a.size() == b.size()) {
+      for (int i = 0; i < a.size(); i++) {
+        if (!Objects.equals(a.get(i), b.get(i))) {
+          return isFiner(a.get(i), b.get(i));
+        }
+      }
+    }
+    return value instanceof BigDecimal a && than instanceof BigDecimal b && a.scale() > b.scale();
+  }
+
+  private static int kind(@Nullable Object value) {
+    return value instanceof Long || value instanceof String
+        ? 0
+        : value instanceof List ? 1 : value instanceof Set ? 2 : value instanceof Map ? 3 : 0;
+  }
+
+  private static Collection<?> items(@Nullable Object value) {
+    return value instanceof Map<?, ?> map
+        ? map.entrySet().stream()
+            .map(entry -> Arrays.asList(entry.getKey(), entry.getValue()))
+            .toList()
+        : (Collection<?>) Objects.requireNonNull(value);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.varve.query;
+
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a data pattern asks of a database for one row, with every name resolved.
+ *
+ * @param e the entity, or {@link Ids#NONE} for any
+ * @param v the value, or null for any
+ */
+record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nullable Object v) {
+  static final int E = 0;
+  static final int A = 1;
+  static final int V = 2;
+  static final int TX = 3;
+  static final int ADDED = 4;
+
+  /**
+   * Adds a row's probes: none if it cannot match, and one for each attribute if only a value is
+   * known.
+   */
+  static void collect(Db db, Clause.Pattern pattern, @Nullable Object[] row, List<Probe> out) {
+    Object entity = pattern.at(E).in(row);
+    long e = entity == null ? Ids.NONE : entity(db, entity);
+    if (entity != null && e == Ids.NONE) {
+      return;
+    }
+    Object name = pattern.at(A).in(row);
+    Object value = pattern.at(V).in(row);
+    if (name != null) {
+      Attribute attribute = attribute(db, name);
+      Object v = attribute == null || value == null ? null : value(db, attribute, value);
+      if (attribute != null && (value == null || v != null)) {
+        out.add(new Probe(row, e, attribute, v));
+      }
+    } else if (value == null) {
+      out.add(new Probe(row, e, null, null));
+    } else {
+      for (Attribute attribute : db.schema().attributes()) {
+        Object v = valueIfItFits(db, attribute, value);
+        if (v != null) {
+          out.add(new Probe(row, e, attribute, v));
+        }
+      }
+    }
+  }
+
+  /** Returns the entity that something in a row stands for, or {@link Ids#NONE}. */
+  static long entity(Db db, Object held) {
+    if (held instanceof Given given) {
+      return db.resolve(given.raw());
+    }
+    return held instanceof Long id && id >= 0 && id < Ids.LIMIT ? id : Ids.NONE;
+  }
+
+  static @Nullable Attribute attribute(Db db, Object held) {
+    if (held instanceof Given given) {
+      return db.attribute(given.raw());
+    }
+    return held instanceof Long id ? db.schema().attribute(id) : null;
+  }
+
+  /** Returns something in a row as a value of an attribute, or null if no datom can have it. */
+  static @Nullable Object value(Db db, Attribute attribute, Object held) {
+    if (held instanceof Given given) {
+      return db.coerce(attribute, given.raw());
+    }
+    return Given.typeOf(held) == (attribute.isRef() ? ValueType.LONG : attribute.type())
+        ? held
+        : null;
+  }
+
+  static @Nullable Object valueIfItFits(Db db, Attribute attribute, Object held) {
+    try {
+      return value(db, attribute, held);
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.INVALID) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  /** Tells whether one short stretch of an index answers this. */
+  boolean isNarrow() {
+    return e != Ids.NONE
+        || (attribute != null && v != null && (attribute.indexed() || attribute.isRef()));
+  }
+
+  /** Returns the narrowest stretch of an index that holds every match. */
+  Scan scan() {
+    if (e != Ids.NONE) {
+      return Scan.entity(e, attribute == null ? Scan.ANY : attribute.id());
+    }
+    if (attribute == null) {
+      return Scan.all(Index.AEVT);
+    }
+    if (v == null || !isNarrow()) {
+      return Scan.attribute(attribute.id());
+    }
+    return attribute.isRef()
+        ? Scan.refsTo((Long) v, attribute.id())
+        : Scan.value(attribute.id(), v);
+  }
+}

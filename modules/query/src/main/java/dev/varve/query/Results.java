@@ -1,0 +1,169 @@
+package dev.varve.query;
+
+import dev.varve.model.Values;
+import dev.varve.runtime.Unit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the rows that satisfy a query into its distinct, grouped and ordered tuples. */
+final class Results implements Rows.Sink {
+  private static final int ENTRY_BYTES = 96;
+  private static final int PRUNE_SLACK = 1024;
+
+  private record Group(
+      @Nullable Object[] tuple, List<Aggregates.@Nullable Accumulator> accumulators) {}
+
+  private final Find find;
+  private final Budget budget;
+  private final List<Term.Variable> variables;
+  private final Function<Find.Aggregated, Aggregates.Accumulator> start;
+  private final boolean aggregates;
+  private final boolean streaming;
+  private final long wanted;
+  private final Map<Object, @Nullable Object[]> distinct = new HashMap<>();
+  private final Map<Object, Group> groups = new HashMap<>();
+  private long distinctBytes;
+
+  /**
+   * Starts empty.
+   *
+   * @param streaming whether the rows of an aggregate are known to be distinct
+   * @param wanted how many of the first tuples are needed
+   */
+  Results(
+      Find find,
+      Budget budget,
+      Function<Find.Aggregated, Aggregates.Accumulator> start,
+      boolean streaming,
+      long wanted) {
+    this.find = find;
+    this.budget = budget;
+    this.variables = find.variables();
+    this.start = start;
+    this.aggregates = find.aggregates();
+    this.streaming = streaming;
+    this.wanted = wanted;
+  }
+
+  @Override
+  public void accept(List<@Nullable Object[]> rows) {
+    for (@Nullable Object[] row : rows) {
+      @Nullable Object[] tuple = new Object[variables.size()];
+      for (int i = 0; i < tuple.length; i++) {
+        tuple[i] = Given.plain(variables.get(i).in(row));
+      }
+      if (streaming) {
+        accumulate(tuple);
+      } else {
+        remember(tuple);
+      }
+    }
+    if (!aggregates && (distinct.size() - PRUNE_SLACK) / 2 > wanted) {
+      List<@Nullable Object[]> best = sorted(distinct.values());
+      distinct.clear();
+      budget.hold(-distinctBytes);
+      distinctBytes = 0;
+      best.forEach(this::remember);
+    }
+  }
+
+  /**
+   * Returns the first tuples in order. Each has the columns and then the variables of {@code
+   * :with}.
+   */
+  List<@Nullable Object[]> finish() {
+    if (!aggregates) {
+      return sorted(distinct.values());
+    }
+    distinct.values().forEach(this::accumulate);
+    List<@Nullable Object[]> tuples = new ArrayList<>(groups.size());
+    for (Group group : groups.values()) {
+      for (int i = 0; i < group.tuple().length; i++) {
+        Aggregates.Accumulator accumulator = group.accumulators().get(i);
+        if (accumulator != null) {
+          group.tuple()[i] =
+              Syntax.<@Nullable Object>at(
+                  ((Find.Aggregated) find.columns().get(i)).text(), accumulator.result());
+        }
+      }
+      tuples.add(group.tuple());
+    }
+    return sorted(tuples);
+  }
+
+  private void remember(@Nullable Object[] tuple) {
+    Object key = Values.key(Arrays.asList(tuple));
+    @Nullable Object[] before = distinct.putIfAbsent(key, tuple);
+    if (before == null) {
+      long bytes = ENTRY_BYTES + Rows.bytes(tuple);
+      distinctBytes += bytes;
+      budget.hold(bytes);
+    } else {
+      keepFinest(before, tuple);
+    }
+  }
+
+  private void accumulate(@Nullable Object[] tuple) {
+    budget.tick();
+    @Nullable Object[] grouping = new Object[find.columns().size()];
+    for (int i = 0; i < grouping.length; i++) {
+      grouping[i] = find.columns().get(i) instanceof Find.Aggregated ? null : tuple[i];
+    }
+    Group group =
+        groups.computeIfAbsent(
+            Values.key(Arrays.asList(grouping)),
+            _ -> {
+              List<Aggregates.@Nullable Accumulator> accumulators = new ArrayList<>();
+              find.columns()
+                  .forEach(column ->
+                      accumulators.add(
+                          column instanceof Find.Aggregated aggregated
+                              ? start.apply(aggregated)
+                              : null));
+              budget.hold((long) ENTRY_BYTES * (1 + grouping.length) + Rows.bytes(grouping));
+              return new Group(grouping, accumulators);
+            });
+    keepFinest(group.tuple(), grouping);
+    for (int i = 0; i < grouping.length; i++) {
+      Aggregates.Accumulator accumulator = group.accumulators().get(i);
+      if (accumulator != null) {
+        Object value = tuple[i];
+        Syntax.at(
+            ((Find.Aggregated) find.columns().get(i)).text(),
+            () -> {
+              accumulator.add().accept(value);
+              return Unit.UNIT;
+            });
+      }
+    }
+  }
+
+  private static void keepFinest(@Nullable Object[] kept, @Nullable Object[] same) {
+    for (int i = 0; i < kept.length; i++) {
+      kept[i] = Ordering.isFiner(same[i], kept[i]) ? same[i] : kept[i];
+    }
+  }
+
+  private List<@Nullable Object[]> sorted(Collection<@Nullable Object[]> tuples) {
+    List<@Nullable Object[]> sorted = new ArrayList<>(tuples);
+    sorted.sort(this::compare);
+    return sorted.subList(0, (int) Math.min(wanted, sorted.size()));
+  }
+
+  private int compare(@Nullable Object[] a, @Nullable Object[] b) {
+    budget.tick();
+    for (Find.Order by : find.order()) {
+      int order = Ordering.compare(a[by.position()], b[by.position()]);
+      if (order != 0) {
+        return by.descending() ? -Integer.signum(order) : order;
+      }
+    }
+    return Arrays.compare(a, b, Ordering::compare);
+  }
+}

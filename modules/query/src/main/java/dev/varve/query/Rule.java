@@ -1,0 +1,71 @@
+package dev.varve.query;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Alternative bodies with the same parameters. Its bodies are added after it exists, as they may
+ * use it.
+ */
+final class Rule {
+  final String name;
+  final List<Body> bodies = new ArrayList<>();
+
+  /** The parameters that a caller must bind. */
+  final BitSet required = new BitSet();
+
+  private final Map<BitSet, Optional<String>> obstacles = new HashMap<>();
+
+  Rule(String name) {
+    this.name = name;
+  }
+
+  /** Says why this rule cannot run with only these parameters known, or returns null if it can. */
+  synchronized @Nullable String obstacle(BitSet known) {
+    if (!obstacles.containsKey(known)) {
+      // A recursive use is taken to be able to run while its own bodies are examined.
+      obstacles.put(known, Optional.empty());
+      obstacles.put(
+          known,
+          bodies.stream().flatMap(body -> Stream.ofNullable(obstacle(body, known))).findFirst());
+    }
+    return Objects.requireNonNull(obstacles.get(known)).orElse(null);
+  }
+
+  /** Returns the slots of a body that are bound when these parameters are. */
+  static BitSet slots(Body body, BitSet known) {
+    return Term.slots(known.stream().mapToObj(body.head()::get).toList());
+  }
+
+  /** Returns every rule that these clauses use, at any depth, in the order first met. */
+  static Set<Rule> reachableFrom(List<Clause> clauses) {
+    Set<Rule> found = new LinkedHashSet<>();
+    Deque<Clause> left = new ArrayDeque<>(clauses);
+    while (!left.isEmpty()) {
+      if (left.remove() instanceof Clause.Use use && found.add(use.rule())) {
+        use.rule().bodies.forEach(body -> left.addAll(body.clauses()));
+      }
+    }
+    return found;
+  }
+
+  private @Nullable String obstacle(Body body, BitSet known) {
+    for (int i = required.nextSetBit(0); i >= 0; i = required.nextSetBit(i + 1)) {
+      if (!known.get(i)) {
+        return "it requires " + body.head().get(i).name() + " to be bound";
+      }
+    }
+    return body.obstacle(slots(body, known));
+  }
+}

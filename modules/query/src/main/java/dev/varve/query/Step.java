@@ -1,0 +1,26 @@
+package dev.varve.query;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One clause, ready to run at one place in a plan. */
+interface Step {
+  /**
+   * What a step is expected to do for each row that it is given.
+   *
+   * @param work in datoms walked
+   */
+  record Estimate(double rows, double work) {
+    /** Every row goes on to cost about a seek in the steps after. */
+    double cost() {
+      return rows * PatternJoin.SEEK_COST + work / 4;
+    }
+  }
+
+  Estimate estimate(List<@Nullable Object[]> sample);
+
+  void run(List<@Nullable Object[]> rows, Rows.Out out);
+
+  /** Says how it ran, and then gives a line for each step inside it. */
+  List<String> describe();
+}

@@ -1,0 +1,47 @@
+package dev.varve.query;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Symbol;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Recognises the small words of a query. */
+final class Syntax {
+  static final Symbol DEFAULT_SOURCE = new Symbol("$");
+
+  private Syntax() {}
+
+  static boolean isVariable(@Nullable Object form) {
+    return form instanceof Symbol symbol && symbol.text().startsWith("?");
+  }
+
+  static boolean isSource(@Nullable Object form) {
+    return form instanceof Symbol symbol && symbol.text().startsWith("$");
+  }
+
+  static boolean is(@Nullable Object form, String symbol) {
+    return form instanceof Symbol(String text) && text.equals(symbol);
+  }
+
+  /** Reads EDN text, and takes anything else to be data already. */
+  static @Nullable Object read(Object textOrData) {
+    return textOrData instanceof String text ? Edn.parse(text) : textOrData;
+  }
+
+  static VarveException bad(@Nullable Object form, String cause) {
+    return VarveException.invalid(Edn.print(form) + ": " + cause);
+  }
+
+  /** Runs a step, and puts a place before the message of any invalid error. */
+  static <T extends @Nullable Object> T at(String place, Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (VarveException e) {
+      throw e.code() == ErrorCode.INVALID
+          ? new VarveException(ErrorCode.INVALID, place + ": " + e.getMessage(), e)
+          : e;
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.varve.query;
+
+import dev.varve.model.Symbol;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What stands in one position of a clause. */
+sealed interface Term {
+  Term BLANK = new Blank();
+
+  /** A variable, kept in a slot of its body's rows. */
+  record Variable(Symbol name, int slot) implements Term {}
+
+  record Constant(Given value) implements Term {}
+
+  /** A source such as {@code $}, as a function's argument. */
+  record SourceName(Symbol name) implements Term {}
+
+  record Blank() implements Term {}
+
+  /** Returns what this term is in a row, or null if it is not bound there. */
+  default @Nullable Object in(@Nullable Object[] row) {
+    return switch (this) {
+      case Variable variable -> row[variable.slot()];
+      case Constant constant -> constant.value();
+      case SourceName _, Blank _ -> null;
+    };
+  }
+
+  default boolean isBound(BitSet bound) {
+    return this instanceof Variable variable
+        ? bound.get(variable.slot())
+        : !(this instanceof Blank);
+  }
+
+  static BitSet slots(List<? extends Term> terms) {
+    BitSet slots = new BitSet();
+    for (Term term : terms) {
+      if (term instanceof Variable variable) {
+        slots.set(variable.slot());
+      }
+    }
+    return slots;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.varve.query;
+
+import dev.varve.model.Values;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins rows with the tuples of a source that the caller gave. Like a database's values, they keep
+ * their types.
+ */
+final class TupleJoin implements Step {
+  private final Budget budget;
+  private final List<List<?>> tuples;
+  private final List<Term> terms;
+
+  /** A column whose variable came from the database or a function, or -1. */
+  private int keyColumn = -1;
+
+  private final Map<Object, List<List<?>>> byKey = new HashMap<>();
+
+  TupleJoin(Budget budget, Source.Tuples source, Clause.Pattern pattern) {
+    this.budget = budget;
+    this.tuples = source.tuples();
+    this.terms = pattern.terms();
+  }
+
+  @Override
+  public Estimate estimate(List<@Nullable Object[]> sample) {
+    boolean joins = terms.stream().anyMatch(term -> term.in(sample.getFirst()) != null);
+    return joins ? new Estimate(1, 1) : new Estimate(tuples.size(), tuples.size());
+  }
+
+  @Override
+  public void run(List<@Nullable Object[]> rows, Rows.Out out) {
+    for (@Nullable Object[] row : rows) {
+      for (List<?> tuple : candidates(row)) {
+        budget.tick();
+        @Nullable Object[] next = row.clone();
+        if (tuple.size() >= terms.size()
+            && IntStream.range(0, terms.size())
+                .allMatch(i -> Rows.unify(next, terms.get(i), cell(tuple, i)))) {
+          out.add(next);
+        }
+      }
+    }
+  }
+
+  @Override
+  public List<String> describe() {
+    return List.of(keyColumn < 0 ? "scan tuples" : "hash join with tuples");
+  }
+
+  private List<List<?>> candidates(@Nullable Object[] row) {
+    for (int column = 0; keyColumn < 0 && column < terms.size(); column++) {
+      if (key(row, column) != null) {
+        keyColumn = column;
+        tuples.stream()
+            .filter(tuple -> tuple.size() > keyColumn)
+            .forEach(tuple ->
+                byKey
+                    .computeIfAbsent(Values.key(cell(tuple, keyColumn)), _ -> new ArrayList<>(1))
+                    .add(tuple));
+        budget.hold(80L * tuples.size());
+      }
+    }
+    Object key = keyColumn < 0 ? null : key(row, keyColumn);
+    return key == null ? tuples : byKey.getOrDefault(key, List.of());
+  }
+
+  private @Nullable Object key(@Nullable Object[] row, int column) {
+    Object held = terms.get(column).in(row);
+    return held == null || held instanceof Given ? null : Values.key(held);
+  }
+
+  private static Object cell(List<?> tuple, int column) {
+    return Objects.requireNonNullElse(tuple.get(column), Given.Nil.NIL);
+  }
+}
