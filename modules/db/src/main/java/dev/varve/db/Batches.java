@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.model.Scan;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +14,11 @@ final class Batches {
   /** The value to read from. */
   final Db db;
 
-  Batches(Db db) {
-    this.db = db instanceof Snapshot snapshot ? snapshot.pinning() : db;
+  final Allowance allowance;
+
+  Batches(Db db, Allowance allowance) {
+    this.allowance = allowance;
+    this.db = db instanceof Snapshot snapshot ? snapshot.pinning(allowance) : db;
   }
 
   /** Tells whether an entity is known to need no fetch. */
@@ -36,11 +40,12 @@ final class Batches {
   }
 
   /** Visits each entity of a list, which the visitor may add to. */
-  void forEach(List<Long> entities, LongConsumer visitor) {
+  void forEach(LongArrayList entities, LongConsumer visitor) {
     for (int next = 0; next < entities.size(); ) {
       int end = Math.min(entities.size(), next + SIZE);
       List<Scan> missing = new ArrayList<>();
-      for (long e : entities.subList(next, end)) {
+      for (int i = next; i < end; i++) {
+        long e = entities.get(i);
         if (!has(e)) {
           missing.add(Scan.entity(e, Scan.ANY));
         }

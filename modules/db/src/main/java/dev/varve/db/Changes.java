@@ -1,5 +1,8 @@
 package dev.varve.db;
 
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.procedures.LongProcedure;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
@@ -16,17 +19,21 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What changed in an entity and its components, when, and by whom. */
 public final class Changes {
   /** The most rows in a page or a diff, and the most entities that one call visits. */
   public static final int MAX_ROWS = 500_000;
+
+  /** What a row takes besides its datom, once the caller has given it a name and an author. */
+  private static final long ROW_BYTES = 72;
+
+  private static final long STAMP_BYTES = 256;
+  private static final long TREE_ENTITY_BYTES = 28;
 
   /** Oldest first; then by entity and attribute, retractions before assertions, and by value. */
   public static final Comparator<Datom> ORDER =
@@ -57,17 +64,25 @@ public final class Changes {
    *
    * @param a the only attribute wanted, or {@link Scan#ANY}
    * @param components whether to include everything that has been a component, at any depth
-   * @throws VarveException too large, if the page would pass {@link #MAX_ROWS}
+   * @throws VarveException too large, if the page would pass {@link #MAX_ROWS}; or as {@link
+   *     Allowance#take} does
    */
   public static Page history(Db db, long e, int a, boolean components, Start start, int limit) {
     if (limit < 1 || start.t() < 0 || start.skipped() < 0) {
       throw VarveException.invalid(
           "a page of history needs a limit of at least 1 and a start of at least 0");
     }
+    try (Allowance allowance = db.allowance()) {
+      return history(new Batches(db, allowance), e, a, components, start, limit);
+    }
+  }
+
+  private static Page history(
+      Batches batches, long e, int a, boolean components, Start start, int limit) {
     long wanted = 1L + start.skipped() + Math.min(limit, MAX_ROWS);
     List<Datom> oldest = new ArrayList<>();
-    Batches batches = new Batches(db);
-    Tree tree = new Tree(e);
+    int[] longest = {0};
+    Tree tree = new Tree(e, batches.allowance);
     batches.forEach(
         tree.entities,
         member -> {
@@ -75,11 +90,15 @@ public final class Changes {
           Iterator<Datom> datoms = batches.db.history(scan, components ? -1 : start.t() - 1);
           while (datoms.hasNext()) {
             Datom datom = datoms.next();
-            if (components && hasBeenComponent(datom, db.schema())) {
+            if (components && hasBeenComponent(datom, batches.db.schema())) {
               tree.add((Long) datom.v());
             }
             if (datom.t() >= start.t() && (a == Scan.ANY || a == datom.a())) {
               oldest.add(datom);
+              if (oldest.size() > longest[0]) {
+                longest[0]++;
+                batches.allowance.take(datom);
+              }
               if (oldest.size() > 2 * wanted) {
                 keepOldest(oldest, wanted);
               }
@@ -90,6 +109,7 @@ public final class Changes {
     int from = Math.min(start.skipped(), oldest.size());
     int to = from + Math.min(limit, oldest.size() - from);
     requireFew(to - from);
+    batches.allowance.take((to - from) * ROW_BYTES);
     if (to == oldest.size()) {
       return new Page(List.copyOf(oldest.subList(from, to)), null);
     }
@@ -107,10 +127,16 @@ public final class Changes {
       throw VarveException.invalid(
           "a diff goes forward in time, not from t = " + earlier.t() + " to " + later.t());
     }
-    Tree both = Tree.of(new Batches(earlier), e);
-    Batches batches = new Batches(later);
-    Tree.of(batches, e).entities.forEach(both::add);
+    try (Allowance allowance = later.allowance()) {
+      return diff(new Batches(earlier, allowance), new Batches(later, allowance), e);
+    }
+  }
+
+  private static List<Datom> diff(Batches earlier, Batches batches, long e) {
+    Tree both = Tree.of(earlier, e);
+    Tree.of(batches, e).entities.forEach((LongProcedure) both::add);
     List<Datom> net = new ArrayList<>();
+    int[] longest = {0};
     batches.forEach(
         both.entities,
         member -> {
@@ -118,11 +144,17 @@ public final class Changes {
           Map<List<Object>, Datom> odd = new HashMap<>();
           batches
               .db
-              .history(Scan.entity(member, Scan.ANY), earlier.t())
-              .forEachRemaining(datom ->
-                  odd.compute(
-                      List.of(datom.a(), Values.key(datom.v())),
-                      (_, before) -> before == null ? datom : null));
+              .history(Scan.entity(member, Scan.ANY), earlier.db.t())
+              .forEachRemaining(datom -> {
+                odd.compute(
+                    List.of(datom.a(), Values.key(datom.v())),
+                    (_, before) -> before == null ? datom : null);
+                if (net.size() + odd.size() > longest[0]) {
+                  longest[0]++;
+                  batches.allowance.take(datom);
+                  batches.allowance.take(ROW_BYTES);
+                }
+              });
           net.addAll(odd.values());
           requireFew(net.size());
         });
@@ -135,15 +167,17 @@ public final class Changes {
    * did. Losing a component is a change to its parent, so today's components are enough.
    */
   public static long lastChangeAfter(Db db, long e, long t) {
-    Batches batches = new Batches(db);
     long[] last = {-1};
-    batches.forEach(
-        Tree.of(batches, e).entities,
-        member ->
-            batches
-                .db
-                .history(Scan.entity(member, Scan.ANY), t)
-                .forEachRemaining(datom -> last[0] = Math.max(last[0], datom.t())));
+    try (Allowance allowance = db.allowance()) {
+      Batches batches = new Batches(db, allowance);
+      batches.forEach(
+          Tree.of(batches, e).entities,
+          member ->
+              batches
+                  .db
+                  .history(Scan.entity(member, Scan.ANY), t)
+                  .forEachRemaining(datom -> last[0] = Math.max(last[0], datom.t())));
+    }
     return last[0];
   }
 
@@ -154,11 +188,18 @@ public final class Changes {
 
   /** Reads what transactions up to the value's t recorded, by t, fetching them together. */
   public static Map<Long, Stamp> stamps(Db db, Collection<Long> transactions) {
-    Batches batches = new Batches(db);
     Map<Long, Stamp> stamps = new HashMap<>();
-    batches.forEach(
-        transactions.stream().distinct().map(Ids::transaction).toList(),
-        e -> stamps.put(Ids.t(e), stamp(batches.db, e)));
+    try (Allowance allowance = db.allowance()) {
+      Batches batches = new Batches(db, allowance);
+      batches.forEach(
+          LongArrayList.from(
+              transactions.stream().mapToLong(Ids::transaction).distinct().toArray()),
+          e -> {
+            Stamp stamp = stamp(batches.db, e);
+            allowance.take(STAMP_BYTES + Views.heapBytes(stamp.reason()));
+            stamps.put(Ids.t(e), stamp);
+          });
+    }
     return Collections.unmodifiableMap(stamps);
   }
 
@@ -209,16 +250,18 @@ public final class Changes {
 
   /** An entity and the components found so far, breadth first, each once. */
   private static final class Tree {
-    final List<Long> entities = new ArrayList<>();
-    private final Set<Long> seen = new HashSet<>();
+    final LongArrayList entities = new LongArrayList();
+    private final LongHashSet seen = new LongHashSet();
+    private final Allowance allowance;
 
-    Tree(long root) {
+    Tree(long root, Allowance allowance) {
+      this.allowance = allowance;
       add(root);
     }
 
     /** Finds the components that hold. */
     static Tree of(Batches batches, long root) {
-      Tree tree = new Tree(root);
+      Tree tree = new Tree(root, batches.allowance);
       Schema schema = batches.db.schema();
       batches.forEach(
           tree.entities,
@@ -235,6 +278,7 @@ public final class Changes {
 
     void add(long e) {
       if (seen.add(e)) {
+        allowance.take(TREE_ENTITY_BYTES);
         entities.add(e);
         requireFew(entities.size());
       }

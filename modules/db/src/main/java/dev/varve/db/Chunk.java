@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Consecutive frames and their {@link Links}, in arrays of fixed size that are dropped together.
@@ -140,14 +141,18 @@ final class Chunk {
     return firstT + frameOf[link];
   }
 
-  /** Decodes the datoms of a link that a scan contains. It reads the layout of {@link Frame}. */
-  void decode(int link, Scan scan, List<Datom> out) {
+  /**
+   * Decodes the datoms of a link that a scan contains. It reads the layout of {@link Frame}.
+   *
+   * @return false if the visitor did
+   */
+  boolean decode(int link, Scan scan, Predicate<Datom> visitor) {
     byte[] bytes = frames[frameOf[link]].bytes();
     ByteReader in = new ByteReader(bytes, narrow[link * Links.NARROW], bytes.length);
     long e = wide[link * Links.WIDE + 1];
     int attributeAndAdded = narrow[link * Links.NARROW + 1];
     for (int left = narrow[link * Links.NARROW + 2]; e <= scan.lastE(); ) {
-      if (e < scan.firstE()) {
+      if (e < scan.firstE() || (scan.a() != Scan.ANY && scan.a() != attributeAndAdded >>> 1)) {
         ValueCodec.skip(in);
       } else {
         Datom datom =
@@ -157,16 +162,17 @@ final class Chunk {
                 ValueCodec.read(in),
                 t(link),
                 (attributeAndAdded & 1) != 0);
-        if (scan.contains(datom)) {
-          out.add(datom);
+        if (scan.contains(datom) && !visitor.test(datom)) {
+          return false;
         }
       }
       if (--left == 0) {
-        return;
+        break;
       }
       e += in.readVarLong();
       attributeAndAdded = in.readVarInt();
     }
+    return true;
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -114,12 +115,17 @@ final class Datoms {
     datoms.subList(kept, end).clear();
   }
 
-  /** Turns a stream of history into the datoms that hold at its end. */
-  static Iterator<Datom> holding(Iterator<Datom> history, Index index) {
+  /**
+   * Turns a stream of history into the datoms that hold at its end.
+   *
+   * @param buffered hears of each datom that makes the buffer longer than it has been
+   */
+  static Iterator<Datom> holding(Iterator<Datom> history, Index index, Consumer<Datom> buffered) {
     boolean byValue = index == Index.AVET || index == Index.VAET;
     return new Source() {
       private final List<Datom> group = new ArrayList<>();
       private int taken;
+      private int longest;
       private @Nullable Datom following;
 
       @Override
@@ -145,6 +151,10 @@ final class Datoms {
             && following.a() == first.a()
             && (!byValue || BY_VALUE.compare(following, first) == 0)) {
           group.add(following);
+          if (group.size() > longest) {
+            longest++;
+            buffered.accept(following);
+          }
           if (group.size() == reduceAt) {
             keepHolding(group, 0);
             if (group.size() > MAX_VALUES) {

@@ -82,6 +82,9 @@ public interface Db {
    */
   CompletableFuture<Long> tAt(long instantMicros);
 
+  /** Opens a share of the memory for reads, for a caller that builds a result of any size. */
+  Allowance allowance();
+
   /** Returns the lowest family above every one that has ever had a datom. For the newest t only. */
   long nextFamily();
 

@@ -5,19 +5,25 @@ package dev.varve.db;
  *
  * @param cacheBytes the heap given to cached families and lookups
  * @param viewBytes the heap given to sorted views of novelty
- * @param maxFamilyDatoms a family with a longer history is read by entity, and such an entity by
- *     attribute
+ * @param maxFamilyDatoms a family with a longer history is read by slice, such a slice by entity,
+ *     and such an entity by attribute
  * @param maxLookupDatoms a value with a longer history is streamed, not cached
  * @param chunkLinks how many hash links the smallest chunk of novelty holds
+ * @param readBytes the most heap that one read may hold. All reads together hold a third more
  */
 public record DbConfig(
-    long cacheBytes, long viewBytes, int maxFamilyDatoms, int maxLookupDatoms, int chunkLinks) {
+    long cacheBytes,
+    long viewBytes,
+    int maxFamilyDatoms,
+    int maxLookupDatoms,
+    int chunkLinks,
+    long readBytes) {
   /** Returns the settings for a peer with a heap of about 450 MiB. */
   public static DbConfig defaults() {
-    return new DbConfig(160L << 20, 24L << 20, 1 << 18, 1 << 15, 1 << 14);
+    return new DbConfig(160L << 20, 24L << 20, 1 << 18, 1 << 15, 1 << 14, 80L << 20);
   }
 
   public DbConfig withCacheBytes(long bytes) {
-    return new DbConfig(bytes, viewBytes, maxFamilyDatoms, maxLookupDatoms, chunkLinks);
+    return new DbConfig(bytes, viewBytes, maxFamilyDatoms, maxLookupDatoms, chunkLinks, readBytes);
   }
 }

@@ -40,12 +40,14 @@ final class HistoryCache {
   private static final int ENTRY_BYTES = 272;
 
   private static final int NO_ERA = -1;
+  private static final int FEW_DATOMS = 8192;
 
   private final Supplier<Tiers> tiers;
   private final NewestRuns runs;
   private final DbConfig config;
   private final Cache<Long, Entry> entries;
   private final Map<Key, CompletableFuture<Entry>> inFlight = new ConcurrentHashMap<>();
+  private final Object farReach = new Object();
   private final LongAdder fetches;
   private final LongAdder fetchedKeys;
   private final LongAdder fetchedGaps;
@@ -217,7 +219,11 @@ final class HistoryCache {
     if (coversT < now.sweptT() && runsMayHold(entry.key, coversT, now.sweptT())) {
       return null;
     }
-    List<Datom> later = now.novelty().read(entry.key, Math.max(coversT, now.sweptT()), now.t());
+    long afterT = Math.max(coversT, now.sweptT());
+    List<Datom> later = now.novelty().read(entry.key, afterT, now.t(), FEW_DATOMS);
+    if (later.size() == FEW_DATOMS) {
+      return reachFar(entry, afterT, now);
+    }
     if (!later.isEmpty()) {
       return extend(entry, later, now.t()).history;
     }
@@ -226,6 +232,19 @@ final class HistoryCache {
       follow(entry);
     }
     return entry.history;
+  }
+
+  /** Decodes a long stretch of novelty. One thread at a time may, which bounds the heap. */
+  private History reachFar(Entry entry, long afterT, Tiers now) {
+    synchronized (farReach) {
+      Entry meanwhile = cached(entry.key);
+      if (meanwhile != null && meanwhile.coversT >= now.t()) {
+        return meanwhile.history;
+      }
+      int tooMany = maxDatoms(entry.key.isLookup()) + 1;
+      return extend(entry, now.novelty().read(entry.key, afterT, now.t(), tooMany), now.t())
+          .history;
+    }
   }
 
   private boolean runsMayHold(Key key, long afterT, long upToT) {

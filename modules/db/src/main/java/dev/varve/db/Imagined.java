@@ -53,7 +53,10 @@ final class Imagined {
     if (joined == null || !joined.key().equals(key)) {
       long baseT = frames.getFirst().t() - 1;
       joined =
-          new Joined(key, real.upTo(baseT).plus(novelty.read(key, baseT, frames.getLast().t())));
+          new Joined(
+              key,
+              real.upTo(baseT)
+                  .plus(novelty.read(key, baseT, frames.getLast().t(), Integer.MAX_VALUE)));
       lastJoined = joined;
     }
     return joined.history();

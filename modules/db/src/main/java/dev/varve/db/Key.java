@@ -22,12 +22,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Novelty and the cache know a key by its hash alone, which can be taken from a frame without
  * decoding it. Whoever follows a hash checks what it finds, so a collision costs only time.
  *
- * @param id the family, the entity, the attribute or the entity referred to
+ * @param id the family, the slice, the entity, the attribute or the entity referred to
  */
 record Key(Kind kind, long id, @Nullable Object value, long hash) {
   enum Kind {
     FAMILY,
-    /** A transaction's entity, or a member of a giant family. */
+    /** 1,024 consecutive members of a giant family, which fill a few blocks. */
+    SLICE,
+    /** A transaction's entity, or a member of a giant slice. */
     ENTITY,
     /** The datoms of one attribute with one value. */
     VALUE,
@@ -35,13 +37,21 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
     REFS
   }
 
-  /** Members from this one on have links of their own, which an ordinary family never pays for. */
-  private static final int FIRST_LINKED_MEMBER = 1024;
-
+  private static final int SLICE_BITS = 10;
+  private static final int KIND_BITS = 3;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   static Key family(long family) {
     return new Key(Kind.FAMILY, family, null, hash(Kind.FAMILY, family));
+  }
+
+  /** Returns the slice that holds a member of a family. */
+  static Key slice(long e) {
+    return new Key(Kind.SLICE, sliceOf(e), null, hash(Kind.SLICE, sliceOf(e)));
+  }
+
+  static long sliceOf(long e) {
+    return e >>> SLICE_BITS;
   }
 
   static Key entity(long e) {
@@ -61,17 +71,17 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
     return new Key(Kind.REFS, target, null, hash(Kind.REFS, target));
   }
 
-  /** Keys of different kinds differ in their lowest two bits. */
+  /** Keys of different kinds differ in their lowest bits. */
   @SuppressWarnings("EnumOrdinal") // Never stored.
   static long hash(Kind kind, long id) {
-    return BitMixer.mix64(id) << 2 | kind.ordinal();
+    return BitMixer.mix64(id) << KIND_BITS | kind.ordinal();
   }
 
   /** Sorts hashes into topics: one for each attribute's values, and one for each other kind. */
   @SuppressWarnings("EnumOrdinal")
   static int topic(long hash, int a) {
-    int kind = (int) hash & 3;
-    return kind == Kind.VALUE.ordinal() ? 4 + a : kind;
+    int kind = (int) hash & ((1 << KIND_BITS) - 1);
+    return kind == Kind.VALUE.ordinal() ? (1 << KIND_BITS) + a : kind;
   }
 
   /** Hashes an encoded value. Decimals, in tuples too, lose their scale first. */
@@ -88,13 +98,23 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
     return hash(Kind.VALUE, HASHER.hashBytesToLong(out.buffer(), 0, out.size()) + a);
   }
 
-  static boolean isLinkedAlone(long e) {
-    return Ids.isTransaction(e) || Ids.member(e) >= FIRST_LINKED_MEMBER;
+  /** Every slice but the first has links of its own, which an ordinary family never pays for. */
+  static boolean hasLinkedSlice(long e) {
+    return sliceOf(Ids.member(e)) > 0;
   }
 
   /** Returns the hash whose links in novelty lead to this key's datoms, perhaps among others. */
   long link() {
-    return kind == Kind.ENTITY && !isLinkedAlone(id) ? hash(Kind.FAMILY, Ids.family(id)) : hash;
+    if (kind != Kind.SLICE && (kind != Kind.ENTITY || Ids.isTransaction(id))) {
+      return hash;
+    }
+    long e = kind == Kind.SLICE ? id << SLICE_BITS : id;
+    return hasLinkedSlice(e) ? hash(Kind.SLICE, sliceOf(e)) : hash(Kind.FAMILY, Ids.family(e));
+  }
+
+  /** Returns the next smaller key that holds an entity of this one, or null if there is none. */
+  @Nullable Key narrowedTo(long e) {
+    return kind == Kind.FAMILY ? slice(e) : kind == Kind.SLICE ? entity(e) : null;
   }
 
   boolean isLookup() {
@@ -104,6 +124,7 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
   boolean mayHoldBuiltIns() {
     return switch (kind) {
       case FAMILY -> id == Ids.SCHEMA_FAMILY;
+      case SLICE -> id == 0;
       case VALUE -> BuiltIns.shapesSchema((int) id);
       case ENTITY, REFS -> id < Ids.FIRST_USER_MEMBER;
     };
@@ -112,6 +133,7 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
   Scan scan() {
     return switch (kind) {
       case FAMILY -> Scan.all(Index.EAVT).entities(Ids.of(id, 0), Ids.of(id + 1, 0) - 1);
+      case SLICE -> Scan.all(Index.EAVT).entities(id << SLICE_BITS, ((id + 1) << SLICE_BITS) - 1);
       case ENTITY -> Scan.entity(id, Scan.ANY);
       case VALUE -> Scan.value((int) id, Objects.requireNonNull(value));
       case REFS -> Scan.refsTo(id, Scan.ANY);

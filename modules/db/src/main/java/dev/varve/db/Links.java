@@ -40,20 +40,23 @@ final class Links {
     byte[] bytes = frame.bytes();
     long e = Ids.NONE;
     int familyLink = -1;
-    int entityLink = -1;
+    int narrowLink = -1;
     for (Frame.Cursor at = frame.cursor(); at.next(); ) {
       if (at.e() != e) {
         if (Ids.isTransaction(at.e())) {
           familyLink = -1;
-        } else if (familyLink < 0 || Ids.family(at.e()) != lastFamily) {
-          lastFamily = Ids.family(at.e());
-          familyLink = add(Key.hash(Key.Kind.FAMILY, lastFamily), at, 0);
+          narrowLink = add(Key.hash(Key.Kind.ENTITY, at.e()), at, 0);
+        } else if (Key.sliceOf(at.e()) != Key.sliceOf(e)) {
+          if (familyLink < 0 || Ids.family(at.e()) != lastFamily) {
+            lastFamily = Ids.family(at.e());
+            familyLink = add(Key.hash(Key.Kind.FAMILY, lastFamily), at, 0);
+          }
+          narrowLink = Key.hasLinkedSlice(at.e()) ? add(Key.slice(at.e()).hash(), at, 0) : -1;
         }
         e = at.e();
-        entityLink = Key.isLinkedAlone(e) ? add(Key.hash(Key.Kind.ENTITY, e), at, 0) : -1;
       }
       lengthen(familyLink);
-      lengthen(entityLink);
+      lengthen(narrowLink);
       int a = at.a();
       attributes.add(a);
       shapesSchema |= BuiltIns.shapesSchema(a);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -65,38 +66,34 @@ record Novelty(Chunk[] chunks, BitSet linked) {
         Arrays.stream(chunks).filter(chunk -> chunk.lastT() > t).toArray(Chunk[]::new), linked);
   }
 
-  /** Returns a key's datoms in ({@code afterT}, {@code upToT}], in any order. */
-  List<Datom> read(Key key, long afterT, long upToT) {
-    return read(key.link(), key::scan, afterT, upToT, Integer.MAX_VALUE);
+  /** Returns a key's datoms in ({@code afterT}, {@code upToT}], in any order, up to a limit. */
+  List<Datom> read(Key key, long afterT, long upToT, int limit) {
+    List<Datom> out = new ArrayList<>();
+    visit(key.link(), key::scan, afterT, upToT, datom -> out.add(datom) && out.size() < limit);
+    return out;
   }
 
   /**
-   * Follows a hash's links from newest to oldest, and returns the datoms that a scan contains.
-   *
-   * @param enough the walk stops after the frame that brings this many
+   * Follows a hash's links from newest to oldest, and shows a visitor the datoms that a scan
+   * contains, until it returns false.
    */
-  List<Datom> read(long hash, Supplier<Scan> wanted, long afterT, long upToT, int enough) {
-    List<Datom> out = List.of();
+  void visit(long hash, Supplier<Scan> wanted, long afterT, long upToT, Predicate<Datom> visitor) {
     Scan scan = null;
     for (int i = chunks.length - 1; i >= 0; i--) {
       Chunk chunk = chunks[i];
       int link = chunk.firstT > upToT ? -1 : chunk.head(hash);
-      for (;
-          link >= 0 && chunk.t(link) > afterT && out.size() < enough;
-          link = chunk.previous(link)) {
+      for (; link >= 0 && chunk.t(link) > afterT; link = chunk.previous(link)) {
         if (chunk.t(link) <= upToT) {
-          if (scan == null) {
-            scan = wanted.get();
-            out = new ArrayList<>();
+          scan = scan == null ? wanted.get() : scan;
+          if (!chunk.decode(link, scan, visitor)) {
+            return;
           }
-          chunk.decode(link, scan, out);
         }
       }
       if (chunk.firstT <= afterT + 1) {
-        break;
+        return;
       }
     }
-    return out;
   }
 
   /** Finds the last frame up to t that is at or before an instant, or returns -1. */

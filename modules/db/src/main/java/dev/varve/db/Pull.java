@@ -31,13 +31,11 @@ import org.jspecify.annotations.Nullable;
  * trip, at whatever depths they hang.
  */
 public final class Pull {
-  /** The most heap that the results of one call may take, by estimate. */
-  public static final long MAX_RESULT_BYTES = 64L << 20;
-
   /** The deepest that entities may nest. */
   public static final int MAX_DEPTH = 200;
 
-  private static final int ROW_BYTES = 64;
+  private static final int ROW_BYTES = 60;
+  private static final int PAIR_BYTES = 8;
 
   /** Stands in the tree for an entity that has not been fetched yet. */
   private static final class Hole {
@@ -56,15 +54,14 @@ public final class Pull {
   private final Db db;
   private final Schema schema;
   private final List<Hole> holes = new ArrayList<>();
-  private long resultBytes;
 
   /** The keys and values of the rows being built, innermost last. */
   private Object[] stack = new Object[64];
 
   private int top;
 
-  private Pull(Db db) {
-    this.batches = new Batches(db);
+  private Pull(Db db, Allowance allowance) {
+    this.batches = new Batches(db, allowance);
     this.db = batches.db;
     this.schema = db.schema();
   }
@@ -73,7 +70,8 @@ public final class Pull {
    * Pulls one entity.
    *
    * @return null if it has no facts, or is {@link Ids#NONE}
-   * @throws VarveException invalid, for an unknown attribute; too large, past either limit
+   * @throws VarveException invalid, for an unknown attribute; too large, past {@link #MAX_DEPTH};
+   *     or as {@link Allowance#take} does
    */
   public static @Nullable Map<Keyword, Object> pull(Db db, PullPattern pattern, long e) {
     return pullMany(db, pattern, e).get(0);
@@ -83,21 +81,26 @@ public final class Pull {
   public static List<@Nullable Map<Keyword, Object>> pullMany(
       Db db, PullPattern pattern, long... entities) {
     PullPlan plan = PullPlan.of(db, pattern);
-    Pull pull = new Pull(db);
+    try (Allowance allowance = db.allowance()) {
+      return new Pull(db, allowance).roots(plan, entities);
+    }
+  }
+
+  private List<@Nullable Map<Keyword, Object>> roots(PullPlan plan, long[] entities) {
     @Nullable Object[] trees = new Object[entities.length];
     for (int i = 0; i < trees.length; i++) {
-      trees[i] = entities[i] == Ids.NONE ? null : pull.entity(Trail.root(entities[i], plan));
+      trees[i] = entities[i] == Ids.NONE ? null : entity(Trail.root(entities[i], plan));
     }
-    pull.fillHoles();
+    fillHoles(0);
     List<@Nullable Map<Keyword, Object>> results = new ArrayList<>(trees.length);
     for (Object tree : trees) {
-      results.add((Row) (pull.holes.isEmpty() ? tree : finishRow(tree)));
+      results.add((Row) (holes.isEmpty() ? tree : finishRow(tree)));
     }
     return Collections.<@Nullable Map<Keyword, Object>>unmodifiableList(results);
   }
 
-  private void fillHoles() {
-    for (int next = 0; next < holes.size(); ) {
+  private void fillHoles(int first) {
+    for (int next = first; next < holes.size(); ) {
       int end = Math.min(holes.size(), next + Batches.SIZE);
       List<Scan> scans = new ArrayList<>();
       for (Hole hole : holes.subList(next, end)) {
@@ -222,7 +225,7 @@ public final class Pull {
     for (int seen = 0; refs.size() < options.limit() && all.hasNext(); seen++) {
       Datom ref = all.next();
       if (seen >= options.offset()) {
-        charge(Long.BYTES);
+        batches.allowance.take(ref);
         refs.add(ref);
       }
     }
@@ -241,19 +244,36 @@ public final class Pull {
       return facts.isEmpty() ? null : value(facts.get(0), attribute, step, trail);
     }
     List<Object> values = new ArrayList<>(facts.size());
+    int holesBefore = holes.size();
+    int settled = 0;
     for (Datom fact : facts) {
       Object value = value(fact, attribute, step, trail);
       if (value != null) {
         values.add(value);
       }
+      if (holes.size() - holesBefore >= Batches.SIZE) {
+        settle(values.subList(settled, values.size()), holesBefore);
+        settled = values.size();
+      }
     }
     return values.isEmpty() ? null : Collections.unmodifiableList(values);
+  }
+
+  /** Finishes a stretch of a long list now, so that a giant result is never held twice. */
+  private void settle(List<Object> entities, int firstHole) {
+    fillHoles(firstHole);
+    List<?> rows = (List<?>) finish(List.copyOf(entities));
+    entities.clear();
+    if (rows != null) {
+      entities.addAll(rows);
+    }
+    holes.subList(firstHole, holes.size()).clear();
   }
 
   private @Nullable Object value(
       Datom fact, Attribute attribute, PullPlan.@Nullable Step step, Trail trail) {
     if (!attribute.isRef()) {
-      charge(Views.heapBytes(fact.v()));
+      charge(PAIR_BYTES + Views.heapBytes(fact.v()));
       return fact.v();
     }
     boolean reverse = step != null && step.reverse();
@@ -278,23 +298,30 @@ public final class Pull {
     return transformed == null ? options.fallback() : transformed;
   }
 
+  /** Copies only the rows and lists that lead to a hole. */
+  @SuppressWarnings("ReferenceEquality")
   private static @Nullable Row finishRow(@Nullable Object tree) {
     Row row = tree instanceof Hole hole ? hole.row : (Row) tree;
     if (row == null) {
       return null;
     }
-    List<Object> pairs = new ArrayList<>(row.pairs.length);
+    Object[] pairs = row.pairs;
+    int kept = 0;
     for (int i = 0; i < row.pairs.length; i += 2) {
       Object value = finish(row.pairs[i + 1]);
+      if (value != row.pairs[i + 1] && pairs == row.pairs) {
+        pairs = pairs.clone();
+      }
       if (value != null) {
-        pairs.add(row.pairs[i]);
-        pairs.add(value);
+        pairs[kept++] = row.pairs[i];
+        pairs[kept++] = value;
       }
     }
-    return new Row(pairs.toArray());
+    return pairs == row.pairs ? row : new Row(Arrays.copyOf(pairs, kept));
   }
 
   /** Replaces the holes in a value, and returns null if that leaves nothing. */
+  @SuppressWarnings("ReferenceEquality")
   private static @Nullable Object finish(@Nullable Object value) {
     if (value instanceof Unfinished unfinished) {
       return complete(finish(unfinished.value()), unfinished.options());
@@ -305,13 +332,15 @@ public final class Pull {
     }
     if (value instanceof List<?> list && !list.isEmpty() && isEntity(list.get(0))) {
       List<Object> rows = new ArrayList<>(list.size());
+      boolean changed = false;
       for (Object entity : list) {
         Object row = finish(entity);
+        changed |= row != entity;
         if (row != null) {
           rows.add(row);
         }
       }
-      return rows.isEmpty() ? null : Collections.unmodifiableList(rows);
+      return !changed ? list : rows.isEmpty() ? null : Collections.unmodifiableList(rows);
     }
     return value;
   }
@@ -339,13 +368,6 @@ public final class Pull {
   }
 
   private void charge(int bytes) {
-    resultBytes += bytes;
-    if (resultBytes > MAX_RESULT_BYTES) {
-      throw new VarveException(
-          ErrorCode.TOO_LARGE,
-          "the result of this pull is over "
-              + (MAX_RESULT_BYTES >> 20)
-              + " MiB: narrow the pattern, or page with :limit and :offset");
-    }
+    batches.allowance.take(bytes);
   }
 }

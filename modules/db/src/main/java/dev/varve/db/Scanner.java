@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,24 +43,36 @@ final class Scanner {
    * Streams the datoms that hold.
    *
    * @param imagined datoms of transactions after t that are to count too, in history order
+   * @param buffered hears of each datom that has to be held at once with others, for sorting
    */
-  Iterator<Datom> facts(Scan scan, long t, List<Datom> imagined) {
+  Iterator<Datom> facts(Scan scan, long t, List<Datom> imagined, Consumer<Datom> buffered) {
     return resuming(
         scan,
         Datoms.factOrder(scan.index()),
-        (rest, from) ->
-            Datoms.holding(open(new Runs.Read(rest, -1, t, true), from, imagined), scan.index()));
+        (rest, from) -> {
+          long sweptT = tiers.get().sweptT();
+          return Datoms.holding(
+              open(new Runs.Read(rest, -1, t, true), from, imagined, buffered),
+              scan.index(),
+              datom -> {
+                if (datom.t() <= sweptT) {
+                  buffered.accept(datom);
+                }
+              });
+        });
   }
 
-  Iterator<Datom> history(Scan scan, long afterT, long t, List<Datom> imagined) {
+  Iterator<Datom> history(
+      Scan scan, long afterT, long t, List<Datom> imagined, Consumer<Datom> buffered) {
     return resuming(
         scan,
         scan.index().historyOrder(),
-        (rest, from) -> open(new Runs.Read(rest, afterT, t, false), from, imagined));
+        (rest, from) -> open(new Runs.Read(rest, afterT, t, false), from, imagined, buffered));
   }
 
   /** Reads an entity with too long a history to cache, with one seek for a single value. */
-  List<Datom> giantEntity(long e, List<Attribute> attributes, long t, List<Datom> imagined) {
+  List<Datom> giantEntity(
+      long e, List<Attribute> attributes, long t, List<Datom> imagined, Allowance allowance) {
     Tiers now = tiers.get();
     List<Attribute> used =
         attributes.size() > 1 && imagined.isEmpty() ? maybeUsed(e, attributes, t, now) : attributes;
@@ -68,7 +81,7 @@ final class Scanner {
       Scan scan = Scan.entity(e, attribute.id());
       List<Datom> own = Datoms.select(imagined, scan, now.schema());
       if (attribute.everMany() || !own.isEmpty() || e < Ids.FIRST_USER_MEMBER) {
-        parts.add(() -> facts(scan, t, own));
+        parts.add(() -> facts(scan, t, own, allowance::take));
       } else {
         CompletableFuture<List<Datom>> last = last(scan, t, now);
         parts.add(() -> host.await(last).stream().filter(Datom::added).iterator());
@@ -92,7 +105,17 @@ final class Scanner {
     Iterator<Runs.Fetched> results =
         host.await(runs.read(newest -> newest.fetch(reads, SHORT_ATTRIBUTE_DATOMS))).iterator();
     Set<Integer> recent = new HashSet<>();
-    now.novelty().read(Key.entity(e), indexedT, t).forEach(datom -> recent.add(datom.a()));
+    Key key = Key.entity(e);
+    now.novelty()
+        .visit(
+            key.link(),
+            key::scan,
+            indexedT,
+            t,
+            datom -> {
+              recent.add(datom.a());
+              return true;
+            });
     List<Attribute> used = new ArrayList<>();
     for (Attribute attribute : attributes) {
       Runs.Fetched result = results.next();
@@ -106,7 +129,14 @@ final class Scanner {
   private CompletableFuture<List<Datom>> last(Scan scan, long t, Tiers now) {
     long e = scan.firstE();
     long sweptT = Math.min(t, now.sweptT());
-    List<Datom> recent = now.novelty().read(Key.entity(e).link(), () -> scan, sweptT, t, 1);
+    List<Datom> recent = new ArrayList<>();
+    now.novelty()
+        .visit(
+            Key.entity(e).link(),
+            () -> scan,
+            sweptT,
+            t,
+            datom -> (recent.isEmpty() || datom.t() == recent.getFirst().t()) && recent.add(datom));
     if (!recent.isEmpty()) {
       return CompletableFuture.completedFuture(List.of(recent.getLast()));
     }
@@ -115,7 +145,8 @@ final class Scanner {
         : runs.read(newest -> newest.last(e, scan.a(), sweptT));
   }
 
-  private Iterator<Datom> open(Runs.Read read, Runs from, List<Datom> imagined) {
+  private Iterator<Datom> open(
+      Runs.Read read, Runs from, List<Datom> imagined, Consumer<Datom> buffered) {
     Tiers now = tiers.get();
     Scan scan = read.scan();
     long afterT = Math.max(0, read.afterT());
@@ -128,7 +159,7 @@ final class Scanner {
     if (read.afterT() < 0) {
       streams.add(Datoms.select(BuiltIns.DATOMS, scan, Schema.BUILT_IN).iterator());
     }
-    views.open(now, scan, Math.max(afterT, boundary), read.upToT(), streams);
+    views.open(now, scan, Math.max(afterT, boundary), read.upToT(), buffered, streams);
     streams.add(imagined.stream().filter(scan::contains).iterator());
     return Datoms.merge(streams, scan.index().historyOrder());
   }

@@ -13,6 +13,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A value of a {@link TieredDb}: it sends each read to the cache or to the scanner. */
@@ -42,12 +42,17 @@ final class Snapshot implements Db {
   private static final class Pins {
     static final int RECENT = 16;
 
+    final Allowance allowance;
     Map<Key, History> loaded = Map.of();
 
-    /** Some families that were just read, each at the place given by its lowest bits. */
-    final long[] families = new long[RECENT];
+    /** Histories that were just read, each by a slice that it holds. */
+    final long[] slices = new long[RECENT];
 
     final @Nullable History[] histories = new History[RECENT];
+
+    Pins(Allowance allowance) {
+      this.allowance = allowance;
+    }
   }
 
   Snapshot(TieredDb source, Tiers now) {
@@ -147,8 +152,14 @@ final class Snapshot implements Db {
     Attribute only = schema.attribute(a);
     List<Attribute> attributes =
         a == Scan.ANY ? schema.attributes() : only == null ? List.of() : List.of(only);
-    return source.scanner.giantEntity(
-        e, attributes, baseT, imagined.select(Scan.entity(e, a), baseT));
+    try (Allowance own = allowance()) {
+      return source.scanner.giantEntity(
+          e,
+          attributes,
+          baseT,
+          imagined.select(Scan.entity(e, a), baseT),
+          pins == null ? own : pins.allowance);
+    }
   }
 
   @Override
@@ -161,7 +172,7 @@ final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      return source.scanner.facts(scan, baseT, imagined.select(scan, baseT));
+      return source.scanner.facts(scan, baseT, imagined.select(scan, baseT), _ -> {});
     }
     Iterator<Datom> facts = history.facts(scan, t, schema);
     if (scan.index() != Index.VAET || scan.a() != Scan.ANY) {
@@ -183,7 +194,12 @@ final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      return source.scanner.history(scan, afterT, baseT, imagined.select(scan, afterT));
+      return source.scanner.history(
+          scan,
+          afterT,
+          baseT,
+          imagined.select(scan, afterT),
+          pins == null ? _ -> {} : pins.allowance::take);
     }
     List<Datom> changes = history.changes(scan, afterT, t);
     changes.sort(scan.index().historyOrder());
@@ -238,6 +254,11 @@ final class Snapshot implements Db {
   }
 
   @Override
+  public Allowance allowance() {
+    return new Allowance(source.readMemory);
+  }
+
+  @Override
   public long nextFamily() {
     return Math.max(lastFamily, imagined.lastFamily) + 1;
   }
@@ -251,8 +272,8 @@ final class Snapshot implements Db {
   }
 
   /** Returns the same value for one thread's use, which keeps what {@link #pin} loads. */
-  Snapshot pinning() {
-    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, new Pins());
+  Snapshot pinning(Allowance allowance) {
+    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, new Pins(allowance));
   }
 
   /** Fetches these scans together and holds them, in place of those held before. */
@@ -269,31 +290,30 @@ final class Snapshot implements Db {
     return entityHistory(e, false) != null;
   }
 
-  /** Loads the scans' keys, and then the entities of any family that proves to be giant. */
   private CompletableFuture<Map<Key, History>> load(List<Scan> scans) {
-    Set<Key> keys =
-        scans.stream()
-            .map(this::keyOf)
-            .filter(Objects::nonNull)
-            .collect(Collectors.toCollection(LinkedHashSet::new));
+    return load(scans, new HashMap<>());
+  }
+
+  /** Loads the scans' keys, and then narrower ones for as long as they prove to be giant. */
+  private CompletableFuture<Map<Key, History>> load(List<Scan> scans, Map<Key, History> found) {
+    Set<Key> keys = new LinkedHashSet<>();
+    for (Scan scan : scans) {
+      Key key = keyOf(scan);
+      while (key != null && found.containsKey(key)) {
+        key = isOneEntity(scan) && found.get(key).isGiant() ? key.narrowedTo(scan.firstE()) : null;
+      }
+      if (key != null) {
+        keys.add(key);
+      }
+    }
     return source
         .cache
         .load(keys, baseT)
-        .thenCompose(found -> {
-          Set<Key> members = new LinkedHashSet<>();
-          for (Scan scan : scans) {
-            if (isOneEntity(scan)
-                && found.getOrDefault(Key.holding(scan.firstE()), History.EMPTY).isGiant()) {
-              members.add(Key.entity(scan.firstE()));
-            }
-          }
-          return source
-              .cache
-              .load(members, baseT)
-              .thenApply(more -> {
-                found.putAll(more);
-                return found;
-              });
+        .thenCompose(more -> {
+          found.putAll(more);
+          return more.values().stream().anyMatch(History::isGiant)
+              ? load(scans, found)
+              : CompletableFuture.completedFuture(found);
         });
   }
 
@@ -332,26 +352,25 @@ final class Snapshot implements Db {
   }
 
   private @Nullable History entityHistory(long e, boolean fetch) {
-    long family = Ids.family(e);
-    int place = (int) family & (Pins.RECENT - 1);
-    if (pins != null && pins.families[place] == family && pins.histories[place] != null) {
+    long slice = Key.sliceOf(e);
+    int place = (int) (Ids.family(e) + slice) & (Pins.RECENT - 1);
+    if (pins != null && pins.slices[place] == slice && pins.histories[place] != null) {
       return pins.histories[place];
     }
     if (!isId(e)) {
       return History.EMPTY;
     }
-    History history = historyOf(Key.holding(e), fetch);
-    if (history == null || Ids.isTransaction(e)) {
-      return history;
+    for (Key key = Key.holding(e); key != null; key = key.narrowedTo(e)) {
+      History history = historyOf(key, fetch);
+      if (history == null || !history.isGiant()) {
+        if (pins != null && key.kind() != Key.Kind.ENTITY) {
+          pins.slices[place] = slice;
+          pins.histories[place] = history;
+        }
+        return history;
+      }
     }
-    if (history.isGiant()) {
-      return historyOf(Key.entity(e), fetch);
-    }
-    if (pins != null) {
-      pins.families[place] = family;
-      pins.histories[place] = history;
-    }
-    return history;
+    return History.GIANT;
   }
 
   private @Nullable History historyOf(Key key, boolean fetch) {

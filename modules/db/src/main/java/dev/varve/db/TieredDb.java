@@ -32,6 +32,7 @@ public final class TieredDb implements LiveDb {
   final NewestRuns runs;
   final HistoryCache cache;
   final Scanner scanner;
+  final ReadMemory readMemory;
   final Cache<Long, LastEntity> lastEntities =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build();
 
@@ -62,6 +63,7 @@ public final class TieredDb implements LiveDb {
     Metrics metrics = host.metrics();
     cache = new HistoryCache(this::tiers, runs, config, metrics);
     scanner = new Scanner(host, this::tiers, runs, views);
+    readMemory = new ReadMemory(config.readBytes(), metrics);
     sweepTime = metrics.timer("db_sweep", "Time to extend the cache before novelty is dropped");
     metrics.gauge(
         "db_novelty_datoms", "Datoms after the adopted runs", () -> (double) noveltyDatoms());

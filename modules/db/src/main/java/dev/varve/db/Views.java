@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * needs them, and kept while there is room. Thread-safe.
  */
 final class Views {
-  private static final int DATOM_BYTES = 44;
+  static final int DATOM_BYTES = 44;
 
   /** Names a chunk without holding on to it. */
   private record Name(long firstT, Index index, int a) {
@@ -57,7 +58,8 @@ final class Views {
   static int heapBytes(@Nullable Object value) {
     return switch (value) {
       case null -> 0;
-      case String text -> 48 + 2 * text.length();
+      case Long _ -> 16;
+      case String text -> 40 + 2 * text.length();
       case Keyword keyword -> 64 + keyword.text().length();
       case Bytes bytes -> 40 + bytes.length();
       case List<?> tuple -> 96 + tuple.stream().mapToInt(Views::heapBytes).sum();
@@ -71,15 +73,35 @@ final class Views {
     views.asMap().keySet().removeIf(name -> name.firstT() < firstT);
   }
 
-  /** Adds streams, each in history order, that together hold a scan's novelty in a stretch. */
-  void open(Tiers now, Scan scan, long afterT, long upToT, List<Iterator<Datom>> out) {
+  /**
+   * Adds streams, each in history order, that together hold a scan's novelty in a stretch.
+   *
+   * @param buffered hears of each datom that is decoded ahead for this scan alone
+   */
+  void open(
+      Tiers now,
+      Scan scan,
+      long afterT,
+      long upToT,
+      Consumer<Datom> buffered,
+      List<Iterator<Datom>> out) {
     boolean byEntity = scan.index() == Index.EAVT;
     if (byEntity && (scan.firstE() == scan.lastE() || isWithinFamily(scan))) {
       Key key =
           scan.firstE() == scan.lastE() ? Key.entity(scan.firstE()) : Key.holding(scan.firstE());
-      List<Datom> linked =
-          now.novelty().read(key.link(), () -> scan, afterT, upToT, Integer.MAX_VALUE);
-      out.add(Datoms.select(linked, scan, now.schema()).iterator());
+      List<Datom> linked = new ArrayList<>();
+      now.novelty()
+          .visit(
+              key.link(),
+              () -> scan,
+              afterT,
+              upToT,
+              datom -> {
+                buffered.accept(datom);
+                return linked.add(datom);
+              });
+      linked.sort(Index.EAVT.historyOrder());
+      out.add(linked.iterator());
       return;
     }
     for (Chunk chunk : now.novelty().chunks()) {

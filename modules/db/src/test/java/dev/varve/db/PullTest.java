@@ -204,7 +204,7 @@ class PullTest {
         .hasMessageContaining("more than 200 deep");
     assertThatThrownBy(
             () -> Pull.pull(db, PullPattern.parse("[:db/id {:party/friends ...}]"), Ids.of(6, 0)))
-        .hasMessageContaining("over 64 MiB");
+        .hasMessageContaining("over 80 MiB");
   }
 
   /** Pulls from novelty, and from runs with a cache that keeps nothing. Order counts. */

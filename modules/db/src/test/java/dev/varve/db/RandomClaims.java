@@ -25,7 +25,7 @@ import java.util.random.RandomGenerator;
 
 /** Random transactions and reads over a few entities, so that they meet often. */
 final class RandomClaims {
-  private static final int[] MEMBERS = {0, 0, 0, 1, 2, 3, 1023, 1024, 70_000};
+  private static final int[] MEMBERS = {0, 0, 0, 1, 2, 3, 1023, 1024, 1025, 70_000};
   private static final int LATE = 140;
 
   private final Ledger ledger;
@@ -42,7 +42,8 @@ final class RandomClaims {
         1L << random.nextInt(6, 20),
         1 << random.nextInt(2, 11),
         1 << random.nextInt(1, 9),
-        1 << random.nextInt(1, 10));
+        1 << random.nextInt(1, 10),
+        1 << 26);
   }
 
   Frame transact() {

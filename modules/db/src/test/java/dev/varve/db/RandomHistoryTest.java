@@ -129,7 +129,7 @@ class RandomHistoryTest {
         ExecutorService threads = Executors.newCachedThreadPool()) {
       storage.delay =
           () -> host.delay(Duration.ofNanos(ThreadLocalRandom.current().nextInt(500_000)));
-      TieredDb db = storage.open(host, new DbConfig(30_000, 10_000, 200, 50, 64));
+      TieredDb db = storage.open(host, new DbConfig(30_000, 10_000, 200, 50, 64, 1 << 26));
       ledger.feed(db);
       List<Future<?>> readers = new ArrayList<>();
       for (int i = 0; i < 4; i++) {

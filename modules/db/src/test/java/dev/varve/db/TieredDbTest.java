@@ -203,7 +203,8 @@ class TieredDbTest {
 
     for (int maxDatoms : new int[] {100, 100_000}) {
       Db value =
-          ledger.feed(storage.open(host, new DbConfig(1 << 20, 1 << 20, maxDatoms, 100, 256)));
+          ledger.feed(
+              storage.open(host, new DbConfig(1 << 20, 1 << 20, maxDatoms, 100, 256, 1 << 26)));
       for (long t = 3; t <= value.t(); t += maxDatoms == 100 ? 149 : 1) {
         assertThat(value.asOf(t).facts(CLAIM))
             .extracting(Datom::v)

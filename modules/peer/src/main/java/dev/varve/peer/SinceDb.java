@@ -1,5 +1,6 @@
 package dev.varve.peer;
 
+import dev.varve.db.Allowance;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -96,6 +97,11 @@ record SinceDb(Db whole, long afterT) implements Db {
   @Override
   public CompletableFuture<Long> tAt(long instantMicros) {
     return whole.tAt(instantMicros);
+  }
+
+  @Override
+  public Allowance allowance() {
+    return whole.allowance();
   }
 
   @Override

@@ -31,7 +31,8 @@ public interface Runs {
    * Fetches several short scans together, in one round trip once the filters are loaded: families,
    * transactions' entities, unique values, the refs to an entity.
    *
-   * @param maxDatoms a scan that holds more than this is given up, and reported as incomplete
+   * @param maxDatoms a scan that holds more than this is given up, and reported as incomplete. So
+   *     is one whose values pass 4 MiB, and 32 bytes for each of these
    * @return a result for each read, in order
    */
   CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms);

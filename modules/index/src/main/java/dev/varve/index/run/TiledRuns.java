@@ -26,6 +26,8 @@ final class TiledRuns implements Runs {
   /** More than a datom takes in EAVT on average, so that a short scan needs one request. */
   private static final long REQUEST_BYTES_PER_DATOM = 32;
 
+  private static final long ALWAYS_FETCHED_BYTES = 4 << 20;
+
   private final Host host;
   private final List<OpenRun> runs;
   private final Schema schema;
@@ -87,8 +89,10 @@ final class TiledRuns implements Runs {
 
   private static Fetched drain(Cursor cursor, int maxDatoms) {
     List<Datom> datoms = new ArrayList<>();
+    long bytesLeft = Math.max(ALWAYS_FETCHED_BYTES, maxDatoms * REQUEST_BYTES_PER_DATOM);
     while (cursor.next()) {
-      if (datoms.size() >= maxDatoms) {
+      bytesLeft -= cursor.rows.length[cursor.at];
+      if (datoms.size() >= maxDatoms || bytesLeft < 0) {
         return new Fetched(List.of(), false);
       }
       datoms.add(cursor.rows.datom(cursor.at));

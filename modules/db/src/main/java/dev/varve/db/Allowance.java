@@ -1,0 +1,46 @@
+package dev.varve.db;
+
+import dev.varve.model.Datom;
+
+/** One read's share of the heap that all reads of a database draw on. For one thread. */
+public final class Allowance implements AutoCloseable {
+  /** A read may run this far ahead of its share, so that an ordinary one takes no lock. */
+  private static final long STEP_BYTES = 64 << 10;
+
+  private final ReadMemory memory;
+  private long usedBytes;
+  private long heldBytes;
+
+  Allowance(ReadMemory memory) {
+    this.memory = memory;
+  }
+
+  /**
+   * Counts heap that the read keeps until it ends.
+   *
+   * @throws dev.varve.model.VarveException too large, if the read alone needs too much; overloaded,
+   *     if others hold what it needs. The read must then end
+   */
+  public void take(long bytes) {
+    usedBytes += bytes;
+    if (usedBytes > heldBytes + STEP_BYTES) {
+      long before = heldBytes;
+      heldBytes = 0;
+      memory.grow(before, usedBytes);
+      heldBytes = usedBytes;
+    }
+  }
+
+  /** Counts a datom, with its value and its place in a list. */
+  void take(Datom datom) {
+    take(Views.DATOM_BYTES + Views.heapBytes(datom.v()));
+  }
+
+  @Override
+  public void close() {
+    if (heldBytes > 0) {
+      memory.release(heldBytes);
+      heldBytes = 0;
+    }
+  }
+}
