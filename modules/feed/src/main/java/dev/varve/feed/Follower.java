@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ public final class Follower implements AutoCloseable {
   private final Upstream upstream;
   private final Progress progress;
   private final Loop loop;
+  private final LongAdder jumps;
   private final AtomicReference<StoredDatabase.@Nullable Opened> foundRoot =
       new AtomicReference<>();
   private final CompletableFuture<Position> stopped = new CompletableFuture<>();
@@ -69,6 +71,8 @@ public final class Follower implements AutoCloseable {
     this.progress = new Progress(start);
     this.view = new View(live.latest(), start);
     this.loop = host.newLoop("follower");
+    this.jumps =
+        host.metrics().counter("feed_jumps", "Jumps to a root that was ahead of this node");
   }
 
   /**
@@ -184,6 +188,7 @@ public final class Follower implements AutoCloseable {
   private void adoptFoundRoot() {
     StoredDatabase.Opened found = foundRoot.getAndSet(null);
     if (found != null && found.runs().indexedT() >= live.indexedT()) {
+      jumps.add(found.runs().indexedT() > position().t() ? 1 : 0);
       live.adopt(found.runs());
       moveTo(found.root().indexed());
     }

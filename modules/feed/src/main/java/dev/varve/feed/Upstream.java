@@ -41,6 +41,7 @@ final class Upstream {
   private final StoredDatabase stored;
   private final List<Address> servers;
   private final LongAdder logReads;
+  private final LongAdder gaps;
   private int current;
   private int failuresInARow;
   private long quietSinceNs;
@@ -56,6 +57,7 @@ final class Upstream {
     this.servers = servers;
     this.logReads =
         host.metrics().counter("feed_log_reads", "Reads of the log in place of the feed");
+    this.gaps = host.metrics().counter("feed_gaps", "Times a server no longer held what came next");
     this.quietSinceNs = host.nowNs();
     this.lastReturnNs = quietSinceNs;
   }
@@ -98,6 +100,7 @@ final class Upstream {
       return offered;
     }
     if (offered != null && offered.afterT() > after.t()) {
+      gaps.increment();
       return catchUp(after);
     }
     if (offered == null && failuresInARow >= servers.size()) {

@@ -7,6 +7,8 @@ enum Fault {
   KILL,
   STOP,
   PAUSE,
+  /** Single threads wait, in every process, while the others run. */
+  STALLS,
   ISOLATE,
   PARTITION,
   ONE_WAY_CUT,

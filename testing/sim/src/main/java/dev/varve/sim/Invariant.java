@@ -26,8 +26,10 @@ public enum Invariant {
   NEVER_OLDER_THAN_ASKED,
   /** 3: a synced read covers everything that anyone was shown before it began. */
   SYNC_IS_CURRENT,
-  /** 4: while only transactors fail, no read at a known basis fails. */
-  READS_OUTLAST_THE_WRITER,
+  /**
+   * 4: while only transactors fail, or nodes that can be spared, no read at a known basis fails.
+   */
+  READS_KEEP_WORKING,
   /** 6: instants rise, and none lands at or before a date that was settled or answered. */
   SETTLED_DATES_STAY,
   /** 6: one clock that is far ahead does not carry the settled date with it. */
@@ -36,6 +38,6 @@ public enum Invariant {
   AT_MOST_ONCE,
   /** 8: nothing throws but the failures that the interface names, and no task dies. */
   NO_INTERNAL_ERROR,
-  /** 8: once faults stop, everything recovers with no operator. */
+  /** 8: a majority serves on its own, and once faults stop all recover with no operator. */
   PROGRESS
 }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One storm of faults, which overlap freely. It keeps to what the system assumes: until the cluster
  * has recovered, only one storage node loses anything that it had synced, and only one clock is far
- * ahead.
+ * ahead. In a group of five, a second member may lose its log.
  */
 final class Nemesis {
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
@@ -52,6 +52,7 @@ final class Nemesis {
   private final boolean onlyTransactors;
   private final List<String> storage;
   private final String forgetful;
+  private final String forgetfulOfLog;
   private final String hasty;
   private final Set<Runnable> cures = new LinkedHashSet<>();
   private SimDisk.Image backup;
@@ -69,6 +70,7 @@ final class Nemesis {
     this.faults = all.subList(0, Math.min(all.size(), Chance.among(random, 1, 2, 4, 8, 8, 100)));
     this.storage = operator.storage();
     this.forgetful = Chance.among(random, storage);
+    this.forgetfulOfLog = rig.setup.majority() > 2 ? Chance.among(random, storage) : forgetful;
     this.hasty = anyone();
     this.backup = world.disk(forgetful).copy();
   }
@@ -108,6 +110,11 @@ final class Nemesis {
       case PAUSE -> {
         host.pause();
         later(host::resume);
+      }
+      case STALLS -> {
+        world.stalls(
+            Chance.among(random, List.of(0.002, 0.02, 0.2)), Chance.upTo(random, 5, 100, 2000));
+        later(() -> world.stalls(0, Duration.ZERO));
       }
       case ISOLATE -> drop(m -> m.from().equals(target) || m.to().equals(target));
       case PARTITION -> {
@@ -162,7 +169,13 @@ final class Nemesis {
         setClock(target, Chance.upTo(random, 1000));
         setClock(hasty, Chance.upTo(random, 3000, 3_600_000));
       }
-      case EMPTY_DISK -> forget(new SimDisk.Image(Map.of()));
+      case EMPTY_DISK -> {
+        if (random.nextBoolean()) {
+          forget(new SimDisk.Image(Map.of()));
+        } else {
+          loseLog();
+        }
+      }
       case OLD_DISK -> {
         if (random.nextInt(3) == 0) {
           backup = world.disk(forgetful).copy();
@@ -191,6 +204,9 @@ final class Nemesis {
     drop(m -> ahead.contains(m.from()));
     forget(old);
     revive(forgetful);
+    try (var _ = network.drop(m -> ahead.contains(m.from()))) {
+      world.runFor(Chance.upTo(random, 2500));
+    }
   }
 
   private void restartMeetsDeposedWriter() {
@@ -223,6 +239,14 @@ final class Nemesis {
   private void forget(SimDisk.Image image) {
     down(forgetful, rig.host(forgetful)::kill);
     world.disk(forgetful).restore(image);
+  }
+
+  private void loseLog() {
+    down(forgetfulOfLog, rig.host(forgetfulOfLog)::kill);
+    SimDisk disk = world.disk(forgetfulOfLog);
+    SimDisk.Image image = disk.copy();
+    image.files().keySet().removeIf(path -> path.startsWith("log/"));
+    disk.restore(image);
   }
 
   private void setClock(String name, Duration lead) {

@@ -3,12 +3,13 @@ package dev.varve.sim;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A fault put into the system's classes as they are loaded, to show that the checks catch it. */
 public enum Plant {
   NONE,
-  /** Storage forgets to compare a writer's epoch with the one that it has promised. */
+  /** Storage elects writers as usual, but goes on taking appends from those it has replaced. */
   FENCING_OFF,
   /** Storage votes for what it has written, without waiting for the sync. */
   ACKNOWLEDGING_BEFORE_SYNC,
@@ -30,6 +31,7 @@ public enum Plant {
           List.of(
               new Patch(
                   "dev.varve.quorum.Acceptor",
+                  Set.of("take", "hear", "vote")::contains,
                   "Store.promised",
                   (code, _) -> code.pop().lconst_0()));
       case ACKNOWLEDGING_BEFORE_SYNC ->

@@ -4,7 +4,7 @@ import static dev.varve.sim.Invariant.GAP_FREE_LOG;
 import static dev.varve.sim.Invariant.NEVER_OLDER_THAN_ASKED;
 import static dev.varve.sim.Invariant.NO_INTERNAL_ERROR;
 import static dev.varve.sim.Invariant.PEERS_HEAR_ONLY_OF_COMMITS;
-import static dev.varve.sim.Invariant.READS_OUTLAST_THE_WRITER;
+import static dev.varve.sim.Invariant.READS_KEEP_WORKING;
 import static dev.varve.sim.Invariant.SYNC_IS_CURRENT;
 import static dev.varve.sim.Invariant.UNCHANGING_PAST_ANSWERS;
 
@@ -54,9 +54,9 @@ final class Readers {
     knownBasesMustAnswer = expected;
   }
 
-  /** Returns how far a peer's subscription has got. */
-  long deliveredT(String peer) {
-    return Objects.requireNonNull(deliveredT.get(peer)).get();
+  /** Tells whether a peer has a subscription that has not reached t. */
+  boolean subscriptionLacks(String peer, long t) {
+    return deliveredT.containsKey(peer) && deliveredT.get(peer).get() < t;
   }
 
   void run(Rig.Client client) {
@@ -240,8 +240,7 @@ final class Readers {
       referee.count("read " + kind);
       return true;
     } catch (VarveException e) {
-      referee.require(
-          READS_OUTLAST_THE_WRITER, !knownBasesMustAnswer, "a read (%s) failed: %s", kind, e);
+      referee.require(READS_KEEP_WORKING, !knownBasesMustAnswer, "a read (%s) failed: %s", kind, e);
       return failed(kind, e);
     }
   }

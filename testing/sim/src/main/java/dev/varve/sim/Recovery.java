@@ -42,9 +42,8 @@ final class Recovery {
     this.segments = new SegmentClient(rig.admin, rig.setup.cluster(), rig.quorum.refs());
   }
 
-  void demand() {
-    writers.rest(true);
-    await("the operator's commands to finish", operator::isIdle);
+  /** Demands that every peer writes and reads, and that indexing goes on, without some nodes. */
+  long demandService(String occasion, List<String> excused) {
     Duration start = world.elapsed();
     for (String peer : rig.setup.peers()) {
       await(peer + " to connect", () -> rig.isConnected(peer));
@@ -55,28 +54,36 @@ final class Recovery {
     }
     long seconds = world.elapsed().minus(start).toSeconds();
     rig.referee.count(
-        "writes resumed within %02d s".formatted(Math.max(1, Long.highestOneBit(seconds) * 2)));
+        "writes within %02d s %s"
+            .formatted(Math.max(1, Long.highestOneBit(seconds) * 2), occasion));
     long t = rig.ledger.shownT();
     Basis now = Basis.NEWEST.asOf(Instants.ofMicros(rig.admin.wallMicros()));
     for (String peer : rig.setup.peers()) {
       await(
           peer + " to read as of now",
-          () -> readers.read("in the calm", rig.client(peer), now, Question.claim(0)));
-      await(peer + "'s subscription", () -> readers.deliveredT(peer) >= t);
+          () -> readers.read("on demand", rig.client(peer), now, Question.claim(0)));
+      await(peer + "'s subscription", () -> !readers.subscriptionLacks(peer, t));
     }
-    for (String relay : rig.setup.names(Role.RELAY)) {
-      await(relay + " to catch up", () -> rig.figure(relay, "t") >= t);
+    for (Role role : List.of(Role.RELAY, Role.TRANSACTOR)) {
+      for (String node : rig.setup.names(role)) {
+        await(node + " to catch up", () -> excused.contains(node) || rig.figure(node, "t") >= t);
+      }
     }
-    for (String transactor : rig.setup.names(Role.TRANSACTOR)) {
-      await(transactor + " to catch up", () -> rig.figure(transactor, "t") >= t);
-    }
+    await("the index to catch up", () -> catalog().root().indexed().t() >= t);
+    return t;
+  }
+
+  /** Demands all of that with nobody excused, and that storage is whole again. */
+  void demand() {
+    writers.rest(true);
+    await("the operator's commands to finish", operator::isIdle);
+    long t = demandService("after faults", List.of());
     await(
         "every member to vote",
         () ->
             world.await(rig.quorum.status()).nodes().stream()
                 .allMatch(
                     node -> node.state() == LogStatus.State.VOTING && node.committedT() >= t));
-    await("the index to catch up", () -> catalog().root().indexed().t() >= t);
     await(
         "the tail to be trimmed",
         () -> operator.storage().stream().anyMatch(node -> rig.figure(node, "log_trimmed_t") >= t));
@@ -88,6 +95,11 @@ final class Recovery {
   void audit() {
     writers.rest(true);
     await("dead jobs to be deleted", () -> catalog().dead(world.await(segments.jobs())).isEmpty());
+    readEverything();
+    rig.model.judgeConflicts();
+  }
+
+  void readEverything() {
     rig.start("auditor");
     await("a new peer to connect", () -> rig.isConnected("auditor"));
     Rig.Client auditor = rig.client("auditor");
@@ -96,7 +108,7 @@ final class Recovery {
         () ->
             readers.read("audit", auditor, Basis.NEWEST.synced(), Question.everything())
                 && readers.attempt("audit", () -> readers.readLog(auditor, 1, Long.MAX_VALUE)));
-    rig.model.judgeConflicts();
+    auditor.host().kill();
   }
 
   private Catalog catalog() {
@@ -129,7 +141,7 @@ final class Recovery {
 
   /** Waits for a condition, which may block or fail. */
   private void await(String what, BooleanSupplier done) {
-    LOG.info("waiting for {}", what);
+    LOG.debug("waiting for {}", what);
     Duration end = world.elapsed().plus(LIMIT);
     while (!holds(done)) {
       rig.referee.require(

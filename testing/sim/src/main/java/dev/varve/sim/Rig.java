@@ -149,6 +149,8 @@ final class Rig {
     world.network().calls().forEach((rpc, calls) -> referee.count("call " + rpc, calls));
     referee.count("log epochs", ledger.epochs());
     referee.count("log transactions", model.t());
+    referee.count("simulated seconds", world.elapsed().toSeconds());
+    referee.count("simulated steps", world.steps());
   }
 
   private void tally(String name) {

@@ -47,6 +47,12 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--coverage", description = "Print how often each fault and path came up.")
   private boolean coverage;
 
+  @Option(
+      names = "--having",
+      paramLabel = "COUNTER",
+      description = "Print the seeds that raise a coverage counter, too.")
+  private String having = "";
+
   @Option(names = "--help", usageHelp = true, description = "Print this.")
   @SuppressWarnings("UnusedVariable") // Picocli reads it.
   private boolean help;
@@ -79,7 +85,10 @@ public final class Simulate implements Callable<Integer> {
         if (outcome.broken() != null) {
           broken.merge(outcome.broken(), 1, Integer::sum);
         }
-        if (outcome.broken() != null || traces || count == 1) {
+        if (outcome.broken() != null
+            || traces
+            || count == 1
+            || outcome.coverage().getOrDefault(having, 0L) > 0) {
           System.out.println(outcome);
         }
         outcome

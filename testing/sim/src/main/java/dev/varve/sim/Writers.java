@@ -1,5 +1,6 @@
 package dev.varve.sim;
 
+import static dev.varve.sim.Invariant.NEVER_OLDER_THAN_ASKED;
 import static dev.varve.sim.Invariant.NO_INTERNAL_ERROR;
 import static dev.varve.sim.Invariant.ONE_HISTORY;
 import static dev.varve.sim.Invariant.REFUSED_MEANS_NOT_SAVED;
@@ -26,11 +27,13 @@ final class Writers {
   private final RandomGenerator random;
   private final List<Write> keyed = new ArrayList<>();
   private long serial = 1000;
+  private final int paceMs;
   private boolean resting;
 
   Writers(Rig rig) {
     this.rig = rig;
     this.random = rig.world.random();
+    this.paceMs = Chance.among(random, 200, 1000, 1000, 3000);
   }
 
   void rest(boolean rest) {
@@ -45,7 +48,7 @@ final class Writers {
   void run(Rig.Client client) {
     SimHost host = client.host();
     while (true) {
-      host.await(host.delay(Chance.upTo(random, 20, 200, 1000)));
+      host.await(host.delay(Chance.upTo(random, 5, paceMs / 5, paceMs)));
       for (int left = resting ? 0 : Chance.among(random, 1, 1, 1, 1, 2, 6); left > 0; left--) {
         rig.spawn(host, () -> writeOnce(client));
       }
@@ -53,7 +56,8 @@ final class Writers {
   }
 
   private void writeOnce(Rig.Client client) {
-    Duration timeout = Duration.ofMillis(Chance.among(random, 2, 100, 1500, 5000, 5000));
+    Duration timeout =
+        Duration.ofMillis(Chance.among(random, 2, 100, 1500, 1500, 5000, 5000, 5000));
     if (!keyed.isEmpty() && random.nextInt(4) == 0) {
       int window = random.nextInt(4) == 0 ? keyed.size() : Math.min(keyed.size(), RESEND_WINDOW);
       Write earlier = keyed.get(keyed.size() - 1 - random.nextInt(window));
@@ -93,6 +97,7 @@ final class Writers {
   @Nullable ErrorCode send(Rig.Client client, Write write, Duration timeout) {
     Referee referee = rig.referee;
     long fromT = rig.ledger.shownT();
+    Duration start = rig.world.elapsed();
     write.callsInDoubt++;
     try {
       TxResult result =
@@ -105,6 +110,11 @@ final class Writers {
           "%s is acknowledged as %s, which is another request",
           write,
           result);
+      referee.require(
+          NEVER_OLDER_THAN_ASKED,
+          client.peer().db().t() >= result.t() || rig.world.elapsed().minus(start).toSeconds() >= 1,
+          "%s did not wait to see its own write",
+          client.host().name());
       referee.count("write acknowledged");
       return null;
     } catch (VarveException e) {

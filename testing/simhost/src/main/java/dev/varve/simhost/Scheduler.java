@@ -49,6 +49,8 @@ final class Scheduler {
   private @Nullable Fiber running;
   private @Nullable AssertionError failure;
   Duration patience = Duration.ofMinutes(10);
+  double stallChance;
+  long maxStallNs;
 
   Scheduler(long seed) {
     this.seed = seed;
@@ -79,7 +81,11 @@ final class Scheduler {
 
   /** Schedules an action after the small random time that a thread takes to wake. */
   void soon(SimHost owner, Runnable action) {
-    after(1 + random.nextInt(MAX_WAKE_NS), owner, action);
+    boolean stalls = stallChance > 0 && random.nextDouble() < stallChance;
+    after(
+        1 + (stalls ? random.nextLong(maxStallNs + 1) : random.nextInt(MAX_WAKE_NS)),
+        owner,
+        action);
   }
 
   void enqueue(Event event, long delayNs) {

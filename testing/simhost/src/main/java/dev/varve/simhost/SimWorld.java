@@ -106,6 +106,12 @@ public final class SimWorld {
     scheduler.patience = limit;
   }
 
+  /** Makes a thread that is woken wait, now and then, while the rest of its process goes on. */
+  public void stalls(double chance, Duration longest) {
+    scheduler.stallChance = chance;
+    scheduler.maxStallNs = longest.toNanos();
+  }
+
   /** Schedules an action, such as a fault, that belongs to no host and must not block. */
   public Timer schedule(Duration delay, Runnable action) {
     return scheduler.after(delay.toNanos(), null, action);

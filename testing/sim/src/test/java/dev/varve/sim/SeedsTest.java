@@ -1,0 +1,72 @@
+package dev.varve.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The short set of seeds, and that a seed replays. */
+class SeedsTest {
+  private static final int SEEDS = 40;
+  private static final Lab LAB = new Lab(Plant.NONE);
+
+  @Test
+  void noInvariantBreaksAndEveryFaultAndRarePathComesUp() {
+    List<Outcome> outcomes =
+        LongStream.rangeClosed(1, SEEDS).parallel().mapToObj(LAB::run).toList();
+
+    assertThat(outcomes).filteredOn(outcome -> outcome.broken() != null).isEmpty();
+    Set<String> reached = new TreeSet<>();
+    outcomes.forEach(outcome ->
+        outcome
+            .coverage()
+            .forEach((what, times) -> {
+              if (times > 0) {
+                reached.add(what);
+              }
+            }));
+    assertThat(reached)
+        .containsAll(Stream.of(Fault.values()).map(fault -> "fault " + fault.label()).toList())
+        .contains(
+            "metric db_fetched_gaps",
+            "metric db_resumed_reads",
+            "metric feed_gaps",
+            "metric feed_jumps",
+            "metric indexer_collected_jobs",
+            "metric indexer_merges",
+            "metric log_copied_bytes",
+            "metric segment_repairs",
+            "metric transactor_retries",
+            "metric transactor_shed",
+            "write conflict",
+            "write resent, in doubt");
+  }
+
+  @Test
+  void aSeedReplaysHereAndInAnotherJvm() throws IOException {
+    List<String> here =
+        LongStream.rangeClosed(1, 3).mapToObj(seed -> LAB.run(seed).toString()).toList();
+    Process other =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
+                "--enable-native-access=ALL-UNNAMED",
+                "-Xmx1g",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Simulate.class.getName(),
+                "--traces",
+                "1",
+                "3")
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(other.inputReader().readAllLines()).containsSequence(here);
+  }
+}
