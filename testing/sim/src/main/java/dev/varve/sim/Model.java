@@ -14,7 +14,6 @@ import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.oracle.reference.Outcome.Committed;
 import dev.varve.oracle.reference.ReferenceDb;
-import dev.varve.oracle.reference.Snapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -100,7 +99,7 @@ final class Model {
       referee.require(
           CONFLICTS_ARE_REAL,
           LongStream.rangeClosed(conflict.fromT(), Math.min(t(), conflict.toT()))
-              .anyMatch(t -> conflicts(conflict.write(), reference.asOf(t))),
+              .anyMatch(t -> conflicts(conflict.write(), t)),
           "there was no cause for %s",
           conflict);
     }
@@ -108,12 +107,12 @@ final class Model {
   }
 
   /** Only a swap or a retraction can conflict, and not once its key is saved. */
-  private static boolean conflicts(Write write, Snapshot db) {
-    if ((write.savedT > 0 && write.savedT <= db.t())
+  private boolean conflicts(Write write, long t) {
+    if ((write.savedT > 0 && write.savedT <= t)
         || !(write.request.data().getFirst() instanceof List<?> operation)) {
       return false;
     }
-    Map<String, Object> found = db.pull(List.of("*"), operation.get(1));
+    Map<String, Object> found = reference.pull(t, List.of("*"), operation.get(1));
     return found == null
         || (operation.getFirst().equals("db/cas")
             && !operation.get(3).equals(found.get("claim/reserve")));

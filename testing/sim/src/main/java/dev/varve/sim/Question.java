@@ -82,7 +82,7 @@ record Question(
     return new Question(
         "pull " + entity,
         db -> canonical(db.pull(pattern, entity)),
-        (model, t) -> canonical(model.asOf(t).pull(pattern, entity)));
+        (model, t) -> canonical(model.pull(t, pattern, entity)));
   }
 
   private static Question history(List<Object> claim) {

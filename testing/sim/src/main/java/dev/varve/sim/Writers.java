@@ -86,8 +86,7 @@ final class Writers {
     Map<String, Object> seen =
         rig.model
             .reference()
-            .asOf(client.peer().db().t())
-            .pull(List.of("claim/reserve"), Claims.claim(number));
+            .pull(client.peer().db().t(), List.of("claim/reserve"), Claims.claim(number));
     return kind < 12 && seen != null && seen.get("claim/reserve") instanceof Long reserve
         ? Claims.swap(number, reserve, serial++)
         : Claims.change(random, number, serial++);

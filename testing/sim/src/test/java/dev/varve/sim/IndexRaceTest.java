@@ -137,7 +137,7 @@ class IndexRaceTest {
       sleeper.host().pause();
       stage.changeClaims(60);
       stage.changeClaimsUntilCollected(stage.active(Role.INDEXER));
-      assertThat(stage.rig.figure("s1", "log_trimmed_t")).isGreaterThan(held.t());
+      assertThat(stage.rig.figure("s1", "log_trimmed_t")).isGreaterThan((double) held.t());
 
       CompletableFuture<Unit> read =
           stage.rig.spawn(
