@@ -19,7 +19,7 @@ sealed interface Clause {
   /** {@code [e a v tx added]}, or the columns of a source that is a list of tuples. */
   record Pattern(String text, Symbol source, List<Term> terms) implements Clause {
     Term at(int position) {
-      return position < terms.size() ? terms.get(position) : Term.BLANK;
+      return position < terms.size() ? terms.get(position) : Term.Blank.BLANK;
     }
 
     @Override

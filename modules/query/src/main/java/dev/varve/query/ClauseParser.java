@@ -49,7 +49,7 @@ final class ClauseParser {
 
   Binding binding(@Nullable Object form) {
     if (!(form instanceof List<?> parts)) {
-      return new Binding.Scalar(Syntax.is(form, "_") ? Term.BLANK : variable(form));
+      return new Binding.Scalar(Syntax.is(form, "_") ? Term.Blank.BLANK : variable(form));
     }
     if (parts.size() == 2 && Syntax.is(parts.getLast(), "...")) {
       return new Binding.Each(binding(parts.getFirst()));
@@ -204,7 +204,7 @@ final class ClauseParser {
     }
     return Syntax.isVariable(form)
         ? variable(form)
-        : Syntax.is(form, "_") ? Term.BLANK : new Term.Constant(Given.of(form));
+        : Syntax.is(form, "_") ? Term.Blank.BLANK : new Term.Constant(Given.of(form));
   }
 
   private List<Symbol> sharedWithOthers(List<?> form, List<?> clauses) {

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What stands in one position of a clause. */
 sealed interface Term {
-  Term BLANK = new Blank();
 
   /** A variable, kept in a slot of its body's rows. */
   record Variable(Symbol name, int slot) implements Term {}
@@ -17,7 +16,9 @@ sealed interface Term {
   /** A source such as {@code $}, as a function's argument. */
   record SourceName(Symbol name) implements Term {}
 
-  record Blank() implements Term {}
+  enum Blank implements Term {
+    BLANK
+  }
 
   /** Returns what this term is in a row, or null if it is not bound there. */
   default @Nullable Object in(@Nullable Object[] row) {
