@@ -54,6 +54,28 @@ paths:
             application/edn: { schema: { $ref: "#/components/schemas/PullReply" } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/query:
+    post:
+      operationId: query
+      summary: Run a Datalog query.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/QueryRequest" }
+            example:
+              query: "[:find ?c :in $ ?number :where [?c :claim/number ?number]]"
+              args: [C-1]
+              explain: true
+          application/edn: { schema: { $ref: "#/components/schemas/QueryRequest" } }
+      responses:
+        "200":
+          description: The answer, or one page of it.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/QueryReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/QueryReply" } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/history:
     post:
       operationId: history
@@ -162,6 +184,7 @@ components:
     Db: { type: string, format: uuid, description: The identity of the database. }
     Entity: { type: [integer, string, array], description: "An id, an ident with its colon or a lookup ref." }
     Value: { description: Written as its attribute's type decides. }
+    With: { type: array, description: Operations to apply first without saving them. }
     MinT: { type: integer, format: int64, minimum: 0, description: The oldest basis to accept. }
     Sync: { type: boolean, description: Cover everything acknowledged before the call. }
     TimeoutMs: { type: integer, minimum: 0, maximum: 86400000, default: 5000 }
@@ -186,6 +209,29 @@ components:
       properties:
         entity: { $ref: "#/components/schemas/Entity" }
         pattern: { type: [array, string], description: A pull pattern as data or as EDN text. }
+        asOf: { $ref: "#/components/schemas/Moment" }
+        minT: { $ref: "#/components/schemas/MinT" }
+        sync: { $ref: "#/components/schemas/Sync" }
+        timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }
+        db: { $ref: "#/components/schemas/Db" }
+        longsAsStrings: { $ref: "#/components/schemas/LongsAsStrings" }
+        with: { $ref: "#/components/schemas/With" }
+    QueryRequest:
+      type: object
+      additionalProperties: false
+      required: [query]
+      properties:
+        query: { type: [string, array, object], description: "EDN text, or in an EDN body the query itself." }
+        args:
+          type: array
+          description: One for each entry of :in but $. An object with asOf, since or history is a source.
+        limit: { type: integer, minimum: 1, description: The most rows in a page. }
+        cursor: { type: string }
+        maxBytes: { type: integer, minimum: 1, default: 67108864, description: The query's memory. }
+        explain: { type: boolean }
+        history: { type: boolean, description: Match every assertion and retraction. }
+        since: { $ref: "#/components/schemas/Moment" }
+        with: { $ref: "#/components/schemas/With" }
         asOf: { $ref: "#/components/schemas/Moment" }
         minT: { $ref: "#/components/schemas/MinT" }
         sync: { $ref: "#/components/schemas/Sync" }
@@ -238,6 +284,15 @@ components:
         t: { $ref: "#/components/schemas/T" }
         db: { $ref: "#/components/schemas/Db" }
         result: { type: [object, "null"] }
+    QueryReply:
+      type: object
+      required: [t, db, result]
+      properties:
+        t: { $ref: "#/components/schemas/T" }
+        db: { $ref: "#/components/schemas/Db" }
+        result: { description: Shaped as :find asks. }
+        next: { type: string, description: The cursor of the next page. Absent on the last. }
+        plan: { type: array, items: { type: string } }
     HistoryReply:
       type: object
       required: [t, db, result]

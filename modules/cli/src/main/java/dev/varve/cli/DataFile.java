@@ -72,6 +72,22 @@ record DataFile(String name) {
     throw invalid("the file must hold one object, with the fields of the request");
   }
 
+  /** Returns the fields of a query's request, from a file that holds those or only the query. */
+  Map<String, @Nullable Object> query() throws IOException {
+    List<Object> values = values();
+    boolean bare =
+        values.size() == 1
+            && (!(values.getFirst() instanceof Map<?, ?> map)
+                || map.containsKey(Keyword.of("find")));
+    if (bare) {
+      return Map.of("query", values.getFirst());
+    }
+    if (values.size() == 1 && values.getFirst() instanceof Map<?, ?> request) {
+      return fields(request);
+    }
+    throw invalid("the file must hold one query, or one object with the fields of the request");
+  }
+
   /**
    * Returns the fields of each transaction. A transaction is a list of operations or an object with
    * {@code data}. A file holds one, several in a row, or a list of them.

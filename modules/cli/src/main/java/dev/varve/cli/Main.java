@@ -34,6 +34,7 @@ public final class Main {
           Status.class,
           Transact.class,
           Reads.Pull.class,
+          QueryCommand.class,
           Reads.History.class,
           Reads.Diff.class,
           Reads.Log.class,

@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
 final class Reads {
   private static final String ENTITY =
       "An id, an :ident, attribute=value or a lookup ref; or a .json or .edn file with the request.";
-  private static final String MOMENT = "A transaction number, or an instant with an offset.";
+  static final String WITH = "Operations to apply first, without saving them.";
+  static final String MOMENT = "A transaction number, or an instant with an offset.";
 
   private Reads() {}
 
@@ -100,6 +101,9 @@ final class Reads {
         description = "A pull pattern in JSON or EDN. Default: [*].")
     private @Nullable String pattern;
 
+    @Option(names = "--with", paramLabel = "DATA", description = WITH)
+    private @Nullable String with;
+
     @Option(names = "--as-of", paramLabel = "WHEN", description = MOMENT)
     private @Nullable String asOf;
 
@@ -108,6 +112,7 @@ final class Reads {
       subject(entity);
       put("pattern", pattern == null ? null : data(pattern));
       fields.putIfAbsent("pattern", List.of("*"));
+      put("with", with == null ? null : data(with));
       putMoment("asOf", asOf);
       return post(client, "/v1/pull");
     }

@@ -14,6 +14,12 @@ public interface QueryResult extends Iterable<@Nullable Object> {
   /** Tells whether {@code :find} asks for one value or one tuple, rather than all. */
   boolean isSingle();
 
+  /** Tells whether each item is a row of columns, rather than one value. */
+  boolean hasRows();
+
+  /** Tells whether the longs in a column, counted from 0, are entity ids. */
+  boolean holdsEntities(int column);
+
   /** Returns the whole answer: a list, or if it is single its one item or null. */
   @Nullable Object value();
 

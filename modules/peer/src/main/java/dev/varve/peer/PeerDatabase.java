@@ -176,6 +176,11 @@ final class PeerDatabase implements Database {
     return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
   }
 
+  @SuppressWarnings("ReferenceEquality") // Views share the very future.
+  boolean isViewOf(PeerDatabase other) {
+    return cut == other.cut;
+  }
+
   Source source() {
     return new Source.Facts(visible(), history);
   }

@@ -46,10 +46,10 @@ final class Queries {
     }
     List<@Nullable Object> arguments = new ArrayList<>();
     for (Object arg : query.args()) {
-      // A source that stood at the newest basis goes back with the main one.
+      // A view of the value asked goes to the cursor's basis with it.
       arguments.add(
           arg instanceof PeerDatabase other
-              ? (cursor != null && other.t() == asked.t() ? other.at(main.t()) : other).source()
+              ? (cursor != null && other.isViewOf(asked) ? other.at(main.t()) : other).source()
               : arg);
     }
     if (inputs.contains("$")) {
@@ -68,6 +68,16 @@ final class Queries {
     @Override
     public boolean isSingle() {
       return answer.shape().isSingle();
+    }
+
+    @Override
+    public boolean hasRows() {
+      return answer.shape() == Answer.Shape.RELATION || answer.shape() == Answer.Shape.TUPLE;
+    }
+
+    @Override
+    public boolean holdsEntities(int column) {
+      return answer.holdsEntities(column);
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +46,16 @@ public final class Answer implements Iterable<@Nullable Object> {
   private final List<Puller> pullers;
   private final boolean more;
   private final Stage plan;
+  private final IntPredicate entityColumns;
 
   Answer(
-      Find find, List<@Nullable Object[]> tuples, List<Puller> pullers, boolean more, Stage plan) {
+      Find find,
+      List<@Nullable Object[]> tuples,
+      List<Puller> pullers,
+      boolean more,
+      Stage plan,
+      IntPredicate entityColumns) {
+    this.entityColumns = entityColumns;
     this.find = find;
     this.tuples = tuples;
     this.pullers = pullers;
@@ -61,6 +69,11 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   public int size() {
     return tuples.size();
+  }
+
+  /** Tells whether the longs in a column are entity ids. */
+  public boolean holdsEntities(int column) {
+    return entityColumns.test(column);
   }
 
   /** Tells whether a limit left rows out. */

@@ -133,7 +133,12 @@ public final class Datalog {
     List<@Nullable Object[]> page =
         tuples.subList((int) Math.min(skip, tuples.size()), (int) Math.min(end, tuples.size()));
     return new Answer(
-        find, page, pullers, tuples.size() > end && end > skip && !find.shape().isSingle(), first);
+        find,
+        page,
+        pullers,
+        tuples.size() > end && end > skip && !find.shape().isSingle(),
+        first,
+        column -> EntityColumns.includes(context, query, column));
   }
 
   private static List<Answer.Puller> pullers(Context context, Find find) {

@@ -42,7 +42,8 @@ final class Api {
   List<Route> routes() {
     return List.of(
         write("/v1/transact", this::transact, "data", "key", "user", "reason"),
-        read("POST", "/v1/pull", this::pull, "entity", "pattern", "asOf"),
+        read("POST", "/v1/pull", this::pull, "entity", "pattern", "asOf", "with"),
+        read("POST", "/v1/query", this::query, QueryCall.FIELDS),
         read(
             "POST",
             "/v1/history",
@@ -84,11 +85,16 @@ final class Api {
   private Object pull(Request request) {
     Object entity = request.required("entity");
     Object pattern = request.required("pattern");
-    Database db = db(request, request.moment("asOf"));
+    Database saved = db(request, request.moment("asOf"));
+    Database db = request.speculate(saved);
     Object result = db.pull(pattern, entity);
-    return reply(db.t())
+    return reply(saved.t())
         .with("result", request.flag("longsAsStrings") ? Longs.inTree(db.schema(), result) : result)
         .build();
+  }
+
+  private Object query(Request request) {
+    return new QueryCall(peer.get(), request).answer(this::reply).build();
   }
 
   private Object history(Request request) {

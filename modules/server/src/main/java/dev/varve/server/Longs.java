@@ -1,6 +1,7 @@
 package dev.varve.server;
 
 import dev.varve.api.Fact;
+import dev.varve.api.QueryResult;
 import dev.varve.model.Attribute;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Ids;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out {@code longsAsStrings}. Entity ids fit a double, so they stay numbers. */
@@ -22,6 +24,24 @@ final class Longs {
   /** Converts the result of a pull. */
   static @Nullable Object inTree(Schema schema, @Nullable Object tree) {
     return convert(schema, null, tree);
+  }
+
+  /** Converts one item of a query's answer. */
+  static @Nullable Object inRow(Schema schema, QueryResult answer, @Nullable Object item) {
+    int[] column = {0};
+    Function<@Nullable Object, @Nullable Object> next =
+        value ->
+            answer.holdsEntities(column[0]++) && !(value instanceof Map)
+                ? value
+                : inTree(schema, value);
+    if (answer.hasRows() && item instanceof Map<?, ?> row) {
+      Map<Object, @Nullable Object> converted = new LinkedHashMap<>();
+      row.forEach((key, value) -> converted.put(key, next.apply(value)));
+      return converted;
+    }
+    return answer.hasRows() && item instanceof List<?> row
+        ? row.stream().<@Nullable Object>map(next).toList()
+        : next.apply(item);
   }
 
   /** Converts a value of an attribute. */

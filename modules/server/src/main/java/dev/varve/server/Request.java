@@ -1,9 +1,11 @@
 package dev.varve.server;
 
 import dev.varve.api.Basis;
+import dev.varve.api.Database;
 import dev.varve.model.Coercion;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
+import dev.varve.model.TxRequest;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.time.Duration;
@@ -21,13 +23,14 @@ final class Request {
   private static final long MAX_TIMEOUT_MS = Duration.ofDays(1).toMillis();
 
   private final Map<String, @Nullable Object> fields = new HashMap<>();
+  private final Route route;
   private final @Nullable String client;
   private final long startNs;
   private final Duration timeout;
 
   Request(Route route, Map<?, ?> given, @Nullable String client, long startNs) {
     given.forEach((key, value) -> {
-      String name = key instanceof Keyword keyword ? keyword.text() : String.valueOf(key);
+      String name = name(key);
       if (!route.fields().contains(name)) {
         throw VarveException.invalid(
             "unknown field %s: %s takes %s"
@@ -39,11 +42,26 @@ final class Request {
       }
       fields.put(name, value);
     });
+    this.route = route;
     this.client = client;
     this.startNs = startNs;
     this.timeout =
         Duration.ofMillis(number("timeoutMs", 0, MAX_TIMEOUT_MS, Basis.DEFAULT_TIMEOUT.toMillis()));
     flag("longsAsStrings");
+  }
+
+  static String name(@Nullable Object key) {
+    return key instanceof Keyword keyword ? keyword.text() : String.valueOf(key);
+  }
+
+  /** Reads an object inside this request whose fields are among this call's. */
+  Request part(Map<?, ?> given) {
+    return new Request(route, given, client, startNs);
+  }
+
+  /** Applies the transaction in {@code with}, if there is one, without saving it. */
+  Database speculate(Database saved) {
+    return fields.get("with") == null ? saved : saved.with(TxRequest.of(list("with"))).after();
   }
 
   /** Returns the name of the caller's token. */

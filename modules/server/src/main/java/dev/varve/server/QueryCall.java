@@ -1,0 +1,93 @@
+package dev.varve.server;
+
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.api.Query;
+import dev.varve.api.QueryResult;
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Answers {@code /v1/query}. */
+final class QueryCall {
+  static final String[] FIELDS = {
+    "query", "args", "limit", "cursor", "maxBytes", "explain", "asOf", "since", "history", "with"
+  };
+
+  private static final List<String> SOURCE_FIELDS = List.of("asOf", "since", "history");
+
+  private final Connection connection;
+  private final Request request;
+
+  QueryCall(Connection connection, Request request) {
+    this.connection = connection;
+    this.request = request;
+  }
+
+  Reply answer(LongFunction<Reply> replyAt) {
+    Object text = request.required("query");
+    String cursor = request.text("cursor");
+    if (request.optional("with") != null && cursor != null) {
+      throw VarveException.invalid(
+          "a cursor cannot keep a basis that was never saved: page a query that has \"with\" by :offset and asOf");
+    }
+    Database saved = at(request.moment("asOf"));
+    Database db = request.speculate(saved);
+    List<@Nullable Object> args = new ArrayList<>();
+    for (Object arg : request.optional("args") == null ? List.of() : request.list("args")) {
+      args.add(
+          isSource(arg) ? source(db, request.part((Map<?, ?>) Objects.requireNonNull(arg))) : arg);
+    }
+    QueryResult result =
+        view(db, request)
+            .query(
+                new Query(
+                    text,
+                    args,
+                    request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE),
+                    cursor,
+                    request.timeLeft(),
+                    request.number("maxBytes", 1, Long.MAX_VALUE, Query.DEFAULT_MAX_BYTES)));
+
+    Function<@Nullable Object, @Nullable Object> written =
+        request.flag("longsAsStrings")
+            ? item -> Longs.inRow(db.schema(), result, item)
+            : item -> item;
+    Iterable<@Nullable Object> rows =
+        () ->
+            StreamSupport.stream(result.spliterator(), false)
+                .<@Nullable Object>map(written)
+                .iterator();
+    return replyAt
+        .apply(cursor == null ? saved.t() : result.t())
+        .with("result", result.isSingle() ? written.apply(result.value()) : rows)
+        .withOptional("next", result.next())
+        .withOptional("plan", request.flag("explain") ? result.plan() : null);
+  }
+
+  private Database source(Database main, Request source) {
+    Object moment = source.moment("asOf");
+    return view(moment == null ? main : at(moment), source);
+  }
+
+  private Database view(Database db, Request fields) {
+    Object since = fields.moment("since");
+    Database part = since == null ? db : db.since(since instanceof Long t ? t : at(since).t());
+    return fields.flag("history") ? part.history() : part;
+  }
+
+  private Database at(@Nullable Object moment) {
+    return connection.db(request.basis(moment));
+  }
+
+  private static boolean isSource(@Nullable Object arg) {
+    return arg instanceof Map<?, ?> map
+        && map.keySet().stream().allMatch(key -> SOURCE_FIELDS.contains(Request.name(key)));
+  }
+}
