@@ -3,7 +3,7 @@ package dev.varve.sim;
 import java.util.Locale;
 
 /** What the {@link Nemesis} can do. */
-enum Fault {
+public enum Fault {
   KILL,
   STOP,
   PAUSE,
@@ -32,19 +32,21 @@ enum Fault {
   OLD_DISK_THEN_NO_WRITER,
   /** A node restarts, and at first hears only from a writer that has been replaced. */
   RESTART_MEETS_DEPOSED_WRITER,
+  /** A writer is replaced, and some peers and relays can still reach only it. */
+  DEPOSED_WRITER_KEEPS_CLIENTS,
   HANDOVER,
   /** A storage node is lost for good, or retired while it runs, and an operator replaces it. */
   REPLACEMENT;
 
   /** Tells whether this can be done to a transactor alone. */
-  boolean canSpareStorage() {
+  public boolean canSpareStorage() {
     return switch (this) {
       case KILL, STOP, PAUSE, ISOLATE, CLOCK_BACK, HANDOVER -> true;
       default -> false;
     };
   }
 
-  String label() {
+  public String label() {
     return name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 }

@@ -20,7 +20,9 @@ final class Lab extends ClassLoader {
           (code, _) -> code.pop().iconst_1());
 
   private static final List<String> SHARED =
-      Stream.of(Outcome.class, Invariant.class, Logs.class).map(Class::getName).toList();
+      Stream.of(Fault.class, Outcome.class, Invariant.class, Logs.class)
+          .map(Class::getName)
+          .toList();
 
   private final List<Patch> patches;
 
@@ -29,10 +31,14 @@ final class Lab extends ClassLoader {
     patches = Stream.concat(Stream.of(NO_CHANCE), plant.patches().stream()).toList();
   }
 
-  Outcome run(long seed) {
+  /** Takes the only faults to use. With none, it uses all of them, and outages too. */
+  Outcome run(long seed, Fault... only) {
     try {
       return (Outcome)
-          ((LongFunction<?>) loadClass(Simulation.class.getName()).getConstructor().newInstance())
+          ((LongFunction<?>)
+                  loadClass(Simulation.class.getName())
+                      .getConstructor(List.class)
+                      .newInstance(List.of(only)))
               .apply(seed);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot load the simulation", e);

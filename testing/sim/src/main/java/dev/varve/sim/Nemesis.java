@@ -57,14 +57,15 @@ final class Nemesis {
   private final Set<Runnable> cures = new LinkedHashSet<>();
   private SimDisk.Image backup;
 
-  Nemesis(Rig rig, Operator operator, boolean onlyTransactors) {
+  /** Draws a few kinds of fault, or all, from those allowed. */
+  Nemesis(Rig rig, Operator operator, List<Fault> allowed, boolean onlyTransactors) {
     this.rig = rig;
     this.operator = operator;
     this.world = rig.world;
     this.network = world.network();
     this.random = world.random();
     this.onlyTransactors = onlyTransactors;
-    List<Fault> all = new ArrayList<>(List.of(Fault.values()));
+    List<Fault> all = new ArrayList<>(allowed);
     all.removeIf(fault -> onlyTransactors && !fault.canSpareStorage());
     Collections.shuffle(all, random);
     this.faults = all.subList(0, Math.min(all.size(), Chance.among(random, 1, 2, 4, 8, 8, 100)));
@@ -185,6 +186,7 @@ final class Nemesis {
       }
       case OLD_DISK_THEN_NO_WRITER -> oldDiskThenNoWriter();
       case RESTART_MEETS_DEPOSED_WRITER -> restartMeetsDeposedWriter();
+      case DEPOSED_WRITER_KEEPS_CLIENTS -> deposedWriterKeepsClients();
       case HANDOVER -> operator.handOver(Chance.among(random, rig.setup.names(Role.TRANSACTOR)));
       case REPLACEMENT -> operator.replace(forgetful, random.nextBoolean());
     }
@@ -220,6 +222,20 @@ final class Nemesis {
             : m.to().equals(forgetful));
     forget(old);
     revive(forgetful);
+    deposed.forEach(name -> rig.host(name).resume());
+  }
+
+  private void deposedWriterKeepsClients() {
+    List<String> deposed = rig.active(Role.TRANSACTOR);
+    List<String> side = new ArrayList<>(deposed);
+    side.add(Chance.among(random, rig.setup.peers()));
+    side.addAll(random.nextBoolean() ? rig.setup.names(Role.RELAY) : List.of());
+    Predicate<Message> across = m -> side.contains(m.from()) != side.contains(m.to());
+    deposed.forEach(name -> rig.host(name).pause());
+    try (var _ = network.drop(across)) {
+      world.runFor(Chance.upTo(random, 1500).plusSeconds(1));
+    }
+    drop(across);
     deposed.forEach(name -> rig.host(name).resume());
   }
 

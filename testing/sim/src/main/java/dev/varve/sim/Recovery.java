@@ -8,6 +8,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.LogStatus;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.segment.SegmentClient;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -45,13 +47,12 @@ final class Recovery {
   /** Demands that every peer writes and reads, and that indexing goes on, without some nodes. */
   long demandService(String occasion, List<String> excused) {
     Duration start = world.elapsed();
-    for (String peer : rig.setup.peers()) {
-      await(peer + " to connect", () -> rig.isConnected(peer));
-      Write write = writers.prepare(Claims.setReserve(0, rig.model.t()), true);
-      await(
-          peer + " to write",
-          () -> writers.send(rig.client(peer), write, Duration.ofSeconds(1)) == null);
-    }
+    CompletableFuture<?> written =
+        Unit.all(
+            rig.setup.peers().stream()
+                .map(peer -> rig.spawn(rig.admin, () -> write(peer)))
+                .toList());
+    await("every peer to write", written::isDone);
     long seconds = world.elapsed().minus(start).toSeconds();
     rig.referee.count(
         "writes within %02d s %s"
@@ -109,6 +110,14 @@ final class Recovery {
             readers.read("audit", auditor, Basis.NEWEST.synced(), Question.everything())
                 && readers.attempt("audit", () -> readers.readLog(auditor, 1, Long.MAX_VALUE)));
     auditor.host().kill();
+  }
+
+  private void write(String peer) {
+    Write write = writers.prepare(Claims.setReserve(0, rig.model.t()), true);
+    while (!rig.isConnected(peer)
+        || writers.send(rig.client(peer), write, Duration.ofSeconds(1)) != null) {
+      world.await(rig.admin.delay(PAUSE));
+    }
   }
 
   private Catalog catalog() {

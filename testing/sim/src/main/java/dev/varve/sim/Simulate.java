@@ -36,6 +36,14 @@ public final class Simulate implements Callable<Integer> {
   private Plant plant = Plant.NONE;
 
   @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "Use only some of: ${COMPLETION-CANDIDATES}.",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER)
+  private Fault[] faults = {};
+
+  @Option(
       names = "--log",
       paramLabel = "LEVEL",
       description = "Print the nodes' logs: info or debug.")
@@ -78,7 +86,7 @@ public final class Simulate implements Callable<Integer> {
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       List<Future<Outcome>> outcomes =
           LongStream.range(first, first + count)
-              .mapToObj(seed -> pool.submit(() -> lab.run(seed)))
+              .mapToObj(seed -> pool.submit(() -> lab.run(seed, faults)))
               .toList();
       for (Future<Outcome> future : outcomes) {
         Outcome outcome = future.get();

@@ -6,9 +6,16 @@ import java.util.random.RandomGenerator;
 
 /** One seed: a cluster under load, perhaps an outage, and a storm or two with a calm after each. */
 public final class Simulation implements LongFunction<Outcome> {
+  private final List<Fault> only;
+
+  /** Takes the only faults to use. With none, it uses all of them, and outages too. */
+  public Simulation(List<Fault> only) {
+    this.only = only;
+  }
+
   @Override
   public Outcome apply(long seed) {
-    return Trial.run(seed, Setup::random, Simulation::weather);
+    return Trial.run(seed, Setup::random, this::weather);
   }
 
   private static void outage(Trial trial) {
@@ -25,21 +32,22 @@ public final class Simulation implements LongFunction<Outcome> {
     trial.recovery.demand();
   }
 
-  private static void weather(Trial trial) {
+  private void weather(Trial trial) {
     Rig rig = trial.rig;
     RandomGenerator random = rig.world.random();
     trial.startLoad();
     if (rig.setup.importing()) {
       trial.operator.goLive(Chance.upTo(random, 5000));
     }
-    boolean onlyTransactors = random.nextInt(8) == 0;
-    if (random.nextInt(3) == 0) {
+    boolean onlyTransactors = only.isEmpty() && random.nextInt(8) == 0;
+    if (only.isEmpty() && random.nextInt(4) == 0) {
       outage(trial);
     }
     trial.readers.expectAnswers(onlyTransactors);
     for (int storms = Chance.among(random, 1, 1, 2); storms > 0; storms--) {
       rig.world.runFor(Chance.upTo(random, 2000));
-      new Nemesis(rig, trial.operator, onlyTransactors)
+      new Nemesis(
+              rig, trial.operator, only.isEmpty() ? List.of(Fault.values()) : only, onlyTransactors)
           .storm(Chance.upTo(random, 8000).plusSeconds(3));
       trial.recovery.demand();
     }

@@ -48,7 +48,9 @@ final class Writers {
   void run(Rig.Client client) {
     SimHost host = client.host();
     while (true) {
-      host.await(host.delay(Chance.upTo(random, 5, paceMs / 5, paceMs)));
+      // The model's cost grows with the square of the log, so a long log slows the writers.
+      Duration pause = Chance.upTo(random, 5, paceMs / 5, paceMs);
+      host.await(host.delay(pause.multipliedBy(1 + rig.model.t() / 150)));
       for (int left = resting ? 0 : Chance.among(random, 1, 1, 1, 1, 2, 6); left > 0; left--) {
         rig.spawn(host, () -> writeOnce(client));
       }

@@ -13,13 +13,15 @@ import org.junit.jupiter.api.Test;
 
 /** The short set of seeds, and that a seed replays. */
 class SeedsTest {
-  private static final int SEEDS = 40;
+  private static final int MIXED_SEEDS = 20;
   private static final Lab LAB = new Lab(Plant.NONE);
 
   @Test
   void noInvariantBreaksAndEveryFaultAndRarePathComesUp() {
-    List<Outcome> outcomes =
-        LongStream.rangeClosed(1, SEEDS).parallel().mapToObj(LAB::run).toList();
+    List<Fault> faults = List.of(Fault.values());
+    Stream<Outcome> alone = faults.stream().map(fault -> LAB.run(faults.indexOf(fault), fault));
+    Stream<Outcome> mixed = LongStream.rangeClosed(1, MIXED_SEEDS).mapToObj(LAB::run);
+    List<Outcome> outcomes = Stream.concat(alone.parallel(), mixed.parallel()).toList();
 
     assertThat(outcomes).filteredOn(outcome -> outcome.broken() != null).isEmpty();
     Set<String> reached = new TreeSet<>();
@@ -32,7 +34,7 @@ class SeedsTest {
               }
             }));
     assertThat(reached)
-        .containsAll(Stream.of(Fault.values()).map(fault -> "fault " + fault.label()).toList())
+        .containsAll(faults.stream().map(fault -> "fault " + fault.label()).toList())
         .contains(
             "metric db_fetched_gaps",
             "metric db_resumed_reads",

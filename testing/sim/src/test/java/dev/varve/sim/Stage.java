@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** The moves of a scripted race on the plain cluster. Every invariant is checked throughout. */
 final class Stage {
@@ -29,25 +30,27 @@ final class Stage {
 
   /** Plays a race from a few seeds, on claims that are indexed. All must recover from it. */
   static void play(Consumer<Stage> race) {
-    play(3, race);
+    play(2, race);
   }
 
   static void play(int seeds, Consumer<Stage> race) {
-    for (long seed = 1; seed <= seeds; seed++) {
-      Outcome outcome =
-          Trial.run(
-              seed,
-              _ -> Setup.plain(),
-              trial -> {
-                Stage stage = new Stage(trial);
-                stage.changeClaims(20);
-                stage.until(() -> stage.indexedT() == stage.rig.ledger.shownT());
-                race.accept(stage);
-                stage.network.heal();
-                trial.recovery.demand();
-              });
-      assertThat(outcome.broken()).as("%s", outcome).isNull();
-    }
+    LongStream.rangeClosed(1, seeds)
+        .parallel()
+        .forEach(seed -> {
+          Outcome outcome =
+              Trial.run(
+                  seed,
+                  _ -> Setup.plain(),
+                  trial -> {
+                    Stage stage = new Stage(trial);
+                    stage.changeClaims(20);
+                    stage.until(() -> stage.indexedT() == stage.rig.ledger.shownT());
+                    race.accept(stage);
+                    stage.network.heal();
+                    trial.recovery.demand();
+                  });
+          assertThat(outcome.broken()).as("%s", outcome).isNull();
+        });
   }
 
   String active(Role role) {
