@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
@@ -248,7 +249,13 @@ final class HistoryCache {
   }
 
   private boolean runsMayHold(Key key, long afterT, long upToT) {
-    return key.kind() != Key.Kind.FAMILY || runs.get().mayHoldFamily(key.id(), afterT, upToT);
+    return switch (key.kind()) {
+      case FAMILY -> runs.get().mayHoldFamily(key.id(), afterT, upToT);
+      case VALUE ->
+          runs.get()
+              .mayHoldValue((int) key.id(), Objects.requireNonNull(key.value()), afterT, upToT);
+      case SLICE, ENTITY, REFS -> true;
+    };
   }
 
   private Entry extend(Entry entry, List<Datom> later, long coversT) {

@@ -31,6 +31,11 @@ final class NoRuns implements Runs {
   }
 
   @Override
+  public boolean mayHoldValue(int a, Object value, long afterT, long upToT) {
+    return false;
+  }
+
+  @Override
   public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
     return CompletableFuture.completedFuture(
         Collections.nCopies(reads.size(), new Fetched(List.of(), true)));

@@ -31,6 +31,9 @@ final class FakeStorage {
   /** How often a collection strikes in the middle of a scan. */
   volatile BooleanSupplier strikes = () -> false;
 
+  /** Whether the runs can tell from memory that they lack a value. */
+  volatile BooleanSupplier filtersLoaded = () -> false;
+
   private final Ledger ledger;
   private volatile Root newest = new Root(0, 0);
   private volatile int oldestKept;
@@ -84,6 +87,12 @@ final class FakeStorage {
     public boolean mayHoldFamily(long family, long afterT, long upToT) {
       return family % 2 == 0
           || !stored(new Read(Key.family(family).scan(), afterT, upToT, false)).isEmpty();
+    }
+
+    @Override
+    public boolean mayHoldValue(int a, Object value, long afterT, long upToT) {
+      return !filtersLoaded.getAsBoolean()
+          || !stored(new Read(Scan.value(a, value), afterT, upToT, false)).isEmpty();
     }
 
     @Override

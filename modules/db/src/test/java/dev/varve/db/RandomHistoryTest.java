@@ -47,6 +47,7 @@ class RandomHistoryTest {
     storage.delay =
         () -> host.delay(Duration.ofMillis(random.nextInt(10) == 0 ? random.nextInt(40) : 0));
     storage.strikes = () -> random.nextInt(2000) == 0;
+    storage.filtersLoaded = random::nextBoolean;
     TieredDb db = storage.open(host, RandomClaims.config(random));
     List<Db> held = new ArrayList<>(List.of(db.latest()));
     List<CompletableFuture<Unit>> readers = new ArrayList<>();

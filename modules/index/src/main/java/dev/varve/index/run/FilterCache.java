@@ -43,6 +43,15 @@ final class FilterCache {
       this.stats = stats;
     }
 
+    /** Tells whether the filter is loaded and lacks a hash. */
+    boolean rulesOut(long hash, long nowNs) {
+      ValueFilter loaded = filter;
+      if (loaded != null && nowNs - usedNs > STAMP_NS) {
+        usedNs = nowNs;
+      }
+      return loaded != null && !loaded.mayHold(hash);
+    }
+
     private long bytes() {
       return (long) stats.filterWords() * Long.BYTES;
     }
@@ -70,12 +79,8 @@ final class FilterCache {
   }
 
   boolean mayHold(Slot slot, long hash, long nowNs) {
-    ValueFilter filter = slot.filter;
-    if (filter != null) {
-      if (nowNs - slot.usedNs > STAMP_NS) {
-        slot.usedNs = nowNs;
-      }
-      return filter.mayHold(hash);
+    if (slot.filter != null) {
+      return !slot.rulesOut(hash, nowNs);
     }
     if (slot.misses.incrementAndGet() * BYTES_PER_MISS >= slot.bytes()) {
       slot.misses.set(0);

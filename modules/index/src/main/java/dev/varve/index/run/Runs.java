@@ -27,6 +27,9 @@ public interface Runs {
   /** Tells, from memory, whether a family may have datoms in the runs that overlap this stretch. */
   boolean mayHoldFamily(long family, long afterT, long upToT);
 
+  /** Tells the same of an attribute's value, by the filters that are loaded. */
+  boolean mayHoldValue(int a, Object value, long afterT, long upToT);
+
   /**
    * Fetches several short scans together, in one round trip once the filters are loaded: families,
    * transactions' entities, unique values, the refs to an entity.

@@ -73,6 +73,21 @@ final class TiledRuns implements Runs {
   }
 
   @Override
+  public boolean mayHoldValue(int a, Object value, long afterT, long upToT) {
+    long hash = Key.hash(value);
+    long nowNs = filters.nowNs();
+    for (OpenRun run : runs) {
+      if (run.overlaps(afterT, upToT) && run.stats(a) != null) {
+        FilterCache.Slot filter = run.filter(a);
+        if (filter == null || !filter.rulesOut(hash, nowNs)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  @Override
   public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
     ReadPlan plan = plan();
     List<Cursor> cursors = new ArrayList<>(reads.size());

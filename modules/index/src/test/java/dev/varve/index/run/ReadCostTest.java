@@ -60,6 +60,8 @@ final class ReadCostTest {
                     .extracting(Datom::e)
                     .containsExactly(claim(777))))
         .isEqualTo(new Cost(1, 1));
+    assertThat(runs.mayHoldValue(number, "C-777", 0, runs.indexedT())).isTrue();
+    assertThat(runs.mayHoldValue(number, "C-9999", 0, runs.indexedT())).isFalse();
     assertThat(runs.fetch(List.of(all(Scan.value(number, "C-9999"))), 10))
         .isCompletedWithValue(List.of(new Runs.Fetched(List.of(), true)));
   }
