@@ -35,8 +35,7 @@ public interface Connection extends AutoCloseable {
   /**
    * Commits a transaction. One without a key gets a fresh one, and is sent again across a failover
    * until time is up. When the future succeeds the transaction is saved, and {@link #db()} on this
-   * connection includes it, unless this peer could not catch up with it within a second: {@link
-   * Basis#atLeast} makes sure. Callbacks on the future must not block.
+   * connection includes it. Callbacks on the future must not block.
    *
    * <p>After {@code UNKNOWN_OUTCOME} the transaction may have been saved: send it again with its
    * key. After any other failure this call saved nothing.

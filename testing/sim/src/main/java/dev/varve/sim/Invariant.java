@@ -22,7 +22,7 @@ public enum Invariant {
   CONFLICTS_ARE_REAL,
   /** 2, 5: every answer as of t is the model's, on any peer, at any later time. */
   UNCHANGING_PAST_ANSWERS,
-  /** 3: a read is never older than its minT, or than the last basis of its peer. */
+  /** 3: a read is never older than its minT, its peer's own writes or its peer's last basis. */
   NEVER_OLDER_THAN_ASKED,
   /** 3: a synced read covers everything that anyone was shown before it began. */
   SYNC_IS_CURRENT,

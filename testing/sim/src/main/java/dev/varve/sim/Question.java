@@ -8,6 +8,8 @@ import dev.varve.oracle.JsonShape;
 import dev.varve.oracle.reference.Datom;
 import dev.varve.oracle.reference.ReferenceDb;
 import dev.varve.oracle.reference.Snapshot;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -36,7 +38,7 @@ record Question(
     List<Object> claim = Claims.claim(random.nextInt(Claims.CLAIMS));
     String attribute = Chance.among(random, ATTRIBUTES);
     String status = Chance.among(random, Claims.STATUSES);
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(12)) {
       case 0 ->
           pull(
               List.of("*", Map.of("claim/_party", List.of("claim/number"))),
@@ -66,6 +68,7 @@ record Question(
               Snapshot::facts,
               d -> d.a().equals("claim/reserve"));
       case 5 -> history(claim);
+      case 6, 7 -> notesOfClaims(status);
       default -> pull(WHOLE, claim);
     };
   }
@@ -98,6 +101,34 @@ record Question(
         (model, t) -> {
           Long e = model.asOf(t).resolve(claim);
           return e == null ? "" : ofDatoms(model.history(t, e, true).stream());
+        });
+  }
+
+  private static Question notesOfClaims(String status) {
+    String query =
+        "[:find ?number ?id :where [?c :claim/status :"
+            + status
+            + "] [?c :claim/number ?number]"
+            + " [?c :claim/notes ?note] [?note :note/id ?id]]";
+    return new Question(
+        "notes of claims that are " + status,
+        db -> canonical(db.query(query)),
+        (model, t) -> {
+          List<Datom> facts = model.asOf(t).facts();
+          BiFunction<Object, String, Stream<Object>> values =
+              (e, a) ->
+                  facts.stream().filter(d -> e.equals(d.e()) && d.a().equals(a)).map(Datom::v);
+          List<Object> rows = new ArrayList<>();
+          for (Datom fact : facts) {
+            if (fact.v().equals(status)) {
+              Object number = values.apply(fact.e(), "claim/number").findAny().orElseThrow();
+              values
+                  .apply(fact.e(), "claim/notes")
+                  .flatMap(note -> values.apply(note, "note/id"))
+                  .forEach(id -> rows.add(List.of(number, id)));
+            }
+          }
+          return canonical(rows);
         });
   }
 
@@ -135,7 +166,7 @@ record Question(
           case Map<?, ?> map ->
               map.entrySet().stream()
                   .map(e -> JsonShape.of(e.getKey()) + "=" + canonical(e.getValue()));
-          case List<?> list -> list.stream().map(Question::canonical);
+          case Collection<?> items -> items.stream().map(Question::canonical);
           default -> Stream.of(JsonShape.of(tree).toString());
         };
     return parts.sorted().toList().toString();

@@ -14,6 +14,7 @@ import dev.varve.api.Transaction;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Instants;
+import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.simhost.SimHost;
 import java.time.Duration;
@@ -61,12 +62,12 @@ final class Readers {
 
   void run(Rig.Client client) {
     SimHost host = client.host();
-    List<Database> held = new ArrayList<>(List.of(client.peer().db()));
+    List<Database> held = new ArrayList<>(List.of(client.peer().db(Basis.NEWEST.asOf(client.t()))));
     subscribe(client);
     long lastT = 0;
     while (true) {
       host.await(host.delay(Chance.upTo(random, 10, 300)));
-      Database newest = client.peer().db();
+      Database newest = client.peer().db(Basis.NEWEST.asOf(client.t()));
       referee.require(
           NEVER_OLDER_THAN_ASKED,
           newest.t() >= lastT,
@@ -127,10 +128,19 @@ final class Readers {
   /** Reads and checks, and tells whether there was an answer. */
   boolean read(String kind, Rig.Client client, Basis basis, Question question) {
     long shownT = rig.ledger.shownT();
+    boolean past = basis.asOfT() != null || basis.asOfInstant() != null;
+    long minT = Math.max(basis.minT(), past ? 0 : client.acknowledgedT().get());
+    Position goal =
+        new Position(
+            Math.max(minT, Objects.requireNonNullElse(basis.asOfT(), 0L)),
+            basis.asOfInstant() == null ? Position.NEVER : Instants.toMicros(basis.asOfInstant()),
+            false);
+    boolean known = !basis.sync() && !goal.isAfter(client.peer().status().position());
     Database db;
     try {
       db = client.peer().db(basis);
     } catch (VarveException e) {
+      referee.require(READS_KEEP_WORKING, !known, "%s was known, and is refused: %s", basis, e);
       return failed(kind, e);
     }
     return attempt(
@@ -140,7 +150,7 @@ final class Readers {
           String peer = client.host().name();
           referee.require(
               NEVER_OLDER_THAN_ASKED,
-              db.t() >= basis.minT() && (basis.asOfT() == null || basis.asOfT() == db.t()),
+              db.t() >= minT && (basis.asOfT() == null || basis.asOfT() == db.t()),
               "%s answers %s at %d",
               peer,
               basis,
@@ -185,7 +195,7 @@ final class Readers {
   }
 
   void readLog(Rig.Client client, long fromT, long toT) {
-    long lastT = Math.min(toT, client.peer().db().t());
+    long lastT = Math.min(toT, client.t());
     long t = fromT;
     for (Transaction transaction : client.peer().log(fromT, toT)) {
       check(client, transaction, t++);
@@ -195,7 +205,7 @@ final class Readers {
   }
 
   private void subscribe(Rig.Client client) {
-    AtomicLong delivered = new AtomicLong(random.nextLong(client.peer().db().t() + 1));
+    AtomicLong delivered = new AtomicLong(random.nextLong(client.t() + 1));
     deliveredT.put(client.host().name(), delivered);
     client
         .peer()

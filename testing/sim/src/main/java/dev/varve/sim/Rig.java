@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,12 @@ final class Rig {
   private static final Logger LOG = LoggerFactory.getLogger(Rig.class);
 
   /** A peer that can read, in one life of its process. */
-  record Client(SimHost host, Peer peer) {}
+  record Client(SimHost host, Peer peer, AtomicLong acknowledgedT) {
+    /** Returns the last transaction that the peer holds. */
+    long t() {
+      return peer.status().position().t();
+    }
+  }
 
   final SimWorld world;
   final Setup setup;
@@ -75,7 +81,8 @@ final class Rig {
     spawn(
         host,
         () -> {
-          Client client = new Client(host, Peer.start(host, setup.cluster(), setup.peer()));
+          Client client =
+              new Client(host, Peer.start(host, setup.cluster(), setup.peer()), new AtomicLong());
           clients.put(name, client);
           onConnect.forEach(listener -> listener.accept(client));
         });

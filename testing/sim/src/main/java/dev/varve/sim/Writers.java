@@ -1,6 +1,5 @@
 package dev.varve.sim;
 
-import static dev.varve.sim.Invariant.NEVER_OLDER_THAN_ASKED;
 import static dev.varve.sim.Invariant.NO_INTERNAL_ERROR;
 import static dev.varve.sim.Invariant.ONE_HISTORY;
 import static dev.varve.sim.Invariant.REFUSED_MEANS_NOT_SAVED;
@@ -86,9 +85,7 @@ final class Writers {
     }
     // The reserve as this peer knows it, which may be long out of date.
     Map<String, Object> seen =
-        rig.model
-            .reference()
-            .pull(client.peer().db().t(), List.of("claim/reserve"), Claims.claim(number));
+        rig.model.reference().pull(client.t(), List.of("claim/reserve"), Claims.claim(number));
     return kind < 12 && seen != null && seen.get("claim/reserve") instanceof Long reserve
         ? Claims.swap(number, reserve, serial++)
         : Claims.change(random, number, serial++);
@@ -98,7 +95,7 @@ final class Writers {
   @Nullable ErrorCode send(Rig.Client client, Write write, Duration timeout) {
     Referee referee = rig.referee;
     long fromT = rig.ledger.shownT();
-    Duration start = rig.world.elapsed();
+
     write.callsInDoubt++;
     try {
       TxResult result =
@@ -111,11 +108,7 @@ final class Writers {
           "%s is acknowledged as %s, which is another request",
           write,
           result);
-      referee.require(
-          NEVER_OLDER_THAN_ASKED,
-          client.peer().db().t() >= result.t() || rig.world.elapsed().minus(start).toSeconds() >= 1,
-          "%s did not wait to see its own write",
-          client.host().name());
+      client.acknowledgedT().accumulateAndGet(result.t(), Math::max);
       referee.count("write acknowledged");
       return null;
     } catch (VarveException e) {
