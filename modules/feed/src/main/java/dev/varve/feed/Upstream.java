@@ -8,11 +8,15 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,7 @@ final class Upstream {
   /** How long a follower stays with its second choice before it tries its first again. */
   private static final long RETURN_NS = Duration.ofSeconds(5).toNanos();
 
+  private static final Duration LATEST_REPLY = Duration.ofSeconds(3);
   private static final Duration IDLE = Duration.ofMillis(30);
 
   private final Host host;
@@ -42,6 +47,7 @@ final class Upstream {
   private final List<Address> servers;
   private final LongAdder logReads;
   private final LongAdder gaps;
+  private final Map<Integer, CompletableFuture<FeedProtocol.News>> unanswered = new TreeMap<>();
   private int current;
   private int failuresInARow;
   private long quietSinceNs;
@@ -132,28 +138,61 @@ final class Upstream {
     return logged;
   }
 
+  /**
+   * Asks the current server, and turns to the next if it does not answer in time. A late reply is
+   * still used: throwing it away would leave a follower on a slow link or a busy core with nothing.
+   */
   private @Nullable Batch poll(Position after, CompletableFuture<Unit> interruption) {
     considerReturning(after);
+    int asked = current;
     CompletableFuture<FeedProtocol.News> call =
-        host.network().call(servers.get(current), FeedProtocol.POLL, after, config.patience());
-    try {
-      host.await(CompletableFuture.anyOf(call, interruption));
-      if (!call.isDone()) {
-        return null;
+        unanswered.computeIfAbsent(
+            asked,
+            _ -> host.network().call(servers.get(asked), FeedProtocol.POLL, after, LATEST_REPLY));
+    CompletableFuture<Unit> woken = interruption.copy();
+    Timer patience = host.schedule(config.patience(), () -> woken.complete(Unit.UNIT));
+    unanswered.values().forEach(each -> each.thenRun(() -> woken.complete(Unit.UNIT)));
+    call.whenComplete((_, _) -> woken.complete(Unit.UNIT));
+    host.await(woken);
+    patience.cancel();
+
+    Batch best = null;
+    for (int server : List.copyOf(unanswered.keySet())) {
+      Batch batch = take(server, after);
+      if (batch != null && (best == null || follows(after, batch))) {
+        best = batch;
+        current = follows(after, batch) ? server : current;
       }
-      FeedProtocol.News news = host.await(call);
+    }
+    if (best != null) {
       failuresInARow = 0;
-      FeedWriter known = writer;
-      if (news.writer() != null && (known == null || news.writer().epoch() > known.epoch())) {
-        writer = news.writer();
-      }
-      return news.batch();
-    } catch (VarveException e) {
-      LOG.debug("No feed from {}: {}", servers.get(current), e.getMessage());
+    } else if (!interruption.isDone()) {
       failuresInARow++;
       turnToNext();
+    }
+    return best;
+  }
+
+  /** Takes a server's reply if it has come, less whatever has arrived by another way meanwhile. */
+  private @Nullable Batch take(int server, Position after) {
+    CompletableFuture<FeedProtocol.News> call = Objects.requireNonNull(unanswered.get(server));
+    if (!call.isDone()) {
       return null;
     }
+    unanswered.remove(server);
+    if (call.isCompletedExceptionally()) {
+      LOG.debug("No feed from {}: {}", servers.get(server), call.exceptionNow().getMessage());
+      return null;
+    }
+    FeedProtocol.News news = call.resultNow();
+    FeedWriter known = writer;
+    if (news.writer() != null && (known == null || news.writer().epoch() > known.epoch())) {
+      writer = news.writer();
+    }
+    Batch batch = news.batch();
+    return batch.afterT() < after.t() && after.t() <= batch.end().t()
+        ? batch.after(after.t())
+        : batch;
   }
 
   /** Tries the first choice on the side, so that one that is still frozen costs no wait. */

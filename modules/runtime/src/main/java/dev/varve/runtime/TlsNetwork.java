@@ -61,7 +61,7 @@ final class TlsNetwork implements SystemHost.Link {
                 .keyManager(credentials.key(), credentials.certificate())
                 .endpointIdentificationAlgorithm(null),
             credentials);
-    int threads = credentials.holder().role() == Role.PEER ? 1 : Math.clamp(host.cores() / 2, 2, 4);
+    int threads = credentials.holder().role() == Role.PEER ? 2 : Math.clamp(host.cores() / 2, 2, 4);
     this.loops =
         new MultiThreadIoEventLoopGroup(
             threads, host.threads("network"), NioIoHandler.newFactory());
