@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -57,17 +56,15 @@ record Audit(
     return verdict.holds() && failures.isEmpty();
   }
 
-  /** Returns the stretches in which one peer acknowledged nothing. */
-  List<Stall> stalls(String peer, Duration threshold) {
-    return Stall.find(calls.stream().filter(call -> call.peer().equals(peer)), threshold);
+  Audit with(List<String> more) {
+    return new Audit(
+        header, calls, lastT, verdict, Stream.concat(failures.stream(), more.stream()).toList());
   }
 
-  List<String> peers() {
-    return calls.stream()
-        .filter(Call.Swap.class::isInstance)
-        .map(Call::peer)
-        .distinct()
-        .sorted()
+  /** Returns the stretches in which some one peer acknowledged nothing. */
+  List<Stall> stallsOfEachPeer(Duration threshold) {
+    return calls.stream().collect(Collectors.groupingBy(Call::peer)).values().stream()
+        .flatMap(own -> Stall.find(own.stream(), threshold).stream())
         .toList();
   }
 
@@ -77,15 +74,14 @@ record Audit(
     calls.stream()
         .collect(Collectors.groupingBy(Audit::label, TreeMap::new, Collectors.counting()))
         .forEach((label, count) -> text.append("%,12d  %s%n".formatted(count, label)));
-    Map<String, List<Stall>> byPeer = new TreeMap<>();
-    peers().forEach(peer -> byPeer.put(peer, stalls(peer, NOTABLE_STALL)));
+    List<Stall> ofPeers = stallsOfEachPeer(NOTABLE_STALL);
     for (Stall stall : Stall.find(calls.stream(), NOTABLE_STALL)) {
       text.append(
           "Writes stopped at %s for %d ms, and on the slowest peer for %d ms%n"
               .formatted(
                   Instant.ofEpochMilli(header.startMillis() + stall.fromNs() / 1_000_000),
                   stall.length().toMillis(),
-                  longest(byPeer.values().stream().flatMap(List::stream), stall).toMillis()));
+                  longest(ofPeers, stall).toMillis()));
     }
     verdict.examples().forEach(violation -> text.append(violation).append('\n'));
     failures.forEach(failure -> text.append("FAILED: ").append(failure).append('\n'));
@@ -93,8 +89,8 @@ record Audit(
   }
 
   /** Returns the longest of the stalls that overlap a stretch. */
-  static Duration longest(Stream<Stall> stalls, Stall stretch) {
-    return stalls
+  static Duration longest(List<Stall> stalls, Stall stretch) {
+    return stalls.stream()
         .filter(stall -> stall.fromNs() < stretch.toNs() && stall.toNs() > stretch.fromNs())
         .map(Stall::length)
         .max(Comparator.naturalOrder())

@@ -3,6 +3,7 @@ package dev.varve.faults;
 import dev.varve.faults.check.Checker;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,38 @@ public final class Faults {
     Runtime.getRuntime()
         .halt(
             new CommandLine(new Faults()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+  }
+
+  @Command(
+      description = "Make a cluster on this machine, and run rounds of every fault under load.")
+  int run(
+      @Option(names = "--dir", required = true, description = "A new directory.") Path dir,
+      @Option(names = "--rounds", defaultValue = "3", description = "Default: 3.") int rounds,
+      @Mixin Pace pace)
+      throws IOException, InterruptedException {
+    Audit audit = LocalRun.underFaults(dir, pace, rounds, Duration.ofSeconds(10));
+    System.out.println(audit.report());
+    return audit.passed() ? 0 : 1;
+  }
+
+  @Command(
+      description =
+          "Make a cluster on this machine, and time how long losing the writer stops writes.")
+  int failover(
+      @Option(names = "--dir", required = true, description = "A new directory.") Path dir,
+      @Option(names = "--trials", defaultValue = "20", description = "Of each kind. Default: 20.")
+          int trials,
+      @Mixin Pace pace)
+      throws IOException, InterruptedException {
+    LocalRun.Trials result = LocalRun.failovers(dir, pace, trials);
+    System.out.println(result.audit().report());
+    result
+        .stops()
+        .forEach((loss, stops) -> {
+          List<Long> millis = stops.stream().map(Duration::toMillis).sorted().toList();
+          System.out.printf("%-8s worst %d ms, of %s%n", loss, millis.getLast(), millis);
+        });
+    return result.audit().passed() ? 0 : 1;
   }
 
   @Command(description = "Drive a new cluster and record every call, until time is up or SIGTERM.")

@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +42,7 @@ import org.slf4j.LoggerFactory;
 final class Workload implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
   private static final long SECOND_NS = Duration.ofSeconds(1).toNanos();
-  private static final Duration RECOVERY = Duration.ofMinutes(2);
+  static final Duration RECOVERY = Duration.ofMinutes(2);
   private static final int EMBEDDED_PEERS = 2;
 
   private interface Errand {
@@ -49,6 +50,7 @@ final class Workload implements AutoCloseable {
   }
 
   private final Subjects subjects;
+  private final Connection first;
   private final List<Target> targets = new ArrayList<>();
   private final CallFile file;
   private final Recorder recorder;
@@ -68,7 +70,7 @@ final class Workload implements AutoCloseable {
   Workload(Path clusterDir, Pace pace, Path record) throws IOException {
     seed = pace.seed;
     subjects = Subjects.of(seed, pace.openClaims());
-    Connection first = Varve.connect(clusterDir);
+    first = Varve.connect(clusterDir);
     Outcome.Saved setUp = setUp(first);
     for (int i = 1; i <= EMBEDDED_PEERS; i++) {
       targets.add(new EmbeddedTarget("embedded-" + i, i == 1 ? first : Varve.connect(clusterDir)));
@@ -88,17 +90,33 @@ final class Workload implements AutoCloseable {
             targets.subList(0, EMBEDDED_PEERS),
             targets.subList(EMBEDDED_PEERS, targets.size()),
             setUp);
-    targets.forEach(this::awaitWorking);
+    List<String> stuck = awaitRecovery();
+    if (!stuck.isEmpty()) {
+      throw new IOException("before any fault, " + stuck);
+    }
     pace(pace.writes, this::nextWrite);
     pace(pace.reads, n -> () -> clients.ask(ticks, new Dice(seed, 2, n)));
     pace(pace.swaps, n -> () -> clients.swap(new Dice(seed, 3, n)));
-    pace(0.2, _ -> () -> LOG.info("writer: {}", first.status().writer()));
+    pace(0.2, _ -> () -> LOG.info("writer: {}", writer()));
     pace(0.2, _ -> recorder::logProgress);
   }
 
   /** Reads the clock that the calls are timed on. */
   long nowNs() {
     return recorder.nowNs();
+  }
+
+  /** Returns the transactor that a peer last heard was writing. */
+  @Nullable String writer() {
+    return first.status().writer();
+  }
+
+  /** Waits until every peer takes a write and answers a sync read, and lists those that do not. */
+  List<String> awaitRecovery() {
+    return targets.stream()
+        .filter(target -> !eventually(() -> clients.works(target)))
+        .map(target -> target.name() + " does not take writes and sync reads")
+        .toList();
   }
 
   /**
@@ -117,9 +135,7 @@ final class Workload implements AutoCloseable {
       failures.add(running + " calls were still unfinished after " + RECOVERY.toSeconds() + " s");
     }
     clients.abandon();
-    targets.stream()
-        .filter(target -> !awaitWorking(target))
-        .forEach(target -> failures.add(target.name() + " does not take writes and sync reads"));
+    failures.addAll(awaitRecovery());
     errands.shutdown();
     if (!errands.awaitTermination(RECOVERY.toSeconds(), TimeUnit.SECONDS)) {
       failures.add("some calls never returned");
@@ -146,10 +162,6 @@ final class Workload implements AutoCloseable {
       last = connection.transactAsync(request, null, RECOVERY).join();
     }
     return new Outcome.Saved(Objects.requireNonNull(last).t(), last.instantMicros());
-  }
-
-  private boolean awaitWorking(Target target) {
-    return eventually(() -> clients.works(target));
   }
 
   private Errand nextWrite(long tick) {
@@ -202,10 +214,11 @@ final class Workload implements AutoCloseable {
     });
   }
 
-  private boolean eventually(BooleanSupplier condition) {
-    long deadlineNs = nowNs() + RECOVERY.toNanos();
+  /** Says whether a condition comes true in the time that a recovery may take. */
+  static boolean eventually(BooleanSupplier condition) {
+    long deadlineNs = System.nanoTime() + RECOVERY.toNanos();
     while (!condition.getAsBoolean()) {
-      if (nowNs() > deadlineNs) {
+      if (System.nanoTime() - deadlineNs > 0) {
         return false;
       }
       LockSupport.parkNanos(SECOND_NS / 10);

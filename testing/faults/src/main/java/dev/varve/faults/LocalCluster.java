@@ -1,0 +1,252 @@
+package dev.varve.faults;
+
+import dev.varve.cli.Main;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.ClusterFile;
+import dev.varve.runtime.Role;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
+/** A cluster whose nodes are children of this process, so that no exit goes unseen. */
+final class LocalCluster implements Closeable {
+  private static final String HOST = "127.0.0.1";
+  private static final Path CONF =
+      Path.of(Objects.requireNonNull(System.getProperty("varve.conf"), "varve.conf"));
+
+  private final Path dir;
+  private final Map<String, Process> running = new ConcurrentHashMap<>();
+  private final Map<String, Link> links = new HashMap<>();
+  private final List<String> exits = new CopyOnWriteArrayList<>();
+  private final Set<Integer> ports = new HashSet<>();
+  private final Thread reaper =
+      new Thread(() -> running.values().forEach(Process::destroyForcibly));
+  private Cluster cluster;
+
+  /** Writes the files of a new cluster, as for separate machines but on free ports of this one. */
+  LocalCluster(Path dir) throws IOException {
+    this.dir = dir.toAbsolutePath();
+    Files.createDirectories(dir.resolve("logs"));
+    Files.createDirectories(dir.resolve("run"));
+    String two = HOST + "," + HOST;
+    require(
+        "init",
+        "--storage",
+        two + "," + HOST,
+        "--transactors",
+        two,
+        "--indexers",
+        two,
+        "--relays",
+        HOST,
+        "--peers",
+        HOST);
+    cluster = ClusterFile.read(clusterFile());
+    List<Cluster.Node> nodes = new ArrayList<>();
+    for (Cluster.Node node : cluster.nodes()) {
+      nodes.add(at(node, freeAddress(), freeAddress()));
+    }
+    list(nodes);
+    Runtime.getRuntime().addShutdownHook(reaper);
+  }
+
+  /**
+   * Puts a {@link Link} between each transactor and everything else, before they start. Each gets a
+   * cluster file of its own, in which the other nodes' addresses are the link's.
+   */
+  void routeTransactorsThroughLinks() throws IOException {
+    List<Cluster.Node> listed = new ArrayList<>(cluster.nodes());
+    for (Cluster.Node node : cluster.nodes(Role.TRANSACTOR)) {
+      Link link = links.computeIfAbsent(node.name(), _ -> new Link());
+      listed.set(listed.indexOf(node), at(node, link.leadingTo(node.address()), node.http()));
+    }
+    for (Cluster.Node own : cluster.nodes(Role.TRANSACTOR)) {
+      List<Cluster.Node> seen = new ArrayList<>();
+      for (Cluster.Node node : listed) {
+        seen.add(
+            node.name().equals(own.name())
+                ? own
+                : at(node, link(own.name()).leadingTo(node.address()), node.http()));
+      }
+      ClusterFile.write(dir.resolve(own.name() + ".json"), new Cluster(cluster.database(), seen));
+    }
+    list(listed);
+  }
+
+  /** Starts every node, and creates the database. */
+  void boot() throws IOException {
+    for (Cluster.Node node : cluster.nodes()) {
+      start(node.name());
+    }
+    require("create");
+  }
+
+  Path data(String name) {
+    return dir.resolve(name);
+  }
+
+  Link link(String transactor) {
+    return Objects.requireNonNull(links.get(transactor));
+  }
+
+  List<String> running() {
+    return running.keySet().stream().sorted().toList();
+  }
+
+  List<String> running(Role role) {
+    return running().stream().filter(name -> cluster.node(name).role() == role).toList();
+  }
+
+  /** Lists the processes that ended without being killed. */
+  List<String> exits() {
+    return List.copyOf(exits);
+  }
+
+  void start(String name) throws IOException {
+    Role role = cluster.node(name).role();
+    List<String> command = varve(role == Role.PEER ? "peer" : "node", role.label(), "--name", name);
+    command.addAll(List.of("--pid-file", dir.resolve("run/" + name + ".pid").toString()));
+    if (links.containsKey(name)) {
+      command.addAll(List.of("--cluster", dir.resolve(name + ".json").toString()));
+    }
+    Process process = launch(command, name);
+    running.put(name, process);
+    process
+        .onExit()
+        .thenRun(() -> {
+          if (running.remove(name, process)) {
+            exits.add(name + " exited by itself, with status " + process.exitValue());
+          }
+        });
+  }
+
+  /** Sends SIGKILL to all the nodes, and then waits for them. */
+  void kill(List<String> names) {
+    List<Process> dying = names.stream().map(running::remove).filter(Objects::nonNull).toList();
+    dying.forEach(Process::destroyForcibly);
+    dying.forEach(process -> process.onExit().join());
+  }
+
+  void pause(String name) throws IOException {
+    signal(name, "STOP");
+  }
+
+  void resume(String name) throws IOException {
+    signal(name, "CONT");
+  }
+
+  /** Lists and starts a storage node that has no part yet, and returns its name. */
+  String addStorage() throws IOException {
+    String name = "storage-" + (cluster.nodes(Role.STORAGE).size() + 1);
+    require("credentials", name, "--role", "storage");
+    List<Cluster.Node> nodes = new ArrayList<>(cluster.nodes());
+    nodes.add(new Cluster.Node(name, Role.STORAGE, freeAddress(), freeAddress(), false, false));
+    list(nodes);
+    start(name);
+    return name;
+  }
+
+  /** Runs an operator's command, and returns what it printed if it succeeded. */
+  Optional<String> command(String... words) throws IOException {
+    Path log = dir.resolve("logs/command.log");
+    Files.deleteIfExists(log);
+    boolean succeeded = launch(varve("command", words), "command").onExit().join().exitValue() == 0;
+    return succeeded ? Optional.of(Files.readString(log)) : Optional.empty();
+  }
+
+  @Override
+  public void close() throws IOException {
+    kill(running());
+    for (Link link : links.values()) {
+      link.close();
+    }
+    Runtime.getRuntime().removeShutdownHook(reaper);
+  }
+
+  private void require(String... words) throws IOException {
+    if (command(words).isEmpty()) {
+      throw new IOException(
+          "varve " + words[0] + " failed: " + Files.readString(dir.resolve("logs/command.log")));
+    }
+  }
+
+  private void signal(String name, String signal) throws IOException {
+    Process process = running.get(name);
+    if (process != null) {
+      new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+          .start()
+          .onExit()
+          .join();
+    }
+  }
+
+  /** Returns what {@code bin/varve} would run, with this machine shared among the nodes. */
+  private List<String> varve(String kind, String... words) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    Stream.of("all", kind, "local")
+        .forEach(name -> command.add("@" + CONF.resolve(name + ".options")));
+    command.addAll(
+        List.of(
+            "-Dvarve.conf=" + CONF,
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName()));
+    command.addAll(List.of(words));
+    command.addAll(List.of("--dir", dir.toString()));
+    return command;
+  }
+
+  private Process launch(List<String> command, String logName) throws IOException {
+    return new ProcessBuilder(command)
+        .directory(dir.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(dir.resolve("logs/" + logName + ".log").toFile()))
+        .start();
+  }
+
+  private Path clusterFile() {
+    return dir.resolve("cluster.json");
+  }
+
+  private void list(List<Cluster.Node> nodes) {
+    cluster = new Cluster(cluster.database(), nodes);
+    ClusterFile.write(clusterFile(), cluster);
+  }
+
+  /** Stays below the ports of outgoing connections, which could take a dead node's. */
+  private Address freeAddress() throws IOException {
+    while (true) {
+      int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        if (ports.add(port)) {
+          return new Address(HOST, port);
+        }
+      } catch (BindException _) {
+        // Taken: draw another.
+      }
+    }
+  }
+
+  private static Cluster.Node at(Cluster.Node node, Address address, Address http) {
+    return new Cluster.Node(node.name(), node.role(), address, http, node.log(), node.segments());
+  }
+}

@@ -1,0 +1,113 @@
+package dev.varve.faults;
+
+import dev.varve.faults.check.Checker;
+import dev.varve.faults.check.Stall;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The runs that need only this machine. Each makes a cluster, loads it, hurts it and audits it. */
+final class LocalRun {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalRun.class);
+  private static final Duration WARM_UP = Duration.ofSeconds(20);
+  private static final Duration BETWEEN_TRIALS = Duration.ofSeconds(4);
+  private static final Duration HELD = Duration.ofSeconds(3);
+
+  /** What happens to the writer in a trial. */
+  enum Loss {
+    KILLED,
+    PAUSED,
+    CUT_OFF
+  }
+
+  /**
+   * The outcome of the failover trials.
+   *
+   * @param stops for each trial, the longest time for which any one peer acknowledged no write
+   */
+  record Trials(Audit audit, Map<Loss, List<Duration>> stops) {}
+
+  private LocalRun() {}
+
+  static Audit underFaults(Path dir, Pace pace, int rounds, Duration longest)
+      throws IOException, InterruptedException {
+    try (LocalCluster cluster = new LocalCluster(dir)) {
+      cluster.boot();
+      List<String> failures = new ArrayList<>();
+      try (Workload workload = new Workload(dir, pace, record(dir))) {
+        Nemesis nemesis = new Nemesis(cluster, workload, pace.seed, longest);
+        for (int i = 0; i < rounds && failures.isEmpty() && cluster.exits().isEmpty(); i++) {
+          failures.addAll(nemesis.round());
+        }
+        failures.addAll(workload.finish());
+      }
+      return Audit.of(dir, record(dir), Checker.Faults.ANY).with(failures).with(cluster.exits());
+    }
+  }
+
+  static Trials failovers(Path dir, Pace pace, int trials)
+      throws IOException, InterruptedException {
+    try (LocalCluster cluster = new LocalCluster(dir)) {
+      cluster.routeTransactorsThroughLinks();
+      cluster.boot();
+      Map<Loss, List<Stall>> windows = new EnumMap<>(Loss.class);
+      List<String> failures;
+      try (Workload workload = new Workload(dir, pace, record(dir))) {
+        Thread.sleep(WARM_UP);
+        for (Loss loss : Loss.values()) {
+          for (int i = 0; i < trials; i++) {
+            windows
+                .computeIfAbsent(loss, _ -> new ArrayList<>())
+                .add(trial(cluster, workload, loss));
+          }
+        }
+        failures = workload.finish();
+      }
+      Audit audit =
+          Audit.of(dir, record(dir), Checker.Faults.WRITERS_ONLY)
+              .with(failures)
+              .with(cluster.exits());
+      List<Stall> stalls = audit.stallsOfEachPeer(Duration.ZERO);
+      Map<Loss, List<Duration>> stops = new EnumMap<>(Loss.class);
+      windows.forEach((loss, each) ->
+          stops.put(loss, each.stream().map(window -> Audit.longest(stalls, window)).toList()));
+      return new Trials(audit, stops);
+    }
+  }
+
+  /** The writer stays lost until writes work again. Its return is part of the trial. */
+  private static Stall trial(LocalCluster cluster, Workload workload, Loss loss)
+      throws IOException, InterruptedException {
+    String writer = Objects.requireNonNull(workload.writer(), "no transactor is writing");
+    LOG.info("{} is {}", writer, loss);
+    long fromNs = workload.nowNs();
+    switch (loss) {
+      case KILLED -> cluster.kill(List.of(writer));
+      case PAUSED -> cluster.pause(writer);
+      case CUT_OFF -> cluster.link(writer).cut();
+    }
+    Thread.sleep(HELD);
+    List<String> stuck = workload.awaitRecovery();
+    if (!stuck.isEmpty() || writer.equals(workload.writer())) {
+      throw new IOException("no standby took over from " + writer + ": " + stuck);
+    }
+    switch (loss) {
+      case KILLED -> cluster.start(writer);
+      case PAUSED -> cluster.resume(writer);
+      case CUT_OFF -> cluster.link(writer).heal();
+    }
+    Thread.sleep(BETWEEN_TRIALS);
+    return new Stall(fromNs, workload.nowNs());
+  }
+
+  private static Path record(Path dir) {
+    return dir.resolve("calls");
+  }
+}

@@ -1,0 +1,181 @@
+package dev.varve.faults;
+
+import dev.varve.oracle.Dice;
+import dev.varve.runtime.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Hurts a cluster on this machine in rounds. A round has every kind of fault, in an order and with
+ * victims and lengths that the seed decides. After each, every peer must work again unaided.
+ *
+ * <p>It stays within what Varve assumes: only one storage node of the three ever loses data.
+ */
+final class Nemesis {
+  private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
+  private static final List<Role> ROLES =
+      List.of(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER, Role.RELAY, Role.PEER);
+  private static final int FLIPPED_SEGMENTS = 20;
+
+  private interface Fault {
+    void inflict() throws IOException, InterruptedException;
+  }
+
+  private final LocalCluster cluster;
+  private final Workload workload;
+  private final Dice dice;
+  private final Duration longest;
+
+  /** The storage node whose disk is at risk. */
+  private String weak;
+
+  /** Takes the longest time that a node is kept down or frozen. */
+  Nemesis(LocalCluster cluster, Workload workload, long seed, Duration longest) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.longest = longest;
+    dice = new Dice(seed);
+    weak = dice.pick(cluster.running(Role.STORAGE));
+  }
+
+  /** Runs one round, and returns what failed to recover. It stops at the first such fault. */
+  List<String> round() throws IOException, InterruptedException {
+    List<Fault> faults =
+        new ArrayList<>(
+            List.of(
+                this::wipe,
+                this::putBackOldDisk,
+                this::flipBytes,
+                this::killEverything,
+                this::replace));
+    int offset = dice.between(1, ROLES.size() - 1);
+    for (int i = 0; i < ROLES.size(); i++) {
+      Role killed = ROLES.get(i);
+      Role paused = ROLES.get((i + offset) % ROLES.size());
+      faults.add(() -> killAndPause(victim(killed), victim(paused)));
+    }
+    while (!faults.isEmpty()) {
+      faults.remove(dice.index(faults.size())).inflict();
+      List<String> stuck = workload.awaitRecovery();
+      if (!stuck.isEmpty() || !cluster.exits().isEmpty()) {
+        return stuck;
+      }
+    }
+    return List.of();
+  }
+
+  private void killAndPause(String killed, String paused) throws IOException, InterruptedException {
+    LOG.info("Killing {} and pausing {}", killed, paused);
+    cluster.kill(List.of(killed));
+    cluster.pause(paused);
+    linger();
+    cluster.start(killed);
+    linger();
+    cluster.resume(paused);
+  }
+
+  private void wipe() throws IOException {
+    LOG.info("Emptying the disk of {}", weak);
+    cluster.kill(List.of(weak));
+    Disks.wipe(cluster.data(weak));
+    startWeakAndLoseWriter();
+  }
+
+  private void putBackOldDisk() throws IOException, InterruptedException {
+    LOG.info("Putting back an old disk of {}", weak);
+    Path copy = cluster.data(weak + ".old");
+    cluster.kill(List.of(weak));
+    Disks.copy(cluster.data(weak), copy);
+    cluster.start(weak);
+    awaitAllVoting();
+    // With one of the others frozen, only the weak node and the third hold the newest commits.
+    String behind =
+        dice.pick(
+            cluster.running(Role.STORAGE).stream().filter(name -> !name.equals(weak)).toList());
+    cluster.pause(behind);
+    linger();
+    cluster.kill(List.of(weak));
+    Disks.wipe(cluster.data(weak));
+    Files.move(copy, cluster.data(weak));
+    startWeakAndLoseWriter();
+    cluster.resume(behind);
+  }
+
+  private void flipBytes() throws IOException {
+    awaitAllVoting();
+    Path segments = cluster.data(weak).resolve("segments");
+    if (!Workload.eventually(() -> Disks.holdsSegments(segments))) {
+      throw new IOException(weak + " has no segment to damage");
+    }
+    cluster.kill(List.of(weak));
+    LOG.info(
+        "Flipped a byte in {} segments and {} log files of {}",
+        Disks.flipBytes(segments, FLIPPED_SEGMENTS, dice),
+        Disks.flipBytes(cluster.data(weak).resolve("log"), 1, dice),
+        weak);
+    startWeakAndLoseWriter();
+  }
+
+  private void killEverything() throws IOException {
+    LOG.info("Killing everything");
+    List<String> all = cluster.running();
+    cluster.kill(all);
+    for (String name : all) {
+      cluster.start(name);
+    }
+  }
+
+  private void replace() throws IOException {
+    // A member that is lost while another has yet to rejoin is the one case for an operator.
+    awaitAllVoting();
+    LOG.info("Replacing {}, which is lost for good", weak);
+    cluster.kill(List.of(weak));
+    Disks.wipe(cluster.data(weak));
+    String heir = cluster.addStorage();
+    await("replace " + weak, _ -> true, "member", "replace", weak, "--name", heir);
+    weak = heir;
+  }
+
+  /** A new writer must then find every commit, whatever the weak node tells it. */
+  private void startWeakAndLoseWriter() throws IOException {
+    String writer = victim(Role.TRANSACTOR);
+    cluster.start(weak);
+    cluster.kill(List.of(writer));
+    cluster.start(writer);
+  }
+
+  private void awaitAllVoting() throws IOException {
+    await(
+        "see every log member vote",
+        list -> list.lines().filter(line -> line.contains(" voting")).count() == 3,
+        "member",
+        "list");
+  }
+
+  private void await(String goal, Predicate<String> reached, String... command) throws IOException {
+    long deadlineNs = System.nanoTime() + Workload.RECOVERY.toNanos();
+    while (cluster.command(command).filter(reached).isEmpty()) {
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new IOException("could not " + goal + ": see logs/command.log");
+      }
+    }
+  }
+
+  /** Of the transactors, the writer is the one worth hurting. */
+  private String victim(Role role) {
+    String drawn = dice.pick(cluster.running(role));
+    return role == Role.TRANSACTOR ? Objects.requireNonNullElse(workload.writer(), drawn) : drawn;
+  }
+
+  private void linger() throws InterruptedException {
+    Thread.sleep(longest.toMillis() / 4 + dice.below(longest.toMillis() / 4 + 1));
+  }
+}
