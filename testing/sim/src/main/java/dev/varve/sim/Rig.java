@@ -1,5 +1,6 @@
 package dev.varve.sim;
 
+import dev.varve.model.TxResult;
 import dev.varve.node.Nodes;
 import dev.varve.peer.Peer;
 import dev.varve.quorum.QuorumClient;
@@ -26,6 +27,12 @@ final class Rig {
 
   /** A peer that can read, in one life of its process. */
   record Client(SimHost host, Peer peer, AtomicLong acknowledgedT) {
+    /** Notes a reply in the step that gives it, and not once its caller has woken. */
+    TxResult acknowledged(TxResult result) {
+      acknowledgedT.accumulateAndGet(result.t(), Math::max);
+      return result;
+    }
+
     /** Returns the last transaction that the peer holds. */
     long t() {
       return peer.status().position().t();

@@ -99,7 +99,13 @@ final class Writers {
     write.callsInDoubt++;
     try {
       TxResult result =
-          client.host().await(client.peer().transactAsync(write.request, null, timeout));
+          client
+              .host()
+              .await(
+                  client
+                      .peer()
+                      .transactAsync(write.request, null, timeout)
+                      .thenApply(client::acknowledged));
       Frame frame = Objects.requireNonNull(rig.ledger.frame(result.t()));
       referee.require(
           ONE_HISTORY,
@@ -108,7 +114,7 @@ final class Writers {
           "%s is acknowledged as %s, which is another request",
           write,
           result);
-      client.acknowledgedT().accumulateAndGet(result.t(), Math::max);
+
       referee.count("write acknowledged");
       return null;
     } catch (VarveException e) {
