@@ -315,6 +315,13 @@
   </build>
 
   <profiles>
+    <!-- The comparison with other databases, which needs their libraries. -->
+    <profile>
+      <id>rivals</id>
+      <modules>
+        <module>testing/rivals</module>
+      </modules>
+    </profile>
     <!-- The checks. -Dquick leaves them out, for builds that only need to run. -->
     <profile>
       <id>checks</id>

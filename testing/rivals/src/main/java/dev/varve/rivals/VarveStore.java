@@ -1,0 +1,147 @@
+package dev.varve.rivals;
+
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.model.Keyword;
+import dev.varve.model.TxRequest;
+import dev.varve.peer.Varve;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A cluster as {@code varve up} starts it, with default settings: every commit is synced on two of
+ * three storage nodes. It is read by a peer in this process, and over HTTP from one in its own.
+ */
+final class VarveStore implements Store {
+  private static final String COMMAND = Objects.requireNonNull(System.getProperty("varve.command"));
+
+  private final FactModel<Keyword> model = new FactModel<>(Keyword::new);
+  private final long[] ts = new long[MAX_TXS];
+
+  /** The last transaction sent for each claim, while it is in flight. */
+  private final Map<Integer, String> inFlight = new ConcurrentHashMap<>();
+
+  private final Path directory;
+  private final Connection connection;
+  private final ProcessHandle peer;
+  private final URI peerUrl;
+  private final String token;
+
+  VarveStore(Path directory) throws IOException {
+    this.directory = directory;
+    varve("up", "--port", "0", "--peers", "1");
+    JsonNode node =
+        HttpReader.JSON
+            .readTree(varve("status", "--json"))
+            .required("nodes")
+            .valueStream()
+            .filter(one -> one.required("role").asString().equals("peer"))
+            .findFirst()
+            .orElseThrow();
+    peer = ProcessHandle.of(node.required("pid").asLong()).orElseThrow();
+    peerUrl = URI.create(node.required("url").asString());
+    token = Files.readString(directory.resolve("token")).strip();
+    connection = Varve.connect(directory);
+    connection.transact(model.schema());
+  }
+
+  /** Transactions in flight commit in any order, unless one names the key of another. */
+  @Override
+  public CompletableFuture<?> submit(Workload.Tx tx) {
+    String key = "tx-" + tx.index();
+    List<Object> operations = model.operations(tx);
+    String earlier = inFlight.put(tx.claim(), key);
+    if (earlier != null) {
+      operations.add(List.of("db/retract", List.of("db/txKey", earlier), "db/doc"));
+    }
+    return connection
+        .transactAsync(TxRequest.of(operations).withKey(key), null, Duration.ofMinutes(1))
+        .thenAccept(saved -> {
+          ts[tx.index()] = saved.t();
+          inFlight.remove(tx.claim(), key);
+        });
+  }
+
+  @Override
+  public long position(int tx) {
+    return ts[tx];
+  }
+
+  /**
+   * Waits for indexing, and counts the runs and the sealed log, without those that were replaced.
+   */
+  @Override
+  public long tidy() throws IOException, InterruptedException {
+    while (connection.status().indexedT() < connection.db().t() && connection.db().t() > 1) {
+      Thread.sleep(100);
+    }
+    return StoredBytes.of(directory);
+  }
+
+  @Override
+  public List<String> ways() {
+    return List.of(System.getProperty("ways", "java,http").split(",", -1));
+  }
+
+  @Override
+  public Reader reader(String way) throws IOException {
+    if (way.equals("http")) {
+      return new HttpReader(peerUrl, token, this);
+    }
+    return new Reader() {
+      @Override
+      public Object claim(String number, int basis) {
+        return Objects.requireNonNull(
+            db(basis).pull("[*]", List.of(model.attributes.getFirst().getFirst(), number)));
+      }
+
+      @Override
+      public List<List<?>> entities(Object claim) {
+        return FactModel.entities(claim);
+      }
+
+      @Override
+      @SuppressWarnings("unchecked")
+      public List<List<?>> worklist(long adjuster, int basis) {
+        return (List<List<?>>)
+            Objects.requireNonNull(db(basis).query(FactModel.WORKLIST, adjuster));
+      }
+    };
+  }
+
+  @Override
+  public List<ProcessHandle> servers(String way) {
+    return way.equals("http") ? List.of(peer) : List.of();
+  }
+
+  @Override
+  public List<ProcessHandle> followers() {
+    return List.of(peer);
+  }
+
+  @Override
+  public void close() throws IOException {
+    connection.close();
+    varve("down");
+  }
+
+  private Database db(int basis) {
+    return basis == NOW ? connection.db() : connection.db().asOf(ts[basis]);
+  }
+
+  private String varve(String verb, String... flags) throws IOException {
+    return Commands.run(
+        Stream.concat(Stream.of(COMMAND, verb, "--dir", directory.toString()), Stream.of(flags))
+            .toList());
+  }
+}
