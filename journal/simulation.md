@@ -1,0 +1,80 @@
+# Simulating the whole cluster
+
+## The problem
+
+Each module had its own seeded test against fakes of its neighbours. Nothing ran the real parts together
+under faults, and a fault test of real processes gives a few thousand faults an hour and cannot replay one.
+
+## Where the truth comes from
+
+| Option | Verdict |
+| --- | --- |
+| Record the clients' calls, and check the record against the final log | The harness for real processes does this, since it has nothing else. It sees a fault only if a client happens to be hurt, and only at the end. Its checker models one long a subject, so it could not judge pulls, scans or queries here. Not reused |
+| Read the nodes' state after each step | It would tie the checks to private fields, and trust each node's idea of what is committed. Not built |
+| Watch the wire and the disks | Chosen |
+
+A transaction counts as committed once any node puts it in a reply as such. At that step its bytes must be found in
+writes that a majority of disks have synced. The search is for the frame's bytes, so it knows nothing of the journal's
+format or of votes. Acknowledging before sync is thus caught at the first transaction, 0.2 s in, where a record of calls would need a power
+loss inside the right millisecond.
+
+The price: a disk that once synced a frame counts for good, even if it is wiped later. See the survivor below.
+
+## Plants
+
+Wrapping the network cannot make a member vote on an old disk, since that decision never leaves it. So a class loader replaces
+single calls, with the JDK's class-file API, and fails if the call is no longer there. The first plant for fencing also broke elections, and was caught at once as two writers in
+epoch 1. That proved little, so it now leaves elections alone.
+
+The same loader takes out Caffeine's one use of `ThreadLocalRandom`. Seeding that generator cannot work, because its step depends on the thread's id (read
+in the JDK's source, not tried). Nothing else had to change: 30 seeds gave the same trace hashes in two JVMs with
+different numbers of threads.
+
+## Bugs found
+
+None in the system. The first 3,000 seeds passed, which was reason to doubt the simulation rather than to trust the system.
+
+Two failures were the simulation's own:
+
+| Seed, commit | What it reported | Cause |
+| --- | --- | --- |
+| 14 and others, 6a7e132 | A write failed as not ready | `db()` had just begun to wait for its peer's own writes, and the check after a write called it. The check, which had excused a wait of a second, now excuses nothing |
+| 1691, e282fef | A known basis was refused | The check learned of a peer's own write when the writing thread woke, some time after the peer did. It now learns in the same step |
+
+## Does it have teeth?
+
+Beyond the six plants, one guard at a time was taken out of the source, and seeds were run from 1 until one failed, to 200 at most.
+The seeds of the first column of results pass without the edit. Those of the second are from after the changes below.
+
+| Edit | First failing seed | Later |
+| --- | --- | --- |
+| `Stamp`: instants follow the clock backwards | 1, settled dates | |
+| `Term`: attempts with one key overtake each other | 1, internal error | |
+| `Applier`: a conflict is answered without confirmation | 1, conflicts are real | |
+| `Shelf`: a segment is not synced | 1, progress | |
+| `Shelf`: its directory is not synced | 4, progress | |
+| `Catalog`: jobs are dead without a tombstone | 7, progress | |
+| `Acceptor`: any clock is accepted | 7, dates near the clock | |
+| `HistoryCache`: entries count as followed across a jump | 7, past answers | |
+| `WriterClient`: an unknown outcome is forgotten | 8, refused means not saved | |
+| `Journal`: its directory is not synced | 15, progress | |
+| `HistoryCache`: a late fetch counts as followed | 19, internal error | |
+| `Upload`: one copy confirms a segment | 88, progress | |
+| `Committer`: sync is answered without confirmation | None | 33, sync is current |
+| `Standing`: a restarted member votes at once | 59, settled dates | 3 |
+| `Stamp`: votes from before a restart still count | None | Not tried again |
+
+A deposed writer's unconfirmed sync survived because its watermarks are soon stuck in flight, and sync waits behind them. The window is the moment
+that it wakes, and by then every peer had found its successor. So there is now a fault that strands a peer with a paused writer.
+Voting at once was caught in only 6 seeds of 200, because the cut that follows the old disk often healed before a standby could
+take over. That cut now lasts longer.
+
+Stale votes need a held reply, an old disk, a full recovery and a late append, in that order, and then a loss before the member
+copies the record again. Random storms did not produce it. The log's own `RestartTest` scripts it.
+
+A storm always ends, so a system that merely waits for the broken node would pass every one. That is why outages last until the rest have served.
+
+## Not covered, and seen only by reading
+
+- A writer whose clock is far behind does not step down. Answers stay right, but its instants lag, and reads as of recent dates are refused until the clock is mended.
+- A writer that reaches storage but no peer keeps its lease, so writes wait for the partition to end or for a handover.
