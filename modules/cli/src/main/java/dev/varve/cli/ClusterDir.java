@@ -214,7 +214,7 @@ record ClusterDir(Path root) {
   }
 
   /** Replaces a file at once. Like any temporary file, the new one has mode 600. */
-  private void replace(Path file, String content) throws IOException {
+  void replace(Path file, String content) throws IOException {
     Path draft = Files.createTempFile(root, ".draft", "");
     Files.writeString(draft, content, StandardOpenOption.SYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

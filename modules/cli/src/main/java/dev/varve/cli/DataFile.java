@@ -1,5 +1,8 @@
 package dev.varve.cli;
 
+import dev.varve.model.TxRequest;
+import java.util.HashMap;
+import java.io.InputStream;
 import dev.varve.model.Coercion;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
@@ -40,20 +43,62 @@ record DataFile(String name) {
     }
   }
 
-  /** Returns the top-level values, of which there is at least one. */
-  List<Object> values() throws IOException {
+  InputStream open() throws IOException {
     if (Files.isDirectory(Path.of(name))) {
       throw invalid("this is a directory, not a file");
     }
-    byte[] bytes = name.equals("-") ? System.in.readAllBytes() : Files.readAllBytes(Path.of(name));
+    return name.equals("-") ? System.in : Files.newInputStream(Path.of(name));
+  }
+
+  /** Returns the name without a final {@code .gz}. */
+  String plainName() {
+    return name.regionMatches(true, name.length() - 3, ".gz", 0, 3) ? name.substring(0, name.length() - 3) : name;
+  }
+
+  /** Reads text in the format that this file's name says. */
+  List<Object> parse(byte[] bytes) {
+    String plain = plainName();
+    return switch (plain.substring(plain.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT)) {
+      case "json", "jsonl", "ndjson" -> Format.JSON.read(bytes);
+      case "edn" -> Format.EDN.read(bytes);
+      default -> readEither(bytes);
+    };
+  }
+
+  /** Reads one transaction, which may have no fields but its own four. */
+  static TxRequest asRequest(Object item) {
+    Map<?, ?> object = item instanceof Map<?, ?> map ? map : Map.of("data", item);
+    if (!(Client.field(object, "data") instanceof List<?> data)) {
+      throw VarveException.invalid(notATransaction(item));
+    }
+    Map<String, @Nullable String> texts = new HashMap<>();
+    object.forEach((key, value) -> {
+      String field = fieldName(key);
+      if (!REQUEST_FIELDS.contains(field) || texts.containsKey(field)) {
+        throw VarveException.invalid(
+            "unexpected field " + Coercion.describe(key) + ": a transaction has data, key, user and reason, once each");
+      }
+      if (!field.equals("data") && value != null && !(value instanceof String)) {
+        throw VarveException.invalid("the " + field + " must be a string, not " + Coercion.describe(value));
+      }
+      texts.put(field, value instanceof String text ? text : null);
+    });
+    return new TxRequest(TxRequest.of(data).data(), texts.get("key"), texts.get("user"), texts.get("reason"));
+  }
+
+  private static String notATransaction(@Nullable Object item) {
+    return "a transaction is a list of operations, or an object with that list as \"data\", not " + Coercion.describe(item);
+  }
+
+/** Returns the top-level values, of which there is at least one. */
+  List<Object> values() throws IOException {
+    byte[] bytes;
+    try (InputStream in = open()) {
+      bytes = in.readAllBytes();
+    }
     List<Object> values;
     try {
-      values =
-          switch (name.substring(name.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT)) {
-            case "json", "jsonl", "ndjson" -> Format.JSON.read(bytes);
-            case "edn" -> Format.EDN.read(bytes);
-            default -> readEither(bytes);
-          };
+      values = parse(bytes);
     } catch (VarveException e) {
       throw new VarveException(e.code(), name + ": " + e.getMessage(), e);
     }
@@ -104,10 +149,7 @@ record DataFile(String name) {
       for (Object item : group) {
         Map<String, @Nullable Object> request =
             fields(item instanceof Map<?, ?> object ? object : Map.of("data", item));
-        if (!(request.get("data") instanceof List)) {
-          throw invalid(
-              "a transaction is a list of operations, or an object with that list as \"data\", not "
-                  + Coercion.describe(item));
+        if (!(request.get("data") instanceof List)) { throw invalid(notATransaction(item));
         }
         transactions.add(request);
       }
@@ -140,7 +182,7 @@ record DataFile(String name) {
     return key instanceof Keyword keyword ? keyword.text() : key.toString();
   }
 
-  private VarveException invalid(String problem) {
+  VarveException invalid(String problem) {
     return VarveException.invalid(name + ": " + problem);
   }
 }

@@ -56,7 +56,7 @@ final class Demo implements Callable<Integer> {
     Cluster cluster = up.bringUp(dir);
     Client client = new Client(dir);
     load(client);
-    Import.goLive(dir);
+    ImportCommand.goLive(dir);
     show(client);
     Console.print(
         """

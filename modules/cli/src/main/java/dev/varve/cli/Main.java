@@ -38,7 +38,7 @@ public final class Main {
           Reads.History.class,
           Reads.Diff.class,
           Reads.Log.class,
-          Import.class,
+          ImportCommand.class,
           Tokens.class,
           Handover.class,
           Members.class,

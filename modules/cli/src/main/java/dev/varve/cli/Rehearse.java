@@ -38,7 +38,7 @@ final class Rehearse implements Callable<Integer> {
     }
     Client client = new Client(dir);
     Demo.load(client);
-    Import.goLive(dir);
+    ImportCommand.goLive(dir);
     Demo.show(client);
     return Main.run("status", "--dir", dir.root().toString());
   }

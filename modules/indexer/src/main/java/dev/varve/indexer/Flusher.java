@@ -107,7 +107,7 @@ final class Flusher {
     } else if (caughtUp && flushes.isEmpty()) {
       if (waiting.isEmpty()) {
         carryWatermark();
-      } else if (waitingFacts >= config.flushAfterFacts()
+      } else if ((waitingFacts >= config.flushAfterFacts() && !isImportFlowing(batch))
           || host.nowNs() - waitingSinceNs >= config.timing().flush().toNanos()) {
         flush();
       }
@@ -115,7 +115,10 @@ final class Flusher {
     return caughtUp ? config.timing().poll() : Duration.ZERO;
   }
 
-  private void take(Batch batch) {
+  /** Small flushes of an import would only have to be merged once more. */
+private boolean isImportFlowing(Batch latest) { return !position.live() && !latest.frames().isEmpty(); }
+
+private void take(Batch batch) {
     if (batch.afterT() != position.t()) {
       if (!batch.frames().isEmpty()) {
         throw VarveException.corrupt(

@@ -57,20 +57,45 @@ public final class Frame {
       List<Datom> datoms,
       Map<String, Long> tempids,
       long requestDigest) {
-    Datom[] sorted = datoms.toArray(new Datom[0]);
-    Arrays.sort(sorted, Index.EAVT.historyOrder());
-    ByteWriter out = new ByteWriter(64 + 24 * sorted.length);
-    out.writeByte(VERSION).writeVarLong(t).writeLong(instantMicros).writeLong(requestDigest);
-    out.writeVarLong(sorted.length);
-    long e = 0;
-    for (Datom datom : sorted) {
-      out.writeVarLong(datom.e() - e).writeVarLong(datom.a() * 2L + (datom.added() ? 1 : 0));
-      ValueCodec.write(out, datom.v());
-      e = datom.e();
+    return new Body(datoms).frame(t, instantMicros, List.of(), tempids, requestDigest);
+  }
+
+  /** Datoms that are encoded before their transaction has a number. Their own t is ignored. */
+  public static final class Body {
+    private final ByteWriter encoded;
+    private final int count;
+    private final long lastE;
+
+    /** Takes datoms in any order. */
+    public Body(List<Datom> datoms) {
+      List<Datom> sorted = new ArrayList<>(datoms);
+      sorted.sort(Index.EAVT.historyOrder());
+      count = sorted.size();
+      encoded = new ByteWriter(16 + 24 * count);
+      lastE = write(encoded, 0, sorted);
     }
-    out.writeVarLong(tempids.size());
-    new TreeMap<>(tempids).forEach((name, id) -> out.writeString(name).writeVarLong(id));
-    return new Frame(out.toArray());
+
+    /** Completes a frame with datoms that are in order, and come after all of these. */
+    public Frame frame(
+        long t, long instantMicros, List<Datom> last, Map<String, Long> tempids, long requestDigest) {
+      ByteWriter out = new ByteWriter(encoded.size() + 192);
+      out.writeByte(VERSION).writeVarLong(t).writeLong(instantMicros).writeLong(requestDigest);
+      out.writeVarLong((long) count + last.size()).writeRaw(encoded.buffer(), 0, encoded.size());
+      write(out, lastE, last);
+      out.writeVarLong(tempids.size());
+      new TreeMap<>(tempids).forEach((name, id) -> out.writeString(name).writeVarLong(id));
+      return new Frame(out.toArray());
+    }
+
+    private static long write(ByteWriter out, long previousE, List<Datom> datoms) {
+      long e = previousE;
+      for (Datom datom : datoms) {
+        out.writeVarLong(datom.e() - e).writeVarLong(datom.a() * 2L + (datom.added() ? 1 : 0));
+        ValueCodec.write(out, datom.v());
+        e = datom.e();
+      }
+      return e;
+    }
   }
 
   public long t() {

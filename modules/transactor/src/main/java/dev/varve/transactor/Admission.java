@@ -27,7 +27,7 @@ final class Admission {
   private static final long LONGEST_DELAY_NS = 1_000_000_000L;
 
   /** What a request costs besides its bytes. */
-  private static final int OVERHEAD_BYTES = 512;
+  static final int OVERHEAD_BYTES = 512;
 
   private static final int MOST_SHED = 16_384;
 
@@ -46,20 +46,22 @@ final class Admission {
         ErrorCode.OVERLOADED, "indexing has fallen behind: check that an indexer is running");
   }
 
-  synchronized Verdict admit(int requestBytes, long noveltyBytes, long nowNs) {
+  /** Admits a call of an import, which waits for novelty by itself, or throws. */
+ synchronized Admit admitLoad(long bytes) {
+   if (isFull(bytes)) { throw queueIsFull(); }
+   queuedBytes += bytes;
+   return new Admit(0, bytes);
+ }
+
+ synchronized Verdict admit(int requestBytes, long noveltyBytes, long limitBytes, long nowNs) {
     long bytes = (long) requestBytes + OVERHEAD_BYTES;
-    long room = config.noveltyBytes() - noveltyBytes;
-    boolean paced = room < config.noveltyBytes() / 2;
+    long room = limitBytes - noveltyBytes;
+    boolean paced = room < limitBytes / 2;
     long delayNs = paced ? Math.max(0, nextTurnNs - nowNs) : 0;
     if (room <= 0 || delayNs > LONGEST_DELAY_NS) {
       return shed(indexingIsBehind());
     }
-    if (queuedBytes > 0 && queuedBytes + bytes > config.queuedBytes()) {
-      return shed(
-          new VarveException(
-              ErrorCode.OVERLOADED,
-              "the transactor has " + queuedBytes + " bytes of requests waiting"));
-    }
+    if (isFull(bytes)) { return shed(queueIsFull()); }
     queuedBytes += bytes;
     long turnNs =
         paced ? (long) Math.min(LONGEST_DELAY_NS, (double) HORIZON_NS * requestBytes / room) : 0;
@@ -80,7 +82,13 @@ final class Admission {
     return queuedBytes;
   }
 
-  private Verdict shed(VarveException refusal) {
+  private boolean isFull(long bytes) { return queuedBytes > 0 && queuedBytes + bytes > config.queuedBytes(); }
+
+private VarveException queueIsFull() {
+ return new VarveException(ErrorCode.OVERLOADED, "the transactor has " + queuedBytes + " bytes of requests waiting");
+}
+
+private Verdict shed(VarveException refusal) {
     if (shed == MOST_SHED) {
       return new Drop();
     }

@@ -1,5 +1,7 @@
 package dev.varve.transactor;
 
+import dev.varve.model.BuiltIns;
+import dev.varve.tx.KeyIsSaved;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
@@ -29,7 +31,10 @@ import org.slf4j.LoggerFactory;
  * watermarks take their instants in one order. A refusal leaves both as they were.
  */
 final class Applier implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+  /** What the serial stage takes in one piece. */
+  sealed interface Work permits Attempt, Load.Slice {}
+
+private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
@@ -46,11 +51,12 @@ final class Applier implements AutoCloseable {
   private final Consumer<Throwable> fail;
   private final Loop loop;
   private final LongAdder busyNs;
-  private final Queue<Attempt> ready = new ConcurrentLinkedQueue<>();
+  private final LongAdder rejudged;
+private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
   private final RecentChanges recent = new RecentChanges(RECENT_BITS);
   private Position position;
-  private long rulesT;
+  private volatile long rulesT;
   private boolean broken;
   private volatile long lastTickNs;
 
@@ -73,13 +79,18 @@ final class Applier implements AutoCloseable {
     this.lastTickNs = host.nowNs();
     this.busyNs =
         host.metrics().counter("transactor_apply_nanoseconds", "Time spent in the serial stage");
-    this.loop = host.newLoop("apply");
+    this.rejudged = host.metrics().counter("transactor_rejudged", "Transactions whose rules ran in the serial stage");
+this.loop = host.newLoop("apply");
     run(this::settle);
     loop.every(config.watermarkEvery(), () -> guarded(this::settle));
   }
 
-  void offer(Attempt attempt) {
-    ready.add(attempt);
+  /** Returns the last transaction that changed the rules. It is set before that one is appended. */
+long rulesT() { return rulesT; }
+
+RecentChanges recent() { return recent; }
+
+void offer(Work work) { ready.add(work);
     scheduleDrain();
   }
 
@@ -147,12 +158,16 @@ final class Applier implements AutoCloseable {
     long startNs = host.nowNs();
     Group group = new Group(position);
     for (int left = BURST; left > 0 && group.bytes < config.groupBytes() / 4; left--) {
-      Attempt attempt = ready.poll();
-      if (attempt == null) {
+      Work work = ready.poll();
+      if (work instanceof Attempt attempt) {
+        apply(attempt, group);
+        attempt.judged.complete(Unit.UNIT);
+      } else if (work instanceof Load.Slice slice) {
+        apply(slice, group);
+        slice.judged.complete(Unit.UNIT);
+      } else {
         break;
       }
-      apply(attempt, group);
-      attempt.judged.complete(Unit.UNIT);
     }
     position = group.end;
     busyNs.add(host.nowNs() - startNs);
@@ -172,31 +187,73 @@ final class Applier implements AutoCloseable {
     TxRules.Outcome outcome;
     try {
       outcome = judge(live.latest(), attempt, group.end);
-    } catch (RuntimeException | StackOverflowError e) {
+    } catch (KeyIsSaved e) {
+ // An import has saved it meanwhile.
+ group.onConfirm.add(_ -> retries.repeat(attempt, e.t()));
+ return;
+} catch (RuntimeException | StackOverflowError e) {
       VarveException refusal = refusal(e);
       group.onConfirm.add(_ -> reply.completeExceptionally(refusal));
       return;
     } finally {
       attempt.plan = null;
     }
-    live.append(outcome.frame());
-    group.add(outcome.frame());
+    append(outcome, group);
     group.onCommit.add(() -> reply.complete(outcome.result()));
+  }
+
+  private void apply(Load.Slice slice, Group group) {
+    for (Attempt attempt : slice.attempts) {
+      if (slice.isStopped()) {
+        slice.refuse(Load.startAgain());
+        break;
+      }
+      if (attempt.saved != Ids.NONE && attempt.refusal == null) {
+        slice.call.foundSaved(Ids.t(attempt.saved));
+        continue;
+      }
+      TxRules.Outcome outcome;
+      try {
+        outcome = judge(live.latest(), attempt, group.end);
+      } catch (RuntimeException | StackOverflowError e) {
+        // A key that was saved just now is compared in the next session.
+        slice.refuse(e instanceof KeyIsSaved ? Load.startAgain() : refusal(e));
+        break;
+      }
+      append(outcome, group);
+      slice.call.applied(outcome.frame());
+    }
+    slice.attempts.clear();
+    if (slice.endsCall) {
+      Load.Call call = slice.call;
+      group.onConfirm.add(_ -> call.answer());
+    }
+  }
+
+  private void append(TxRules.Outcome outcome, Group group) {
     if (outcome.changedRules()) {
       rulesT = outcome.frame().t();
     }
+    if (!outcome.asRehearsed()) {
+      rejudged.increment();
+    }
+    live.append(outcome.frame());
+    group.add(outcome.frame());
   }
 
   private TxRules.Outcome judge(Db db, Attempt attempt, Position after) {
     if (attempt.refusal != null) {
       throw attempt.refusal;
     }
-    if (live.noveltyBytes() >= config.noveltyBytes()) {
+    if (live.noveltyBytes() >= config.noveltyLimit(after)) {
       throw Admission.indexingIsBehind();
     }
     Plan plan = attempt.plan;
     if (plan == null || !plan.holdsAt(db.t(), rulesT)) {
-      plan = rules.plan(db, attempt.request);
+      String key = attempt.request.key();
+long saved = key == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, key);
+if (saved != Ids.NONE) { throw new KeyIsSaved(Ids.t(saved)); }
+plan = rules.plan(db, attempt.request);
     }
     return rules.apply(db, plan, new Stamp(attempt.author, after, host.wallMicros()), recent);
   }

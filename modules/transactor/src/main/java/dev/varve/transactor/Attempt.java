@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One sending of a request, on its way through the pipeline. One stage at a time owns it. */
-final class Attempt {
+final class Attempt implements Applier.Work {
   /** Rises in order of arrival. */
   final long number;
 

@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.tx.TxProtocol;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.model.BuiltIns;
@@ -46,10 +47,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("UndefinedEquals") // Replies are told apart by identity.
 final class Term {
-  /**
-   * A request of this size takes milliseconds to plan, so it gets a thread that can be preempted.
-   */
-  private static final int HEAVY_BYTES = 64 << 10;
+  /** How many imports are followed at once. One that is pushed out starts again. */
+private static final int MOST_LOADS = 64;
 
   private static final List<Object> KEY_NAMES =
       Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
@@ -57,7 +56,7 @@ final class Term {
   private final Host host;
   private final long epoch;
   private final LiveDb live;
-  private final TxRules rules;
+  private final Preparation preparation; private final Retries retries; private final TransactorConfig config;
   private final Committer committer;
   private final Applier applier;
   private final Admission admission;
@@ -69,7 +68,8 @@ final class Term {
   private final Map<CompletableFuture<?>, Function<String, VarveException>> unanswered =
       new LinkedHashMap<>();
   private final Map<String, Attempt> lastByKey = new HashMap<>();
-  private boolean open = true;
+  private final LinkedHashMap<String, Load> loads = new LinkedHashMap<>();
+private boolean open = true;
 
   Term(
       Host host,
@@ -77,12 +77,11 @@ final class Term {
       LiveDb live,
       TxRules rules,
       Committer committer,
-      Applier applier,
-      TransactorConfig config) {
+      Applier applier, Retries retries, TransactorConfig config) {
     this.host = host;
     this.epoch = epoch;
     this.live = live;
-    this.rules = rules;
+    this.preparation = new Preparation(host, live, rules, applier); this.retries = retries; this.config = config;
     this.committer = committer;
     this.applier = applier;
     this.admission = new Admission(config, host.nowNs());
@@ -101,7 +100,7 @@ final class Term {
     long arrivedNs = host.nowNs();
     String key = request.key();
     Admission.Verdict verdict =
-        admission.admit(request.body().length, live.noveltyBytes(), arrivedNs);
+        admission.admit(request.body().length, live.noveltyBytes(), config.noveltyLimit(committer.committed()), arrivedNs);
     long number = arrivals.incrementAndGet();
     if (!(verdict instanceof Admission.Admit)) {
       notAdmitted.increment();
@@ -128,13 +127,61 @@ final class Term {
     });
   }
 
-  CompletableFuture<Position> sync() {
+  CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, String author) {
+    long bytes = 0;
+    for (EncodedRequest request : call.requests()) {
+      if (request.key() == null) {
+        throw VarveException.invalid("every transaction of an import needs a key");
+      }
+      bytes += request.body().length + Admission.OVERHEAD_BYTES / 4;
+    }
+    CompletableFuture<TxProtocol.Loaded> reply = expect(Retries::unknown);
+    try {
+      Load load = session(call, author);
+      Admission.Admit admitted = admission.admitLoad(bytes);
+      reply.whenComplete((_, _) -> admission.release(admitted));
+      load.take(call, reply);
+    } catch (VarveException e) {
+      reply.completeExceptionally(e);
+    }
+    return reply;
+  }
+
+  private synchronized Load session(TxProtocol.Load call, String author) {
+    Load load = loads.get(call.name());
+    if (load != null && load.session == call.session()) {
+      return load;
+    }
+    if (call.call() != 0) {
+      throw Load.startAgain();
+    }
+    if (load != null) {
+      load.stop();
+    }
+    load = new Load(host, call.session(), author, preparation, applier, retries, this::hasRoomToLoad);
+    loads.putLast(call.name(), load);
+    if (loads.size() > MOST_LOADS) {
+      loads.pollFirstEntry().getValue().stop();
+    }
+    return load;
+  }
+
+  /** An import stops short of slowing other writes. */
+  private boolean hasRoomToLoad() {
+    return live.noveltyBytes() < config.noveltyLimit(committer.committed()) / 2;
+  }
+
+CompletableFuture<Position> sync() {
     CompletableFuture<Position> reply = expect(Term::unavailable);
     committer.confirm(reply::complete);
     return reply;
   }
 
-  CompletableFuture<Position> goLive() {
+  /** Waits for the indexer first, since a live database refuses writes with so much unindexed. */
+CompletableFuture<Position> goLive() {
+ if (!committer.committed().live() && live.noveltyBytes() > config.noveltyBytes() / 2) {
+  throw new VarveException(ErrorCode.OVERLOADED, live.noveltyDatoms() + " imported facts are not indexed yet");
+ }
     CompletableFuture<Position> reply =
         expect(cause -> new VarveException(ErrorCode.UNKNOWN_OUTCOME, cause + ": ask again"));
     applier.goLive(reply::complete);
@@ -159,18 +206,17 @@ final class Term {
     synchronized (this) {
       open = false;
       left = new LinkedHashMap<>(unanswered);
-      unanswered.clear();
+      unanswered.clear(); loads.values().forEach(Load::stop);
     }
     left.forEach(
         (reply, error) -> reply.completeExceptionally(error.apply(stopped() + ": " + cause)));
   }
 
-  private synchronized CompletableFuture<Position> expect(
-      Function<String, VarveException> ifEnded) {
+  private synchronized <T> CompletableFuture<T> expect(Function<String, VarveException> ifEnded) {
     if (!open) {
       throw unavailable(stopped());
     }
-    CompletableFuture<Position> reply = new CompletableFuture<>();
+    CompletableFuture<T> reply = new CompletableFuture<>();
     unanswered.put(reply, ifEnded);
     reply.whenComplete((_, _) -> forget(reply));
     return reply;
@@ -216,10 +262,7 @@ final class Term {
       host.schedule(Duration.ofNanos(delayNs), () -> start(attempt, 0));
       return;
     }
-    Callable<Unit> task = () -> prepare(attempt);
-    (attempt.request.body().length > HEAVY_BYTES
-            ? host.spawnHeavy("prepare", task)
-            : host.spawn(task))
+    preparation.spawn(attempt.request.body().length, () -> prepare(attempt))
         .exceptionally(failure -> {
           String cause = VarveException.from(failure).getMessage();
           attempt.reply.completeExceptionally(
@@ -228,54 +271,18 @@ final class Term {
         });
   }
 
-  /** Does all that needs no particular database, and fetches what the serial stage will read. */
-  private Unit prepare(Attempt attempt) {
-    Db db = live.latest();
+  private void prepare(Attempt attempt) {
     List<String> named = new ArrayList<>(0);
-    if (attempt.refusal == null) {
-      rehearse(
-          attempt,
-          () -> {
-            TxRequest request = attempt.request.decode();
-            findKeys(request.data(), named);
-            attempt.plan = rules.plan(db, request, attempt.digest());
-          });
-    }
-    Plan plan = attempt.plan;
-    List<Scan> reads = plan == null ? new ArrayList<>() : TxRules.firstReads(plan);
-    String key = attempt.request.key();
-    if (key != null) {
-      reads.add(Scan.value(BuiltIns.TX_KEY, key));
-    }
-    host.await(db.prefetch(reads));
-    attempt.saved = key == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, key);
-    if (plan != null && attempt.saved == Ids.NONE) {
-      rehearse(attempt, () -> rules.warm(host, db, plan));
-    }
-
+    preparation.fetch(List.of(attempt), request -> findKeys(request.data(), named));
+    preparation.rehearse(List.of(attempt));
     if (named.isEmpty()) {
       applier.offer(attempt);
     } else {
       judged(named, attempt.number).thenRun(() -> applier.offer(attempt));
     }
-    return Unit.UNIT;
-  }
-
-  /**
-   * A verdict on an older database counts for nothing. But what cannot be read here would only hold
-   * up the serial stage, so that refuses the attempt.
-   */
-  private static void rehearse(Attempt attempt, Runnable step) {
-    try {
-      step.run();
-    } catch (VarveException e) {
-      attempt.refusal = Applier.isVerdict(e) ? null : e;
-    } catch (RuntimeException | StackOverflowError e) {
-      attempt.refusal = VarveException.from(e);
     }
-  }
 
-  /** Finds lookup refs on keys without the schema, which may itself be still in flight. */
+/** Finds lookup refs on keys without the schema, which may itself be still in flight. */
   private static void findKeys(@Nullable Object data, List<String> keys) {
     if (data instanceof Map<?, ?> map) {
       map.values().forEach(value -> findKeys(value, keys));

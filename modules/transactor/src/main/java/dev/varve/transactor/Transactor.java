@@ -55,7 +55,7 @@ public final class Transactor implements AutoCloseable {
   private final LogStore log;
   private final StoredDatabase stored;
   private final TransactorConfig config;
-  private final TxRules rules = new TxRules();
+  private final TxRules rules;
   private final FeedServer feed;
   private final Retries retries;
   private final CompletableFuture<Unit> closing = new CompletableFuture<>();
@@ -75,7 +75,7 @@ public final class Transactor implements AutoCloseable {
     this.cluster = cluster;
     this.log = log;
     this.stored = stored;
-    this.config = config;
+    this.config = config; this.rules = new TxRules(config.hintBytes());
     this.feed = new FeedServer(host, config.feed());
     this.retries = new Retries(host, stored);
   }
@@ -105,7 +105,8 @@ public final class Transactor implements AutoCloseable {
   private void serve() {
     Network network = host.network();
     network.serve(TxProtocol.TRANSACT, this::transact);
-    network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
+    network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, caller.name()));
+network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
     network.serve(TxProtocol.GO_LIVE, (_, _) -> writing().goLive());
     network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver());
   }
@@ -226,7 +227,7 @@ public final class Transactor implements AutoCloseable {
         committed = committer::committed;
         try (Applier applier = new Applier(host, live, rules, committer, retries, config, fail)) {
           return write(
-              new Term(host, writer.epoch(), live, rules, committer, applier, config),
+              new Term(host, writer.epoch(), live, rules, committer, applier, retries, config),
               applier,
               ended);
         }

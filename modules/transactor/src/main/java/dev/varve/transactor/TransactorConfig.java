@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.model.Position;
 import dev.varve.db.DbConfig;
 import dev.varve.feed.FeedConfig;
 import java.time.Duration;
@@ -10,6 +11,8 @@ import java.time.Duration;
  * @param queuedBytes how many bytes of requests may be unanswered. One request is always let in
  * @param noveltyBytes the memory for unindexed facts. Writes slow from half of it, and stop at it.
  *     Keep it below what followers hold
+ * @param importNoveltyBytes the same while the database is importing, when flushes should be large
+ * @param hintBytes the memory for remembering who holds unique values
  * @param groupBytes the size at which a group of transactions is closed
  * @param appendsInFlight how many groups may be on their way to storage
  * @param watermarkEvery how often the settled instant follows the clock, and the lease is renewed
@@ -19,8 +22,7 @@ import java.time.Duration;
  */
 public record TransactorConfig(
     long queuedBytes,
-    long noveltyBytes,
-    int groupBytes,
+    long noveltyBytes, long importNoveltyBytes, long hintBytes, int groupBytes,
     int appendsInFlight,
     Duration watermarkEvery,
     Duration acquireEvery,
@@ -28,27 +30,27 @@ public record TransactorConfig(
     Duration stallLimit,
     DbConfig db,
     FeedConfig feed) {
-  /** Returns the defaults, with the bounds on memory lowered to fit a small heap. */
+  /** Returns the defaults, with the bounds on memory fitted to the heap. */
   public static TransactorConfig defaults() {
     long heap = Runtime.getRuntime().maxMemory();
     return new TransactorConfig(
         Math.min(32L << 20, heap / 64),
-        Math.min(160L << 20, heap / 4),
+        Math.min(160L << 20, heap / 4), Math.min(3L << 30, heap / 5), heap / 24,
         1 << 20,
         4,
         Duration.ofMillis(50),
         Duration.ofMillis(100),
         Duration.ofMillis(250),
         Duration.ofMinutes(2),
-        DbConfig.defaults(),
+        DbConfig.defaults().withCacheBytes(heap / 5),
         FeedConfig.defaults());
   }
 
-  public TransactorConfig withMemory(long newQueuedBytes, long newNoveltyBytes) {
+  long noveltyLimit(Position at) { return at.live() ? noveltyBytes : importNoveltyBytes; }
+
+public TransactorConfig withMemory(long newQueuedBytes, long newNoveltyBytes) {
     return new TransactorConfig(
-        newQueuedBytes,
-        newNoveltyBytes,
-        groupBytes,
+        newQueuedBytes, newNoveltyBytes, newNoveltyBytes, hintBytes, groupBytes,
         appendsInFlight,
         watermarkEvery,
         acquireEvery,
@@ -60,9 +62,7 @@ public record TransactorConfig(
 
   public TransactorConfig withParts(DbConfig newDb, FeedConfig newFeed) {
     return new TransactorConfig(
-        queuedBytes,
-        noveltyBytes,
-        groupBytes,
+        queuedBytes, noveltyBytes, importNoveltyBytes, hintBytes, groupBytes,
         appendsInFlight,
         watermarkEvery,
         acquireEvery,

@@ -93,8 +93,8 @@ class TransactorBench {
         start = lap(ns, 0, start);
         Plan plan = rules.plan(db, encoded);
         start = lap(ns, 1, start);
-        host.await(db.prefetch(TxRules.firstReads(plan)));
-        rules.warm(host, db, plan);
+        host.await(db.prefetch(rules.firstReads(plan)));
+        rules.rehearse(db, plan, recent);
         start = lap(ns, 2, start);
 
         Frame frame =

@@ -91,7 +91,9 @@ public final class Plan {
   /** The names of the predicates of each asserted attribute that has any. */
   final Map<Integer, List<Symbol>> predicates = new HashMap<>();
 
-  final Reads.Notes notes = new Reads.Notes();
+  final Reads.Notes notes;
+
+@Nullable Draft draft;
 
   /** The new constraints that the data already met at {@code basisT}. */
   final List<Constraint> surveyed = new ArrayList<>(0);
@@ -101,6 +103,7 @@ public final class Plan {
 
   Plan(long basisT, TxRequest request, long digest) {
     this.basisT = basisT;
+this.notes = new Reads.Notes(basisT);
     this.digest = digest;
     this.key = request.key();
     this.user = request.user();
@@ -117,7 +120,10 @@ public final class Plan {
     return basisT >= (calledFunctions ? t : rulesT);
   }
 
-  int size() {
+  /** Tells whether the schema that this plan was read against still holds. */
+ public boolean hasRulesOf(long rulesT) { return basisT >= rulesT; }
+
+int size() {
     return asserts.size()
         + retracts.size()
         + retractEntities.size()

@@ -1,40 +1,76 @@
 package dev.varve.tx;
 
-import dev.varve.db.Db;
+import java.util.BitSet;
 import dev.varve.model.Datom;
-import dev.varve.model.Ids;
+import dev.varve.db.Db;
 import java.util.HashMap;
+import dev.varve.model.Ids;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-
+import dev.varve.model.Values;
 /**
- * The frequent reads of the database that a transaction follows. A rehearsal notes their answers in
- * the plan, and the real application uses each note unless its subject has changed since.
+ * The frequent reads of the database that a transaction follows. Their answers are noted in the
+ * plan, and carried to a later database unless their subject has changed since.
  */
 final class Reads {
-  /** The answers at a plan's basis. */
+  /** The answers at one basis. */
   static final class Notes {
     private final Map<UniqueValue, Long> holders = new HashMap<>();
     private final Map<Field, List<Datom>> facts = new HashMap<>();
     private final Map<Long, Integer> nextMembers = new HashMap<>();
+    private long basisT;
+
+    Notes(long basisT) {
+      this.basisT = basisT;
+    }
+
+    /** Keeps what still holds at a later t. */
+    void advance(long t, RecentChanges recent) {
+      if (t != basisT) {
+        holders.keySet().removeIf(value -> recent.lastT(RecentChanges.hash(value)) > basisT);
+        facts.keySet().removeIf(field -> recent.lastT(field.familyHash()) > basisT);
+        nextMembers.keySet().removeIf(f -> recent.lastT(RecentChanges.hashOfFamily(f)) > basisT);
+        basisT = t;
+      }
+    }
+
+    /** Returns the {@link RecentChanges} hashes of their subjects. */
+    int[] hashes() {
+      int[] hashes = new int[holders.size() + facts.size() + nextMembers.size()];
+      int size = 0;
+      for (UniqueValue value : holders.keySet()) {
+        hashes[size++] = RecentChanges.hash(value);
+      }
+      for (Field field : facts.keySet()) {
+        hashes[size++] = field.familyHash();
+      }
+      for (long family : nextMembers.keySet()) {
+        hashes[size++] = RecentChanges.hashOfFamily(family);
+      }
+      return hashes;
+    }
   }
 
-  private record Field(long e, int a) {}
+  private record Field(long e, int a) {
+    int familyHash() {
+      return RecentChanges.hashOfFamily(Ids.family(e));
+    }
+  }
 
   final Db db;
   private final Notes notes;
-  private final long basisT;
+  private final BitSet subjects;
+  private final HolderHints hints;
 
-  /** Null in a rehearsal, whose database is the plan's own. */
-  private final @Nullable RecentChanges recent;
-
-  Reads(Db db, Plan plan, @Nullable RecentChanges recent) {
+  /** Takes the database at which the plan's notes stand. */
+  Reads(Db db, Plan plan, HolderHints hints) {
+    if (db.t() != plan.notes.basisT) {
+      throw new IllegalArgumentException("notes of t = " + plan.notes.basisT + " at " + db.t());
+    }
     this.db = db;
     this.notes = plan.notes;
-    this.basisT = plan.basisT;
-    this.recent = recent;
+    this.subjects = plan.subjects;
+    this.hints = hints;
   }
 
   long holder(int a, Object v) {
@@ -42,27 +78,38 @@ final class Reads {
   }
 
   long holder(UniqueValue value, Object v) {
-    long changedT = recent == null ? 0 : recent.lastT(value);
-    return read(notes.holders, value, changedT, _ -> db.lookup(value.a(), v));
+    return notes.holders.computeIfAbsent(value, _ -> db.lookup(value.a(), v));
+  }
+
+  /** Resolves a lookup ref, by a hint if its entity has to be read anyway. */
+  long holder(Ref.Lookup ref, Object v) {
+    int a = ref.attribute().id();
+    return subjects.get(ref.slot())
+        ? notes.holders.computeIfAbsent(new UniqueValue(a, v), _ -> hinted(a, v))
+        : holder(a, v);
   }
 
   List<Datom> facts(long e, int a) {
-    return read(notes.facts, new Field(e, a), changedT(Ids.family(e)), _ -> db.facts(e, a));
+    return notes.facts.computeIfAbsent(new Field(e, a), _ -> db.facts(e, a));
   }
 
   int nextMember(long family) {
-    return read(notes.nextMembers, family, changedT(family), db::nextMember);
+    return notes.nextMembers.computeIfAbsent(family, db::nextMember);
   }
 
-  private long changedT(long family) {
-    return recent == null ? 0 : recent.lastTOfFamily(family);
-  }
-
-  private <K, V> V read(Map<K, V> noted, K key, long changedT, Function<K, V> fresh) {
-    if (recent == null) {
-      return noted.computeIfAbsent(key, fresh);
+  private long hinted(int a, Object v) {
+    long guess = hints.guess(a, v);
+    if (guess != Ids.NONE) {
+      for (Datom fact : db.facts(guess, a)) {
+        if (Values.compare(fact.v(), v) == 0) {
+          return guess;
+        }
+      }
     }
-    V answer = changedT > basisT ? null : noted.get(key);
-    return answer == null ? fresh.apply(key) : answer;
+    long holder = db.lookup(a, v);
+    if (holder != Ids.NONE) {
+      hints.put(a, v, holder);
+    }
+    return holder;
   }
 }

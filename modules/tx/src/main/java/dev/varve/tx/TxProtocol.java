@@ -1,5 +1,9 @@
 package dev.varve.tx;
 
+import dev.varve.model.VarveException;
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import java.util.List;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
@@ -31,7 +35,41 @@ public final class TxProtocol {
     }
   }
 
-  /** Commits a transaction, or returns the first reply to its key. */
+  /**
+   * One call of an import. Its transactions are applied in order, after those of the call before,
+   * and none after one that is refused. One whose key is saved with the same request is passed over.
+   *
+   * @param name a new session ends the one before of the same import
+   * @param call counts from 0 in each session. A call out of turn is refused
+   */
+  public record Load(String name, long session, long call, List<EncodedRequest> requests) {}
+
+  /**
+   * The reply to a {@link Load}.
+   *
+   * @param saved how many of its transactions, from the first, are saved
+   * @param repeated how many of those were saved before
+   * @param facts how many facts the others have
+   * @param t the number of the last that is saved
+   * @param refusal why the next is not, which ends the session
+   */
+  public record Loaded(int saved, int repeated, long facts, long t, @Nullable Refusal refusal) {}
+
+  /** An error as part of a reply. */
+  public record Refusal(ErrorCode code, String message, ConflictException.@Nullable Detail conflict) {
+    public static Refusal of(VarveException e) {
+      return new Refusal(e.code(), e.getMessage(), e instanceof ConflictException c ? c.detail() : null);
+    }
+
+    public VarveException toException(String prefix) {
+      return conflict == null ? new VarveException(code, prefix + message) : new ConflictException(prefix + message, conflict);
+    }
+  }
+
+  /** Commits many transactions in order. */
+  public static final Rpc<Load, Loaded> LOAD = Rpc.restricted("tx.load", Load.class, Loaded.class, Role.PEER);
+
+/** Commits a transaction, or returns the first reply to its key. */
   public static final Rpc<Submit, TxResult> TRANSACT =
       Rpc.restricted("tx.transact", Submit.class, TxResult.class, Role.PEER);
 

@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import dev.varve.model.Index;
 import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Bytes;
@@ -25,23 +26,28 @@ import org.jspecify.annotations.Nullable;
  * Turns a request into the frame of the next transaction, or throws the error that refuses it.
  * Thread-safe. Methods block while the database fetches what is not cached.
  *
- * <p>{@link #speculate} does it all at once. A writer calls {@link #plan} and {@link #warm} on any
- * thread against a recent database, and then {@link #apply} against the newest. Answering a retry
- * is the writer's business.
+ * <p>{@link #speculate} does it all at once. A writer makes a {@link #plan} on any thread against
+ * a recent database, fetches its {@link #firstReads} and {@link #secondReads}, may {@link #rehearse} it against a later one, and then calls
+ * {@link #apply} against the newest. Answering a retry is the writer's business.
  */
 public final class TxRules {
   /**
    * A transaction that passed the rules.
    *
    * @param changedRules whether plans that were made before it must be made again
-   */
-  public record Outcome(Frame frame, TxResult result, boolean changedRules) {}
+   * @param asRehearsed whether its draft stood, so that the rules did not run again
+ */
+  public record Outcome(Frame frame, TxResult result, boolean changedRules, boolean asRehearsed) {}
 
   private final Extensions extensions = new Extensions();
+private final HolderHints hints;
   private volatile Composites recentComposites = new Composites(Schema.BUILT_IN);
 
   /** Finds the transaction functions and predicates on the class path. */
-  public TxRules() {}
+  public TxRules() { this(0); }
+
+/** Also spends up to so much memory on remembering who was given which unique value. */
+public TxRules(long hintBytes) { hints = new HolderHints(hintBytes); }
 
   /**
    * Returns the frame that a request would become after a database, for {@link Db#with}. Its
@@ -71,11 +77,13 @@ public final class TxRules {
   }
 
   /** Returns what a plan is known to read before any entity is resolved, to be fetched together. */
-  public static List<Scan> firstReads(Plan plan) {
+  public List<Scan> firstReads(Plan plan) {
     List<Scan> scans = new ArrayList<>();
     for (Ref ref : plan.refs) {
       if (ref instanceof Ref.Lookup lookup && Ref.within(lookup.value()).isEmpty()) {
-        scans.add(Scan.value(lookup.attribute().id(), lookup.value()));
+        int a = lookup.attribute().id();
+long guess = plan.subjects.get(ref.slot()) ? hints.guess(a, lookup.value()) : Ids.NONE;
+scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess, Scan.ANY));
       } else if (ref instanceof Ref.Id id
           && Ids.family(id.e()) != Ids.SCHEMA_FAMILY
           && !Ids.isTransaction(id.e())
@@ -91,14 +99,17 @@ public final class TxRules {
     return scans;
   }
 
+  /** Returns the entity of the transaction that has a plan's key, or {@link Ids#NONE}. */
+  public long savedAs(Db db, Plan plan) {
+    return plan.key == null ? Ids.NONE : new Reads(db, plan, hints).holder(BuiltIns.TX_KEY, plan.key);
+  }
+
   /**
-   * Rehearses a plan, so that applying it need hardly read. Call it once its {@link #firstReads}
-   * are cached. The database is the one that the plan was made for.
-   *
-   * @throws VarveException a refusal, which a later database may not repeat, or a failure to read
+   * Returns the entities that a plan reads. Call it once its {@link #firstReads} are cached, with the
+   * database that it was made for.
    */
-  public void warm(Host host, Db db, Plan plan) {
-    Reads reads = new Reads(db, plan, null);
+  public List<Scan> secondReads(Db db, Plan plan) {
+    Reads reads = new Reads(db, plan, hints);
     BitSet read = (BitSet) plan.subjects.clone();
     plan.retracts.forEach(retract -> read.set(retract.entity().slot()));
     plan.ensures.forEach(ensure -> read.set(ensure.entity().slot()));
@@ -106,7 +117,7 @@ public final class TxRules {
     List<Scan> scans = new ArrayList<>();
     for (Ref ref : plan.refs) {
       if (ref instanceof Ref.Lookup lookup) {
-        long e = holder(reads, lookup.attribute().id(), lookup.value());
+        long e = Ref.within(lookup.value()).isEmpty() ? reads.holder(lookup, lookup.value()) : Ids.NONE;
         if (e != Ids.NONE && read.get(ref.slot())) {
           scans.add(Scan.entity(e, Scan.ANY));
         }
@@ -115,17 +126,29 @@ public final class TxRules {
       }
     }
     for (Plan.Assert unique : plan.uniques) {
-      long e = holder(reads, unique.attribute().id(), unique.value());
+      long e = unique.plain() ? reads.holder(unique.attribute().id(), unique.value()) : Ids.NONE;
       if (e != Ids.NONE && unique.upserts()) {
         scans.add(Scan.entity(e, Scan.ANY));
       }
     }
-    if (plan.key != null) {
-      holder(reads, BuiltIns.TX_KEY, plan.key);
+    return scans;
+  }
+
+  /**
+   * Runs the rules ahead of a plan's turn, so that applying it need hardly read, and often need not
+   * run them again.
+   *
+   * @param db the plan's database or a later one, with the same rules
+   * @throws VarveException a refusal, which a later database may not repeat, or a failure to read
+   */
+  public void rehearse(Db db, Plan plan, RecentChanges recent) {
+    plan.notes.advance(db.t(), recent);
+    if (savedAs(db, plan) != Ids.NONE) {
+      return;
     }
-    host.await(db.prefetch(scans));
-    List<Change> changes =
-        Changes.of(reads, plan, new Resolver(reads, plan), composites(db.schema()));
+    Reads reads = new Reads(db, plan, hints);
+    Resolver resolver = new Resolver(reads, plan);
+    List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()));
     List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions);
@@ -135,27 +158,43 @@ public final class TxRules {
           plan.surveyed.add(constraint);
         }
       }
-    }
+    } else if (Draft.isPossible(db, plan, changes)) {
+ plan.draft = new Draft(db.t(), plan.notes.hashes(), RecentChanges.hashes(changes, plan.key), body(changes), tempids(plan, resolver));
+ hint(changes);
+}
   }
 
-  /** Applies a plan that {@link Plan#holdsAt holds} for this database. */
+  /**
+   * Applies a plan that {@link Plan#holdsAt holds} for this database.
+   *
+   * @throws KeyIsSaved before any other refusal
+   */
   public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
+    Draft draft = plan.draft;
+    if (draft == null || recent.lastT(draft.read()) > draft.basisT()) {
+      plan.notes.advance(db.t(), recent);
+      return judge(db, plan, stamp, recent);
+    }
     long t = db.t() + 1;
     long instant = stamp.instantMicros(plan.instant);
-    Reads reads = new Reads(db, plan, recent);
-    if (plan.key != null && reads.holder(BuiltIns.TX_KEY, plan.key) != Ids.NONE) {
-      throw new IllegalStateException("the key " + plan.key + " is saved already");
+    Map<String, Long> tempids = draft.tempidsAt(t);
+    Frame frame = frame(draft.body(), new ArrayList<>(5), plan, t, instant, stamp.author(), tempids);
+    recent.changed(draft.written(), t);
+    return new Outcome(frame, new TxResult(t, instant, tempids), false, true);
+  }
+
+  private Outcome judge(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
+    long saved = savedAs(db, plan);
+    if (saved != Ids.NONE) {
+      throw new KeyIsSaved(Ids.t(saved));
     }
+    long t = db.t() + 1;
+    long instant = stamp.instantMicros(plan.instant);
+    Reads reads = new Reads(db, plan, hints);
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()));
-    List<Datom> datoms = new ArrayList<>(changes.size() + 5);
     List<Change> toSchema = new ArrayList<>();
     for (Change change : changes) {
-      datoms.add(new Datom(change.e(), change.a(), change.v(), t, change.added()));
-      recent.familyChanged(Ids.family(change.e()), t);
-      if (change.attribute().isUnique()) {
-        recent.changed(new UniqueValue(change.a(), change.v()), t);
-      }
       if (SchemaRules.covers(change)) {
         toSchema.add(change);
       }
@@ -163,22 +202,20 @@ public final class TxRules {
         Checks.value(extensions, plan.predicates.getOrDefault(change.a(), List.of()), change);
       }
     }
-    Limits.check("the length of the author", stamp.author().length(), Limits.NAME_LENGTH);
-    describe(datoms, t, BuiltIns.TX_INSTANT, Instants.ofMicros(instant));
-    describe(datoms, t, BuiltIns.TX_AUTHOR, stamp.author());
-    describe(datoms, t, BuiltIns.TX_KEY, plan.key);
-    describe(datoms, t, BuiltIns.TX_USER, plan.user);
-    describe(datoms, t, BuiltIns.TX_REASON, plan.reason);
-    if (plan.key != null) {
-      recent.changed(new UniqueValue(BuiltIns.TX_KEY, plan.key), t);
-    }
     Map<String, Long> tempids = tempids(plan, resolver);
-    Frame frame = encode(t, instant, datoms, tempids, plan.digest);
+    // Data may describe its own transaction, and those facts sort among the built-in ones.
+    long own = Ids.transaction(t);
+    int about = changes.size();
+    while (about > 0 && changes.get(about - 1).e() == own) {
+      about--;
+    }
+    Frame frame =
+        frame(body(changes.subList(0, about)), datoms(changes.subList(about, changes.size()), t), plan, t, instant, stamp.author(), tempids);
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions);
       rules.check(toSchema);
       // Every node will fold these facts into its schema. If that can fail, it must fail here.
-      db.schema().with(datoms);
+      db.schema().with(datoms(changes, t));
       for (Constraint constraint : rules.newConstraints()) {
         if (plan.surveyed.contains(constraint)) {
           constraint.checkSince(db.with(frame), plan.basisT);
@@ -194,24 +231,49 @@ public final class TxRules {
         Checks.entity(extensions, after, e, resolver.id(ensure.spec()), ensure.place());
       }
     }
-    return new Outcome(frame, new TxResult(t, instant, tempids), !toSchema.isEmpty());
+    recent.changed(RecentChanges.hashes(changes, plan.key), t);
+    hint(changes);
+    return new Outcome(frame, new TxResult(t, instant, tempids), !toSchema.isEmpty(), false);
   }
 
-  private static long holder(Reads reads, int a, Object value) {
-    return Ref.within(value).isEmpty() ? reads.holder(a, value) : Ids.NONE;
+  private void hint(List<Change> changes) {
+    for (Change change : changes) {
+      if (change.added() && change.attribute().isUnique()) {
+        hints.put(change.a(), change.v(), change.e());
+      }
+    }
   }
 
-  private static Frame encode(
-      long t, long instant, List<Datom> datoms, Map<String, Long> tempids, long digest) {
-    // A short request can retract more long values than fit in memory, so count before encoding.
-    long atLeast = 0;
+  private static List<Datom> datoms(List<Change> changes, long t) {
+    List<Datom> datoms = new ArrayList<>(changes.size() + 5);
+    for (Change change : changes) {
+      datoms.add(new Datom(change.e(), change.a(), change.v(), t, change.added()));
+    }
+    return datoms;
+  }
+
+  private static Frame.Body body(List<Change> changes) {
+    List<Datom> datoms = datoms(changes, 0);
+ // A short request can retract more long values than fit in memory, so count before encoding.
+ long atLeast = 0;
     for (Datom datom : datoms) {
       atLeast += length(datom.v());
     }
-    Limits.check("the size of the transaction in bytes", atLeast, Limits.TRANSACTION_BYTES);
-    Frame frame = Frame.of(t, instant, datoms, tempids, digest);
-    Limits.check(
-        "the size of the transaction in bytes", frame.bytes().length, Limits.TRANSACTION_BYTES);
+    Limits.check("the size of the transaction in bytes", atLeast, Limits.TRANSACTION_BYTES); return new Frame.Body(datoms);
+  }
+
+  /** Adds the built-in facts to those about the transaction itself, and completes its frame. */
+  private static Frame frame(
+      Frame.Body body, List<Datom> own, Plan plan, long t, long instant, String author, Map<String, Long> tempids) {
+    Limits.check("the length of the author", author.length(), Limits.NAME_LENGTH);
+    describe(own, t, BuiltIns.TX_INSTANT, Instants.ofMicros(instant));
+    describe(own, t, BuiltIns.TX_AUTHOR, author);
+    describe(own, t, BuiltIns.TX_KEY, plan.key);
+    describe(own, t, BuiltIns.TX_USER, plan.user);
+    describe(own, t, BuiltIns.TX_REASON, plan.reason);
+    own.sort(Index.EAVT.historyOrder());
+    Frame frame = body.frame(t, instant, own, tempids, plan.digest);
+    Limits.check("the size of the transaction in bytes", frame.bytes().length, Limits.TRANSACTION_BYTES);
     return frame;
   }
 

@@ -72,7 +72,8 @@ class RandomHistoryTest {
   }
 
   private static Plan warm(Ledger ledger, Plan plan) {
-    ledger.rules.warm(ledger.host, ledger.db(), plan);
+    ledger.rules.secondReads(ledger.db(), plan);
+ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
     return plan;
   }
 

@@ -98,7 +98,7 @@ class SchemaTest {
     new TreeMap<>(spoilers)
         .forEach((change, fact) -> {
           Plan plan = ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(change)));
-          ledger.rules.warm(ledger.host, ledger.db(), plan);
+          ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
           assertThat(plan.surveyed).hasSize(1);
           ledger.tx("[:db/add 2097152 " + fact);
           assertThatThrownBy(() -> ledger.commit(plan)).hasMessageContaining("cannot become");

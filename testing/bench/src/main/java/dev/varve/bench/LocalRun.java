@@ -71,9 +71,7 @@ final class LocalRun implements Callable<Integer> {
     }
   }
 
-  private void prepare(LocalCluster cluster, RunFolder folder)
-      throws IOException, InterruptedException {
-    if (Files.exists(cluster.dir().resolve("cluster.json"))) {
+  private void prepare(LocalCluster cluster, RunFolder folder) throws IOException { if (Files.exists(cluster.dir().resolve("cluster.json"))) {
       cluster.varve("up");
     } else {
       String httpPeers = String.valueOf(http ? peers : 1);
@@ -90,9 +88,7 @@ final class LocalRun implements Callable<Integer> {
           httpPeers);
     }
     try (Connection connection = Varve.connect(cluster.dir())) {
-      long startNs = System.nanoTime();
       Preload.run(connection, size.scale());
-      LOG.info("preloaded in {} s", (System.nanoTime() - startNs) / Plan.SECOND_NS);
       if (!connection.status().position().live()) {
         cluster.varve("import", "--finish");
       }

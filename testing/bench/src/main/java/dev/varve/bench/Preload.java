@@ -1,5 +1,10 @@
 package dev.varve.bench;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import java.util.Iterator;
+import dev.varve.api.ImportItem;
+import dev.varve.api.Import;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
@@ -21,40 +26,52 @@ import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Imports the past through the ordinary transactions of one peer, many in flight. Each names the
- * key of the one before it, so none can commit out of turn, and an interrupted import can go on.
- */
+/** Imports the past, or what is left of it. */
 final class Preload {
   private static final Logger LOG = LoggerFactory.getLogger(Preload.class);
-  private static final int IN_FLIGHT = 512;
-  private static final int MOST_FAILURES_IN_PLACE = 20;
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Basis SYNCED = Basis.NEWEST.synced().within(Duration.ofMinutes(5));
 
   private Preload() {}
 
-  static void run(Connection connection, Scale scale) throws InterruptedException {
+  static void run(Connection connection, Scale scale) {
     Past past = StandardLoad.of(scale).past();
-    Basis synced = Basis.NEWEST.synced().within(TIMEOUT);
-    requireSameStore(connection.db(synced), past);
-    int failuresInPlace = 0;
-    for (long t = connection.db().t(); t < past.lastT(); ) {
-      try {
-        send(connection, past, t + 1);
-        t = past.lastT();
-      } catch (CompletionException e) {
-        VarveException failure = VarveException.from(e);
-        long reached = connection.db(synced).t();
-        failuresInPlace = reached > t ? 0 : failuresInPlace + 1;
-        if (failuresInPlace > MOST_FAILURES_IN_PLACE
-            || !(Tally.isPassing(failure) || failure instanceof ConflictException)) {
-          throw failure;
-        }
-        LOG.info("going on from t = {} after: {}", reached, failure.getMessage());
-        Thread.sleep(100L * failuresInPlace);
-        t = reached;
-      }
+    Database before = connection.db(SYNCED);
+    requireSameStore(before, past);
+    if (before.t() >= past.lastT()) {
+      return;
     }
+    Iterator<ImportItem> items =
+        LongStream.rangeClosed(before.t() + 1, past.lastT())
+            .<ImportItem>mapToObj(t -> () -> EmbeddedTarget.request(past.transaction(t)))
+            .iterator();
+    long startNs = System.nanoTime();
+    long[] last = {startNs, 0};
+    Import.Progress done =
+        connection.importAll(
+            Import.of("preload", items)
+                .withListener(progress -> {
+                  long nowNs = System.nanoTime();
+                  if (nowNs - last[0] > 10 * Plan.SECOND_NS) {
+                    LOG.info("saved {} of {} transactions, at {} facts/s", progress.t(), past.lastT(), rate(progress.facts() - last[1], nowNs - last[0]));
+                    last[0] = nowNs;
+                    last[1] = progress.facts();
+                  }
+                }));
+    if (done.t() != past.lastT()) {
+      throw VarveException.invalid("something else is writing: transaction " + past.lastT() + " became " + done.t());
+    }
+    long savedNs = System.nanoTime() - startNs;
+    while (connection.status().indexedT() < past.lastT()) {
+      LockSupport.parkNanos(Plan.SECOND_NS / 20);
+    }
+    long indexedNs = System.nanoTime() - startNs;
+    System.out.printf(
+        "Imported %d facts: saved in %.1f s (%d facts/s), indexed in %.1f s (%d facts/s)%n",
+        done.facts(), savedNs / 1e9, rate(done.facts(), savedNs), indexedNs / 1e9, rate(done.facts(), indexedNs));
+  }
+
+  private static long rate(long facts, long nanos) {
+    return Math.round(facts * 1e9 / nanos);
   }
 
   /** Refuses a database whose transactions so far are not those of this past. */
@@ -71,33 +88,5 @@ final class Preload {
     }
   }
 
-  private static void send(Connection connection, Past past, long firstT) {
-    Queue<CompletableFuture<TxResult>> inFlight = new ArrayDeque<>();
-    long tenth = Math.max(1, past.lastT() / 10);
-    try {
-      for (long t = firstT; t <= past.lastT(); t++) {
-        Tx tx = past.transaction(t);
-        if (t > 1) {
-          tx.data().add(List.of("db/unchangedSince", List.of("db/txKey", past.key(t - 1)), t - 1));
-        }
-        inFlight.add(connection.transactAsync(EmbeddedTarget.request(tx), null, TIMEOUT));
-        // Nothing can be read without the schema, and the people come in large transactions.
-        int allowed =
-            t == 1 || t == past.lastT() ? 0 : t <= past.setupT() ? IN_FLIGHT / 16 : IN_FLIGHT;
-        while (inFlight.size() > allowed) {
-          long expected = t - inFlight.size() + 1;
-          long actual = inFlight.remove().join().t();
-          if (actual != expected) {
-            throw VarveException.invalid(
-                "something else is writing: transaction " + expected + " became " + actual);
-          }
-        }
-        if (t % tenth == 0) {
-          LOG.info("sent {} of {} transactions", t, past.lastT());
-        }
-      }
-    } finally {
-      inFlight.forEach(reply -> reply.handle((_, _) -> true).join());
-    }
-  }
+  
 }

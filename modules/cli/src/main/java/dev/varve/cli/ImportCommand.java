@@ -1,0 +1,120 @@
+package dev.varve.cli;
+
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Parameters;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import dev.varve.api.Basis;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.TxProtocol;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "import", description = "Commit the transactions in files of any size, in order. Run it again to go on after a crash.")
+final class ImportCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  @Mixin private final DirOption dirOption = new DirOption();
+
+  @Parameters(paramLabel = "FILE", description = "JSON, JSON lines or EDN, gzipped or not, or - for standard input.")
+  private List<String> files = new ArrayList<>();
+
+  @Option(names = "--key", description = "Names this import, and keys transactions without a key as KEY/1, KEY/2 and so on. Default: the file's name.")
+  private @Nullable String key;
+
+  @Spec private @Nullable CommandSpec spec;
+
+  @Option( names = "--finish",
+      description = "Go live: from now on instants follow the clock. This cannot be undone.")
+  private boolean finish;
+
+  @Override
+  public Integer call() throws IOException {
+    List<FileImport> imports = imports();
+    if (!imports.isEmpty()) {
+      try (Host host = dirOption.get().admin()) {
+        for (FileImport one : imports) {
+          one.run(host);
+        }
+      }
+    }
+    if (finish) {
+      Console.print("The database is live, at t = " + goLive(dirOption.get()).t());
+    }
+    return 0;
+  }
+
+  /** Finds what is wrong with any argument before anything is saved. */
+  private List<FileImport> imports() throws IOException {
+    if (files.isEmpty() && !finish) {
+      throw usage("Give a FILE to import, or --finish");
+    }
+    if (key != null && files.size() != 1) {
+      throw usage("--key names the import of one FILE");
+    }
+    Map<String, FileImport> imports = new LinkedHashMap<>();
+    for (String name : files) {
+      DataFile file = new DataFile(name);
+      if (name.equals("-") && key == null) {
+        throw usage("Standard input has no name to resume by: give --key");
+      } else if (!name.equals("-") && !Files.isReadable(Path.of(name))) {
+        file.open().close();
+      }
+      String own = key != null ? key : String.valueOf(Path.of(file.plainName()).getFileName());
+      if (imports.put(own, new FileImport(dirOption.get(), file, own)) != null) {
+        throw usage("Two files are named " + own + ": import each alone, with a --key of its own");
+      }
+    }
+    return List.copyOf(imports.values());
+  }
+
+  private ParameterException usage(String problem) {
+    return new ParameterException(Objects.requireNonNull(spec).commandLine(), problem);
+  }
+
+/** Asks each transactor in turn, since only the writer agrees. Asking twice does no harm. */
+  static Position goLive(ClusterDir dir) {
+    List<Cluster.Node> transactors = dir.nodes(Role.TRANSACTOR);
+    String problem = "none is listed";
+String backlog = "";
+    try (Host host = dir.admin()) {
+      for (long startNs = host.nowNs(); host.nowNs() - startNs < PATIENCE.toNanos(); ) {
+        for (Cluster.Node node : transactors) {
+          try {
+            return host.await(
+                host.network()
+                    .call(node.address(), TxProtocol.GO_LIVE, Unit.UNIT, Basis.DEFAULT_TIMEOUT));
+          } catch (VarveException e) {
+            problem = e.getMessage();
+ if (e.code() == ErrorCode.OVERLOADED && !problem.equals(backlog)) {
+   Console.note("Waiting: " + problem);
+   backlog = problem;
+   startNs = host.nowNs();
+ }
+          }
+        }
+        host.await(host.delay(PAUSE));
+      }
+    }
+    throw new VarveException(ErrorCode.UNAVAILABLE, backlog.isEmpty() ? "no transactor is writing: " + problem : backlog + ": check that an indexer is running");
+  }
+}

@@ -1,0 +1,285 @@
+package dev.varve.cli;
+
+import dev.varve.model.ErrorCode;
+import java.io.IOException;
+import dev.varve.api.ImportItem;
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.charset.StandardCharsets;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * Cuts a JSON or EDN file of any size into the text of its transactions, by brackets alone. Each
+ * is parsed later, on any thread. The file may be gzipped, and may hold transactions one after
+ * another or in a list.
+ */
+final class TransactionFile implements Iterator<ImportItem>, Closeable {
+  private static final int END = -1;
+  private static final int LONGEST_TEXT = 256 << 20;
+  private static final int GZIP_MAGIC = 0x1F8B;
+  private static final Pattern POSITION = Pattern.compile("at line (\\d+), column (\\d+)");
+
+  /** How the first item of a list of transactions starts, unlike that of a list of operations. */
+  private static final Pattern TRANSACTION_START =
+      Pattern.compile("[\\[(](?:[\\s,]|;.*)*+(?:[\\[({\\])]|#)|\\{(?:[\\s,]|;.*)*+[\":](?:data|key|user|reason)[\"\\s\\[(]");
+
+  private final DataFile file;
+  private final Reader in;
+
+  /** UTF-8 is cut as bytes, and decoded with its transaction, so that an error has a line. */
+  private final boolean decoded;
+
+  private char[] buffer = new char[1 << 18];
+  private int limit;
+  private int at;
+
+  /** Where the text that must stay in the buffer starts, or -1. */
+  private int kept = -1;
+
+  private long line = 1;
+  private long lineStart;
+  private long dropped;
+
+  /** The line on which the list of transactions that is being read began, or 0. */
+  private long listLine;
+
+  private @Nullable Text ahead;
+  private boolean empty = true;
+
+  private final class Text implements ImportItem {
+    private final long firstLine = line;
+    private final long firstColumn = dropped + at - lineStart + 1;
+    private String text = "";
+
+    @Override
+    public TxRequest request() {
+      byte[] bytes = text.getBytes(decoded ? StandardCharsets.UTF_8 : StandardCharsets.ISO_8859_1);
+      try {
+        return DataFile.asRequest(file.parse(bytes).getFirst());
+      } catch (VarveException e) {
+        String message =
+            POSITION
+                .matcher(e.getMessage())
+                .replaceAll(found -> position(Long.parseLong(found.group(1)), Long.parseLong(found.group(2))));
+        throw new VarveException(e.code(), message, e);
+      }
+    }
+
+    private String position(long ownLine, long column) {
+      return "at line " + (firstLine + ownLine - 1) + ", column " + (ownLine == 1 ? firstColumn + column - 1 : column);
+    }
+
+    @Override
+    public String place(long number) {
+      return file.name() + ", line " + firstLine + " (transaction " + number + ")";
+    }
+
+    @Override
+    public int bytes() {
+      return text.length();
+    }
+  }
+
+  TransactionFile(DataFile file) throws IOException {
+    this.file = file;
+    InputStream bytes = new BufferedInputStream(file.open());
+    if (firstTwo(bytes) == GZIP_MAGIC) {
+      bytes = new BufferedInputStream(new GZIPInputStream(bytes, 1 << 16));
+    }
+    int mark = firstTwo(bytes);
+    decoded = mark == 0xFEFF || mark == 0xFFFE;
+    Charset charset = decoded ? StandardCharsets.UTF_16 : StandardCharsets.ISO_8859_1;
+    bytes.skipNBytes(mark == 0xEFBB ? 3 : 0);
+    in = new InputStreamReader(bytes, charset.newDecoder());
+  }
+
+  @Override
+  public boolean hasNext() {
+    if (ahead == null) {
+      ahead = cut();
+      if (ahead == null && empty) {
+        throw file.invalid("the file is empty");
+      }
+      empty = false;
+    }
+    return ahead != null;
+  }
+
+  @Override
+  public ImportItem next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    Text next = Objects.requireNonNull(ahead);
+    ahead = null;
+    return next;
+  }
+
+  @Override
+  public void close() throws IOException {
+    in.close();
+  }
+
+  private static int firstTwo(InputStream bytes) throws IOException {
+    bytes.mark(2);
+    int two = bytes.read() << 8 | bytes.read();
+    bytes.reset();
+    return two;
+  }
+
+  private @Nullable Text cut() {
+    skipBlank();
+    while (listLine > 0 && (peek(0) == ']' || peek(0) == ')')) {
+      at++;
+      listLine = 0;
+      skipBlank();
+    }
+    if (peek(0) == END) {
+      if (listLine > 0) {
+        throw file.invalid("the file ends inside the list that starts on line " + listLine);
+      }
+      return null;
+    }
+    Text text = new Text();
+    kept = at;
+    if (listLine == 0 && (peek(0) == '[' || peek(0) == '(')) {
+      at++;
+      skipBlank();
+      peek(256);
+      if (TRANSACTION_START.matcher(new String(buffer, at, Math.min(256, limit - at))).lookingAt()) {
+        listLine = text.firstLine;
+        kept = -1;
+        return cut();
+      }
+      skipBrackets(1);
+    } else {
+      skipForm();
+    }
+    text.text = new String(buffer, kept, at - kept);
+    kept = -1;
+    return text;
+  }
+
+  /** Passes white space, commas, and EDN's comments and discarded forms. */
+  private void skipBlank() {
+    for (int c = peek(0); c != END; c = peek(0)) {
+      if (c == ';') {
+        skipComment();
+      } else if (c == '#' && peek(1) == '_') {
+        at += 2;
+        skipBlank();
+        skipForm();
+      } else if (c == ',' || Character.isWhitespace(c)) {
+        take();
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void skipComment() {
+    while (peek(0) != END && peek(0) != '\n' && peek(0) != '\r') {
+      at++;
+    }
+  }
+
+  /** Passes a form with any tag before it. What is malformed is left for the parser to refuse. */
+  private void skipForm() {
+    boolean tagged = peek(0) == '#';
+    int length = 0;
+    for (; peek(0) != END && " \t\r\n,;\"[]{}()".indexOf(peek(0)) < 0; length++) {
+      at++;
+    }
+    if (tagged) {
+      skipBlank();
+    }
+    if (length == 0 || tagged) {
+      skipBrackets(0);
+    }
+  }
+
+  private void skipBrackets(int open) {
+    int depth = open;
+    do {
+      switch (take()) {
+        case '[', '{', '(' -> depth++;
+        case ']', '}', ')' -> depth--;
+        case ';' -> skipComment();
+        case '"' -> {
+          for (int c = take(); c != '"' && c != END; c = take()) {
+            if (c == '\\') {
+              take();
+            }
+          }
+        }
+        case '\\' -> take();
+        case END -> depth = 0;
+        default -> {}
+      }
+    } while (depth > 0);
+  }
+
+  private int take() {
+    int c = peek(0);
+    if (c != END) {
+      at++;
+      if (c == '\n' || (c == '\r' && peek(0) != '\n')) {
+        line++;
+        lineStart = dropped + at;
+      }
+    }
+    return c;
+  }
+
+  private int peek(int offset) {
+    return at + offset < limit || fill(offset) ? buffer[at + offset] : END;
+  }
+
+  private boolean fill(int offset) {
+    try {
+      while (at + offset >= limit) {
+        if (limit == buffer.length) {
+          makeRoom();
+        }
+        int read = in.read(buffer, limit, buffer.length - limit);
+        if (read < 0) {
+          return false;
+        }
+        limit += read;
+      }
+      return true;
+    } catch (IOException e) {
+      throw file.invalid("cannot read on from line " + line + ": " + e.getMessage());
+    }
+  }
+
+  private void makeRoom() {
+    int from = kept < 0 ? at : kept;
+    if (limit - from >= LONGEST_TEXT) {
+      long lines = IntStream.range(from, at).filter(i -> buffer[i] == '\n').count();
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "%s, line %s: this transaction is over %s MiB long, or a bracket or a quote is never closed"
+              .formatted(file.name(), line - lines, LONGEST_TEXT >> 20));
+    }
+    char[] next = from == 0 ? new char[2 * buffer.length] : buffer;
+    System.arraycopy(buffer, from, next, 0, limit - from);
+    buffer = next;
+    limit -= from;
+    at -= from;
+    kept = kept < 0 ? -1 : 0;
+    dropped += from;
+  }
+}

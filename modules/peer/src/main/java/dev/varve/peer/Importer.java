@@ -1,0 +1,219 @@
+package dev.varve.peer;
+
+import dev.varve.runtime.Address;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import dev.varve.runtime.Cluster;
+import java.util.concurrent.CompletableFuture;
+import dev.varve.model.ConflictException;
+import java.util.Deque;
+import java.time.Duration;
+import dev.varve.model.ErrorCode;
+import dev.varve.runtime.Host;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+import dev.varve.runtime.Role;
+import dev.varve.tx.TxProtocol;
+import dev.varve.model.VarveException;
+/**
+ * Runs one {@link Import}: many transactions to a call and several calls in flight, which the
+ * transactor applies in order. After any trouble it starts a new session from the first transaction
+ * that is not acknowledged, and keys keep those that were in doubt from being saved twice.
+ */
+public final class Importer {
+  private static final int CALL_BYTES = 256 << 10;
+  private static final int CALL_TRANSACTIONS = 4096;
+  private static final long WINDOW_BYTES = 8 << 20;
+  private static final Duration CALL_LIMIT = Duration.ofSeconds(20);
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private record Sent(
+      List<ImportEncoder.Entry> entries, long bytes, CompletableFuture<TxProtocol.Loaded> reply) {}
+
+  private final Host host;
+  private final List<Address> transactors;
+  private final Import job;
+  private final ImportEncoder encoder;
+  private final Deque<ImportEncoder.Entry> toResend = new ArrayDeque<>();
+  private final Deque<Sent> inFlight = new ArrayDeque<>();
+  private Import.Progress progress = new Import.Progress(Import.Mark.START, 0, 0, 0);
+  private long progressNs;
+  private int writer;
+  private long session;
+  private long calls;
+  private long bytesInFlight;
+
+  /** Starts at one call, so that little is sent to a standby or to a transactor that is full. */
+  private long windowBytes;
+
+  private Importer(Host host, Cluster cluster, Import job) {
+    this.host = host;
+    this.transactors = cluster.nodes(Role.TRANSACTOR).stream().map(Cluster.Node::address).toList();
+    this.job = job;
+    this.encoder = new ImportEncoder(host, job.name(), job.items());
+  }
+
+  /** Does what {@link dev.varve.api.Connection#importAll} says, with no need of a peer. */
+  public static Import.Progress run(Host host, Cluster cluster, Import job) {
+    Importer importer = new Importer(host, cluster, job);
+    importer.passSaved();
+    importer.sendAll();
+    return importer.progress;
+  }
+
+  private void passSaved() {
+    Import.Mark mark = Import.Mark.START;
+    while (mark.transactions() < job.from().transactions()) {
+      ImportEncoder.Entry entry = encoder.next();
+      if (entry == null) {
+        throwAnyFailure();
+        break;
+      }
+      mark = entry.after(mark);
+    }
+    if (!mark.equals(job.from())) {
+      throw new ConflictException(
+          "%s has changed: it no longer starts with the %s transactions that were imported from it"
+              .formatted(job.name(), job.from().transactions()),
+          new ConflictException.Detail(ConflictException.Reason.KEY_REUSED, List.of(), null, null));
+    }
+    progress = new Import.Progress(mark, mark.transactions(), 0, 0);
+  }
+
+  private void sendAll() {
+    newSession();
+    progressNs = host.nowNs();
+    while (true) {
+      boolean mayAdd =
+          inFlight.isEmpty() || (bytesInFlight < windowBytes && !inFlight.element().reply().isDone());
+      if (mayAdd && send()) {
+        continue;
+      }
+      if (inFlight.isEmpty()) {
+        throwAnyFailure();
+        return;
+      }
+      receive();
+    }
+  }
+
+  private void throwAnyFailure() {
+    RuntimeException failure = encoder.failure();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Returns false if there is nothing to send. */
+  private boolean send() {
+    List<ImportEncoder.Entry> entries = new ArrayList<>();
+    long bytes = 0;
+    while (bytes < CALL_BYTES && entries.size() < CALL_TRANSACTIONS) {
+      ImportEncoder.Entry entry = toResend.isEmpty() ? encoder.next() : toResend.remove();
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+      bytes += entry.request().body().length + entry.item().bytes() / 4;
+    }
+    if (entries.isEmpty()) {
+      return false;
+    }
+    TxProtocol.Load load =
+        new TxProtocol.Load(
+            job.name(), session, calls++, entries.stream().map(ImportEncoder.Entry::request).toList());
+    bytesInFlight += bytes;
+    inFlight.add(
+        new Sent(
+            entries,
+            bytes,
+            host.network().call(transactors.get(writer), TxProtocol.LOAD, load, CALL_LIMIT)));
+    return true;
+  }
+
+  private void receive() {
+    Sent oldest = inFlight.element();
+    TxProtocol.Loaded loaded;
+    try {
+      loaded = host.await(oldest.reply());
+    } catch (VarveException e) {
+      if (!isPassing(e) || Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+      writer = (writer + (e.code() == ErrorCode.OVERLOADED ? 0 : 1)) % transactors.size();
+      startAgain(0, e);
+      return;
+    }
+    advance(oldest.entries().subList(0, loaded.saved()), loaded);
+    if (loaded.refusal() == null) {
+      inFlight.remove();
+      bytesInFlight -= oldest.bytes();
+      windowBytes = Math.min(WINDOW_BYTES, windowBytes + 2 * oldest.bytes());
+      return;
+    }
+    VarveException refusal = loaded.refusal().toException("");
+    if (!isPassing(refusal)) {
+      ImportItem item = oldest.entries().get(loaded.saved()).item();
+      String place = item.place(progress.saved().transactions() + 1) + ": ";
+      boolean changed =
+          refusal instanceof ConflictException conflict
+              && conflict.detail().reason() == ConflictException.Reason.KEY_REUSED;
+      throw loaded
+          .refusal()
+          .toException(changed ? place + "this has changed since it was imported, or repeats a key: " : place);
+    }
+    startAgain(loaded.saved(), refusal);
+  }
+
+  private void advance(List<ImportEncoder.Entry> saved, TxProtocol.Loaded loaded) {
+    if (saved.isEmpty()) {
+      return;
+    }
+    Import.Mark mark = progress.saved();
+    for (ImportEncoder.Entry entry : saved) {
+      mark = entry.after(mark);
+    }
+    progress =
+        new Import.Progress(
+            mark, progress.repeated() + loaded.repeated(), progress.facts() + loaded.facts(), loaded.t());
+    progressNs = host.nowNs();
+    job.listener().accept(progress);
+  }
+
+  /** Takes how many transactions of the oldest call are saved. */
+  private void startAgain(int saved, VarveException cause) {
+    if (host.nowNs() - progressNs > PATIENCE.toNanos()) {
+      throw new VarveException(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "nothing was acknowledged for %s s. Run the import again to go on. Last heard: %s"
+              .formatted(PATIENCE.toSeconds(), cause.getMessage()),
+          cause);
+    }
+    LoggerFactory.getLogger(Importer.class).debug("Starting again: {}", cause.getMessage());
+    while (!inFlight.isEmpty()) {
+      List<ImportEncoder.Entry> entries = inFlight.removeLast().entries();
+      entries.subList(inFlight.isEmpty() ? saved : 0, entries.size()).reversed().forEach(toResend::addFirst);
+    }
+    newSession();
+    if (saved == 0) {
+      host.await(host.delay(PAUSE));
+    }
+  }
+
+  private void newSession() {
+    session = host.random().nextLong();
+    calls = 0;
+    bytesInFlight = 0;
+    windowBytes = 0;
+  }
+
+  private static boolean isPassing(VarveException e) {
+    return switch (e.code()) {
+      case UNAVAILABLE, OVERLOADED, UNKNOWN_OUTCOME, TIMEOUT, FENCED -> true;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,188 @@
+package dev.varve.transactor;
+
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.time.Duration;
+import dev.varve.tx.EncodedRequest;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.runtime.Host;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.varve.tx.TxProtocol;
+import dev.varve.runtime.Unit;
+import dev.varve.model.VarveException;
+/**
+ * One session of an import: calls of many transactions, applied in order until the first that is
+ * refused. Thread-safe.
+ *
+ * <p>Calls are cut into slices, which are prepared side by side in two steps. Fetching runs far
+ * ahead of the serial stage, to hide storage. Rehearsing runs just ahead of it, since a draft is
+ * spoilt by any transaction in between that touches the same family.
+ */
+final class Load {
+  /** What has become of one call. The serial stage owns it. */
+  static final class Call {
+    private final CompletableFuture<TxProtocol.Loaded> reply;
+    private int saved;
+    private int repeated;
+    private long facts;
+    private long t;
+    private @Nullable VarveException refusal;
+
+    private Call(CompletableFuture<TxProtocol.Loaded> reply) {
+      this.reply = reply;
+    }
+
+    void applied(Frame frame) {
+      saved++;
+      facts += frame.datomCount();
+      t = frame.t();
+    }
+
+    void foundSaved(long earlierT) {
+      saved++;
+      repeated++;
+      t = earlierT;
+    }
+
+    void answer() {
+      reply.complete(
+          new TxProtocol.Loaded(
+              saved, repeated, facts, t, refusal == null ? null : TxProtocol.Refusal.of(refusal)));
+    }
+  }
+
+  /** Consecutive attempts of one call. */
+  final class Slice implements Applier.Work {
+    final Call call;
+    final List<Attempt> attempts = new ArrayList<>();
+    final CompletableFuture<Unit> judged = new CompletableFuture<>();
+    boolean endsCall;
+    private long bytes;
+
+    private Slice(Call call) {
+      this.call = call;
+    }
+
+    boolean isStopped() {
+      return stopped;
+    }
+
+    void refuse(VarveException why) {
+      stop();
+      if (call.refusal == null) {
+        call.refusal = why;
+      }
+    }
+  }
+
+  private static final int SLICE_ATTEMPTS = Integer.getInteger("sl", 32);
+  private static final int SLICE_BYTES = 48 << 10;
+  private static final int FETCHED_AHEAD = Integer.getInteger("fa", 64);
+  private static final int REHEARSED_AHEAD = Integer.getInteger("ra", 10);
+  private static final Duration ROOM_POLL = Duration.ofMillis(20);
+  private static final Duration ROOM_PATIENCE = Duration.ofSeconds(10);
+
+  final long session;
+  private final Host host;
+  private final String author;
+  private final Preparation preparation;
+  private final Applier applier;
+  private final Retries retries;
+  private final BooleanSupplier hasRoom;
+
+  // Guarded by this.
+  private final List<CompletableFuture<Unit>> lastJudged = new ArrayList<>();
+  private CompletableFuture<?> lastOffered = Unit.done();
+  private long calls;
+
+  private volatile boolean stopped;
+
+  /** Takes a test of whether novelty has room for more. */
+  Load(
+      Host host,
+      long session,
+      String author,
+      Preparation preparation,
+      Applier applier,
+      Retries retries,
+      BooleanSupplier hasRoom) {
+    this.host = host;
+    this.session = session;
+    this.author = author;
+    this.preparation = preparation;
+    this.applier = applier;
+    this.retries = retries;
+    this.hasRoom = hasRoom;
+  }
+
+  static VarveException startAgain() {
+    return new VarveException(ErrorCode.UNAVAILABLE, "this session of the import has ended");
+  }
+
+  /** Applies nothing more. */
+  void stop() {
+    stopped = true;
+  }
+
+  synchronized void take(TxProtocol.Load load, CompletableFuture<TxProtocol.Loaded> reply) {
+    if (stopped || load.call() != calls) {
+      reply.completeExceptionally(startAgain());
+      return;
+    }
+    calls++;
+    Call call = new Call(reply);
+    Slice slice = new Slice(call);
+    for (EncodedRequest request : load.requests()) {
+      if (slice.attempts.size() == SLICE_ATTEMPTS || slice.bytes >= SLICE_BYTES) {
+        start(slice);
+        slice = new Slice(call);
+      }
+      slice.attempts.add(new Attempt(0, request, author));
+      slice.bytes += request.body().length;
+    }
+    slice.endsCall = true;
+    start(slice);
+  }
+
+  private void start(Slice slice) {
+    CompletableFuture<Unit> mayRehearse = judged(REHEARSED_AHEAD);
+    CompletableFuture<Unit> prepared =
+        judged(FETCHED_AHEAD)
+            .thenCompose(_ -> step(slice, this::fetch))
+            .thenCompose(_ -> mayRehearse)
+            .thenCompose(_ -> step(slice, preparation::rehearse))
+            .exceptionally(failure -> {
+              slice.attempts.forEach(attempt -> attempt.refusal = VarveException.from(failure));
+              return Unit.UNIT;
+            });
+    lastOffered = lastOffered.runAfterBoth(prepared, () -> applier.offer(slice));
+    lastJudged.add(slice.judged);
+    if (lastJudged.size() > FETCHED_AHEAD) {
+      lastJudged.removeFirst();
+    }
+  }
+
+  /** Completes when the slice so many places back has been through the serial stage. */
+  private CompletableFuture<Unit> judged(int back) {
+    return lastJudged.size() < back ? Unit.done() : lastJudged.get(lastJudged.size() - back);
+  }
+
+  private CompletableFuture<Unit> step(Slice slice, Consumer<List<Attempt>> step) {
+    return stopped ? Unit.done() : preparation.spawn(slice.bytes, () -> step.accept(slice.attempts));
+  }
+
+  private void fetch(List<Attempt> attempts) {
+    for (long startNs = host.nowNs(); !stopped && !hasRoom.getAsBoolean(); ) {
+      if (host.nowNs() - startNs > ROOM_PATIENCE.toNanos()) {
+        throw Admission.indexingIsBehind();
+      }
+      host.await(host.delay(ROOM_POLL));
+    }
+    preparation.fetch(attempts, _ -> {});
+    retries.check(attempts);
+  }
+}

@@ -1,0 +1,127 @@
+package dev.varve.transactor;
+
+import java.util.ArrayList;
+import dev.varve.model.BuiltIns;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import dev.varve.db.Db;
+import dev.varve.runtime.Host;
+import dev.varve.model.Ids;
+import java.util.List;
+import dev.varve.db.LiveDb;
+import dev.varve.tx.Plan;
+import dev.varve.model.Scan;
+import dev.varve.model.TxRequest;
+import dev.varve.tx.TxRules;
+import dev.varve.runtime.Unit;
+import dev.varve.model.VarveException;
+/**
+ * The parallel stage: all that can be done for attempts on a database that is already out of date.
+ * Thread-safe. Its methods block.
+ */
+final class Preparation {
+  /** So many bytes take milliseconds to plan, and get a thread that can be preempted. */
+  private static final int HEAVY_BYTES = 64 << 10;
+
+  private final Host host;
+  private final LiveDb live;
+  private final TxRules rules;
+  private final Applier applier;
+
+  Preparation(Host host, LiveDb live, TxRules rules, Applier applier) {
+    this.host = host;
+    this.live = live;
+    this.rules = rules;
+    this.applier = applier;
+  }
+
+  CompletableFuture<Unit> spawn(long requestBytes, Runnable work) {
+    Callable<Unit> task =
+        () -> {
+          work.run();
+          return Unit.UNIT;
+        };
+    return requestBytes > HEAVY_BYTES ? host.spawnHeavy("prepare", task) : host.spawn(task);
+  }
+
+  /**
+   * Plans some attempts, looks up their keys, and fetches together what they will read.
+   *
+   * @param decoded hears of each request
+   * @throws VarveException if there is no telling whether their keys are saved
+   */
+  void fetch(List<Attempt> attempts, Consumer<TxRequest> decoded) {
+    Db db = live.latest();
+    List<Scan> first = new ArrayList<>();
+    for (Attempt attempt : attempts) {
+      tentatively(
+          attempt,
+          () -> {
+            TxRequest request = attempt.request.decode();
+            decoded.accept(request);
+            Plan plan = rules.plan(db, request, attempt.digest());
+            first.addAll(rules.firstReads(plan));
+            attempt.plan = plan;
+          });
+      String key = attempt.request.key();
+      if (key != null) {
+        first.add(Scan.value(BuiltIns.TX_KEY, key));
+      }
+    }
+    host.await(db.prefetch(first));
+
+    List<Scan> second = new ArrayList<>();
+    for (Attempt attempt : attempts) {
+      Plan plan = attempt.plan;
+      String key = attempt.request.key();
+      if (key != null) {
+        attempt.saved = plan == null ? db.lookup(BuiltIns.TX_KEY, key) : rules.savedAs(db, plan);
+      }
+      if (plan != null && attempt.saved == Ids.NONE) {
+        tentatively(attempt, () -> second.addAll(rules.secondReads(db, plan)));
+      }
+    }
+    CompletableFuture<Unit> fetched = db.prefetch(second);
+    attempts.forEach(attempt -> tentatively(attempt, () -> host.await(fetched)));
+  }
+
+  /** Rehearses attempts that have been fetched for, on the newest database. */
+  void rehearse(List<Attempt> attempts) {
+    Db db = live.latest();
+    long rulesT = applier.rulesT();
+    for (Attempt attempt : attempts) {
+      if (attempt.saved == Ids.NONE) {
+        tentatively(attempt, () -> rehearse(attempt, db, rulesT));
+      }
+    }
+  }
+
+  private void rehearse(Attempt attempt, Db db, long rulesT) {
+    Plan plan = attempt.plan;
+    if (plan == null || !plan.hasRulesOf(rulesT)) {
+  // What it uses may have been defined since it was fetched for.
+  attempt.plan = null;
+  plan = rules.plan(db, attempt.request);
+  attempt.plan = plan;
+}
+rules.rehearse(db, plan, applier.recent());
+  }
+
+  /**
+   * A verdict on an older database counts for nothing. But what cannot be read here would only hold
+   * up the serial stage, so that refuses the attempt.
+   */
+  private static void tentatively(Attempt attempt, Runnable step) {
+    if (attempt.refusal != null) {
+      return;
+    }
+    try {
+      step.run();
+    } catch (VarveException e) {
+      attempt.refusal = Applier.isVerdict(e) ? null : e;
+    } catch (RuntimeException | StackOverflowError e) {
+      attempt.refusal = VarveException.from(e);
+    }
+  }
+}
