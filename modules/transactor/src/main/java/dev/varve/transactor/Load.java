@@ -79,10 +79,10 @@ final class Load {
     }
   }
 
-  private static final int SLICE_ATTEMPTS = Integer.getInteger("sl", 32);
+  private static final int SLICE_ATTEMPTS = 32;
   private static final int SLICE_BYTES = 48 << 10;
-  private static final int FETCHED_AHEAD = Integer.getInteger("fa", 64);
-  private static final int REHEARSED_AHEAD = Integer.getInteger("ra", 10);
+  private static final int FETCHED_AHEAD = 64;
+  private static final int REHEARSED_AHEAD = 10;
   private static final Duration ROOM_POLL = Duration.ofMillis(20);
   private static final Duration ROOM_PATIENCE = Duration.ofSeconds(10);
 

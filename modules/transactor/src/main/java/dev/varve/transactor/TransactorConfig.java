@@ -32,17 +32,16 @@ public record TransactorConfig(
     FeedConfig feed) {
   /** Returns the defaults, with the bounds on memory fitted to the heap. */
   public static TransactorConfig defaults() {
-    long heap = Runtime.getRuntime().maxMemory();
+    long heap = Runtime.getRuntime().maxMemory(); long noveltyBytes = Math.min(160L << 20, heap / 4);
     return new TransactorConfig(
-        Math.min(32L << 20, heap / 64),
-        Math.min(160L << 20, heap / 4), Math.min(3L << 30, heap / 5), heap / 24,
+        Math.min(32L << 20, heap / 64), noveltyBytes, Math.min(3L << 30, heap / 5), heap / 24,
         1 << 20,
         4,
         Duration.ofMillis(50),
         Duration.ofMillis(100),
         Duration.ofMillis(250),
         Duration.ofMinutes(2),
-        DbConfig.defaults().withCacheBytes(heap / 5),
+        withChunks(DbConfig.defaults().withCacheBytes(heap / 5), chunkLinks(noveltyBytes)),
         FeedConfig.defaults());
   }
 
@@ -55,10 +54,14 @@ public TransactorConfig withMemory(long newQueuedBytes, long newNoveltyBytes) {
         watermarkEvery,
         acquireEvery,
         rootEvery,
-        stallLimit,
-        db,
-        feed);
-  }
+        stallLimit, withChunks(db, Math.min(db.chunkLinks(), chunkLinks(newNoveltyBytes))), feed); }
+
+/** Proving a value absent probes every chunk of novelty, so a writer has few and large ones. */
+private static int chunkLinks(long noveltyBytes) { return Math.clamp(noveltyBytes / 1280, 1 << 14, 1 << 17); }
+
+private static DbConfig withChunks(DbConfig db, int chunkLinks) {
+ return new DbConfig(db.cacheBytes(), db.viewBytes(), db.maxFamilyDatoms(), db.maxLookupDatoms(), chunkLinks, db.readBytes());
+}
 
   public TransactorConfig withParts(DbConfig newDb, FeedConfig newFeed) {
     return new TransactorConfig(

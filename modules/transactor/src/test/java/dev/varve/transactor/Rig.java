@@ -91,7 +91,7 @@ final class Rig {
   final Node b;
   private final MemoryRefs refs = new MemoryRefs();
   private final MemorySegments segments = new MemorySegments();
-  private final Cluster cluster = new Cluster(new UUID(0, 1), List.of(node("a"), node("b")));
+  final Cluster cluster = new Cluster(new UUID(0, 1), List.of(node("a"), node("b")));
   private final TransactorConfig config;
   private final SimHost admin;
 

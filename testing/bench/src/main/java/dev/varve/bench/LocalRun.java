@@ -53,7 +53,9 @@ final class LocalRun implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     RunFolder folder = new RunFolder(dir.resolve("results"));
     try (LocalCluster cluster = new LocalCluster(BIN.resolve("varve"), dir.resolve("cluster"))) {
-      prepare(cluster, folder);
+      preload(cluster);
+if (pace.seconds == 0) { return 0; }
+plan(cluster, folder);
       Map<String, ProcessHandle> nodes = cluster.processes();
       drive(cluster, folder, nodes);
       Report report = folder.report();
@@ -71,7 +73,7 @@ final class LocalRun implements Callable<Integer> {
     }
   }
 
-  private void prepare(LocalCluster cluster, RunFolder folder) throws IOException { if (Files.exists(cluster.dir().resolve("cluster.json"))) {
+  private void preload(LocalCluster cluster) throws IOException { if (Files.exists(cluster.dir().resolve("cluster.json"))) {
       cluster.varve("up");
     } else {
       String httpPeers = String.valueOf(http ? peers : 1);
@@ -87,8 +89,18 @@ final class LocalRun implements Callable<Integer> {
           "--peers",
           httpPeers);
     }
-    try (Connection connection = Varve.connect(cluster.dir())) {
-      Preload.run(connection, size.scale());
+    Map<String, ProcessHandle> processes = cluster.processes();
+processes.put("generator", ProcessHandle.current());
+try (Connection connection = Varve.connect(cluster.dir())) {
+  Map<String, Long> before = cpuMillis(processes);
+  long startNs = System.nanoTime();
+  Preload.run(connection, size.scale());
+  System.out.println("Cores used by the import: " + cores(processes, before, (System.nanoTime() - startNs) / 1e9));
+}
+}
+
+private void plan(LocalCluster cluster, RunFolder folder) throws IOException {
+try (Connection connection = Varve.connect(cluster.dir())) {
       if (!connection.status().position().live()) {
         cluster.varve("import", "--finish");
       }
@@ -113,12 +125,7 @@ final class LocalRun implements Callable<Integer> {
       clock.sleepUntil(plan.warmupSeconds() * Plan.SECOND_NS);
       Map<String, Long> before = cpuMillis(nodes);
       clock.sleepUntil(plan.endNs());
-      Map<String, Double> cores = new LinkedHashMap<>();
-      cpuMillis(nodes)
-          .forEach((name, ms) ->
-              cores.put(
-                  name,
-                  Math.rint((ms - before.getOrDefault(name, 0L)) / 10.0 / plan.seconds()) / 100));
+      Map<String, Double> cores = cores(nodes, before, plan.seconds());
       if (kill) {
         clock.sleepUntil(plan.endNs() + Plan.SECOND_NS);
         nodes.values().forEach(ProcessHandle::destroyForcibly);
@@ -164,7 +171,13 @@ final class LocalRun implements Callable<Integer> {
     return driver.start();
   }
 
-  private static Map<String, Long> cpuMillis(Map<String, ProcessHandle> nodes) {
+  private static Map<String, Double> cores(Map<String, ProcessHandle> nodes, Map<String, Long> millisBefore, double seconds) {
+ Map<String, Double> cores = new LinkedHashMap<>();
+ cpuMillis(nodes).forEach((name, ms) -> cores.put(name, Math.rint((ms - millisBefore.getOrDefault(name, 0L)) / 10.0 / seconds) / 100));
+ return cores;
+}
+
+private static Map<String, Long> cpuMillis(Map<String, ProcessHandle> nodes) {
     Map<String, Long> millis = new LinkedHashMap<>();
     nodes.forEach((name, node) ->
         node.info().totalCpuDuration().ifPresent(cpu -> millis.put(name, cpu.toMillis())));

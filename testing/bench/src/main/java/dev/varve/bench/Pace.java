@@ -13,7 +13,7 @@ final class Pace {
   @Option(names = "--warmup", description = "Seconds of load that are checked but not timed.")
   int warmupSeconds = 45;
 
-  @Option(names = "--seconds", description = "Seconds of timed load.")
+  @Option(names = "--seconds", description = "Seconds of timed load. With 0, `run` only imports.")
   int seconds = 60;
 
   @Option(names = "--route-by-claim", description = "Send all reads of a claim to one peer.")

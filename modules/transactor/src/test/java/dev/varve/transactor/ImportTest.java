@@ -1,0 +1,166 @@
+package dev.varve.transactor;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.ArrayList;
+import dev.varve.model.BuiltIns;
+import java.util.concurrent.CompletableFuture;
+import dev.varve.model.text.Edn;
+import dev.varve.runtime.Host;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
+import dev.varve.peer.Importer;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Random;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimHost;
+import org.junit.jupiter.api.Test;
+import dev.varve.model.TxRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+class ImportTest {
+  private static final Instant START = Instant.parse("2015-01-01T00:00:00Z");
+  private static final int CLAIMS = 40;
+  private static final String PADDING = "x".repeat(300);
+
+  private final Rig rig = new Rig(1, true, TransactorConfig.defaults());
+
+  /** Each swaps a count that an earlier one set, so none can be applied twice or out of turn. */
+  private static List<String> story(int length) {
+    List<String> story = new ArrayList<>();
+    for (int i = 0; i < length; i++) {
+      String claim = "C-" + i % CLAIMS;
+      String change =
+          i < CLAIMS
+              ? "{:claim/number \"%s\" :claim/count %d}".formatted(claim, i)
+              : "[:db/cas [:claim/number \"%s\"] :claim/count %d %d] {:claim/number \"%s\" :claim/notes [{:claim/text \"%s\"}]}"
+                  .formatted(claim, i - CLAIMS, i, claim, PADDING);
+      story.add(change + "[:db/add \"db/tx\" :db/txInstant \"" + START.plusSeconds(i) + "\"]");
+    }
+    return story;
+  }
+
+  private static Import job(List<String> story) {
+    return Import.of("f", story.stream().<ImportItem>map(text -> () -> request(text)).iterator());
+  }
+
+  private static TxRequest request(String text) {
+    return TxRequest.of(Edn.parseAll(text));
+  }
+
+  private static Import.Progress run(Rig rig, Import job) {
+    return rig.world.await(start(rig, rig.peer, job));
+  }
+
+  private static CompletableFuture<Import.Progress> start(Rig rig, Host host, Import job) {
+    return host.spawn(() -> Importer.run(host, rig.cluster, job));
+  }
+
+  private static void assertHoldsExactly(Rig rig, int length) {
+    assertThat(rig.logged(BuiltIns.TX_KEY).stream().skip(1))
+        .containsExactlyElementsOf(IntStream.rangeClosed(1, length).mapToObj(i -> "f/" + i).toList());
+  }
+
+  @Test
+  void givesTheSameLogAsOneTransactionAtATime() {
+    List<String> story = story(1500);
+    story.add(700, "{:db/ident :claim/late :db/valueType :long :db/cardinality :one}");
+    story.add(701, "{:claim/number \"C-1\" :claim/late 7} [:db/add \"db/tx\" :claim/late 8]");
+    story.add(702, "{:claim/number \"C-1\" :claim/notes [\"db/tx\"]}");
+    Rig slow = new Rig(1, true, TransactorConfig.defaults());
+    for (int i = 0; i < story.size(); i++) {
+      slow.a.commit("f/" + (i + 1), story.get(i));
+    }
+
+    assertThat(run(rig, job(story)).t()).isEqualTo(1504);
+    assertThat(rig.log.frames()).isEqualTo(slow.log.frames());
+    assertThat(slow.a.figure("transactor_rejudged")).isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {:no/such 1}                                      | transaction 901: data[0].no/such: unknown attribute
+          [:db/cas [:claim/number "C-0"] :claim/count -1 1] | transaction 901: data[0]: :claim/count
+          {:claim/count                                     | transaction 901: EDN at line 1
+          """)
+  void stopsAtABadTransactionAndGoesOnOnceItIsMended(String bad, String message) {
+    List<String> story = story(2500);
+    String good = story.set(900, bad);
+    assertThatThrownBy(() -> run(rig, job(story))).hasMessageStartingWith(message);
+    rig.run(1000);
+    assertHoldsExactly(rig, 900);
+
+    story.set(900, good);
+    assertThat(run(rig, job(story)).repeated()).isEqualTo(900);
+    assertHoldsExactly(rig, 2500);
+  }
+
+  @Test
+  void saysThatTheInputChangedAndAppliesNothing() {
+    Import.Mark mark = run(rig, job(story(100))).saved();
+    List<String> changed = story(200);
+    changed.set(60, "{:claim/number \"other\"}");
+
+    assertThatThrownBy(() -> run(rig, job(changed))).hasMessageStartingWith("transaction 61: this has changed");
+    assertThatThrownBy(() -> run(rig, job(changed).from(mark))).hasMessageStartingWith("f has changed");
+    assertThatThrownBy(() -> run(rig, job(story(99)).from(mark))).hasMessageStartingWith("f has changed");
+    assertHoldsExactly(rig, 100);
+
+    run(rig, job(story(200)).from(mark));
+    assertHoldsExactly(rig, 200);
+  }
+
+  @Test
+  void aKeyThatRepeatsIsSavedOnce() {
+    ImportItem twice = () -> request("{:claim/count 1}").withKey("twice");
+    ImportItem plain = () -> request("");
+    Import.Progress done = run(rig, Import.of("f", List.of(plain, plain, plain, twice, twice, plain).iterator()));
+    assertThat(done.repeated()).isEqualTo(1);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1", "f/2", "f/3", "twice", "f/6");
+  }
+
+  @Test
+  void survivesCrashesOfTheImporterAndTheWriter() {
+    for (int seed = 0; seed < 12; seed++) {
+      Random random = new Random(seed);
+      Rig crashing = new Rig(seed, true, TransactorConfig.defaults());
+      crashing.world.network().reorder(seed % 2 == 0);
+      crashing.startIndexer();
+      List<String> story = story(1500);
+      SimHost first = crashing.world.host("first", Role.PEER);
+      start(crashing, first, job(story));
+      long killAt = random.nextInt(2, 600);
+      crashing.world.runUntil(() -> crashing.log.end().t() >= killAt);
+      first.kill();
+
+      CompletableFuture<Import.Progress> second = start(crashing, crashing.peer, job(story));
+      long failAt = random.nextInt(600, 1400);
+      crashing.world.runUntil(() -> crashing.log.end().t() >= failAt);
+      if (seed % 3 > 0) {
+        crashing.a.host.kill();
+      }
+      crashing.failOver();
+      crashing.world.await(second);
+      assertHoldsExactly(crashing, 1500);
+    }
+  }
+
+  @Test
+  void waitsForTheIndexerWithinItsMemory() {
+    long limit = 4 << 20;
+    Rig small = new Rig(1, true, TransactorConfig.defaults().withMemory(1 << 20, limit));
+    CompletableFuture<Import.Progress> done = start(small, small.peer, job(story(9000)));
+    small.run(30_000);
+    assertThat(done).isNotDone();
+    assertThat(small.a.figure("db_novelty_bytes")).isLessThan(limit + (1 << 20));
+
+    small.startIndexer();
+    small.world.await(done);
+    assertHoldsExactly(small, 9000);
+  }
+}
