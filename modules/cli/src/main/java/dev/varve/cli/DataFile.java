@@ -1,16 +1,16 @@
 package dev.varve.cli;
 
-import dev.varve.model.TxRequest;
-import java.util.HashMap;
-import java.io.InputStream;
 import dev.varve.model.Coercion;
 import dev.varve.model.Keyword;
+import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.server.Format;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -52,7 +52,9 @@ record DataFile(String name) {
 
   /** Returns the name without a final {@code .gz}. */
   String plainName() {
-    return name.regionMatches(true, name.length() - 3, ".gz", 0, 3) ? name.substring(0, name.length() - 3) : name;
+    return name.regionMatches(true, name.length() - 3, ".gz", 0, 3)
+        ? name.substring(0, name.length() - 3)
+        : name;
   }
 
   /** Reads text in the format that this file's name says. */
@@ -76,21 +78,26 @@ record DataFile(String name) {
       String field = fieldName(key);
       if (!REQUEST_FIELDS.contains(field) || texts.containsKey(field)) {
         throw VarveException.invalid(
-            "unexpected field " + Coercion.describe(key) + ": a transaction has data, key, user and reason, once each");
+            "unexpected field "
+                + Coercion.describe(key)
+                + ": a transaction has data, key, user and reason, once each");
       }
       if (!field.equals("data") && value != null && !(value instanceof String)) {
-        throw VarveException.invalid("the " + field + " must be a string, not " + Coercion.describe(value));
+        throw VarveException.invalid(
+            "the " + field + " must be a string, not " + Coercion.describe(value));
       }
       texts.put(field, value instanceof String text ? text : null);
     });
-    return new TxRequest(TxRequest.of(data).data(), texts.get("key"), texts.get("user"), texts.get("reason"));
+    return new TxRequest(
+        TxRequest.of(data).data(), texts.get("key"), texts.get("user"), texts.get("reason"));
   }
 
   private static String notATransaction(@Nullable Object item) {
-    return "a transaction is a list of operations, or an object with that list as \"data\", not " + Coercion.describe(item);
+    return "a transaction is a list of operations, or an object with that list as \"data\", not "
+        + Coercion.describe(item);
   }
 
-/** Returns the top-level values, of which there is at least one. */
+  /** Returns the top-level values, of which there is at least one. */
   List<Object> values() throws IOException {
     byte[] bytes;
     try (InputStream in = open()) {
@@ -149,7 +156,8 @@ record DataFile(String name) {
       for (Object item : group) {
         Map<String, @Nullable Object> request =
             fields(item instanceof Map<?, ?> object ? object : Map.of("data", item));
-        if (!(request.get("data") instanceof List)) { throw invalid(notATransaction(item));
+        if (!(request.get("data") instanceof List)) {
+          throw invalid(notATransaction(item));
         }
         transactions.add(request);
       }

@@ -1,26 +1,27 @@
 package dev.varve.cli;
 
+import dev.varve.api.Import;
+import dev.varve.api.Import.Mark;
 import dev.varve.model.ConflictException;
-import java.time.Duration;
 import dev.varve.model.ErrorCode;
-import java.nio.file.Files;
+import dev.varve.model.VarveException;
+import dev.varve.peer.Importer;
 import dev.varve.runtime.Host;
 import java.io.IOException;
-import dev.varve.api.Import;
-import dev.varve.peer.Importer;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
 import java.io.UncheckedIOException;
-import dev.varve.model.VarveException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import dev.varve.api.Import.Mark;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Imports one file, and keeps a mark of how far it got under {@code imports/}. The mark only saves
- * time and tells a changed file at once: without it, keys make the transactor pass over what is saved.
+ * time and tells a changed file at once: without it, keys make the transactor pass over what is
+ * saved.
  */
 final class FileImport {
   private static final long MARK_EVERY_NS = Duration.ofSeconds(2).toNanos();
@@ -39,13 +40,16 @@ final class FileImport {
     this.name = name;
     // A restored database has a new identity, and may lack what its parent had.
     byte[] identity = (dir.cluster().database() + name).getBytes(StandardCharsets.UTF_8);
-    this.markFile = dir.root().resolve("imports").resolve(UUID.nameUUIDFromBytes(identity).toString());
+    this.markFile =
+        dir.root().resolve("imports").resolve(UUID.nameUUIDFromBytes(identity).toString());
   }
 
   void run(Host host) throws IOException {
     Mark from = readMark();
     if (from.transactions() > 0) {
-      Console.note("%s: comparing the %,d transactions that are saved".formatted(file.name(), from.transactions()));
+      Console.note(
+          "%s: comparing the %,d transactions that are saved"
+              .formatted(file.name(), from.transactions()));
     }
     startNs = System.nanoTime();
     markedNs = startNs;
@@ -59,7 +63,9 @@ final class FileImport {
                   done.saved().transactions() - done.repeated(),
                   done.facts(),
                   done.t() == 0 ? "" : ", up to t = " + done.t(),
-                  done.repeated() == 0 ? "" : "; %,d were saved before".formatted(done.repeated())));
+                  done.repeated() == 0
+                      ? ""
+                      : "; %,d were saved before".formatted(done.repeated())));
     } catch (VarveException e) {
       throw new VarveException(e.code(), e.getMessage() + advice(e, from), e);
     } finally {
@@ -75,7 +81,8 @@ final class FileImport {
     long saved = progress == null ? from.transactions() : progress.saved().transactions();
     return e.code() == ErrorCode.UNKNOWN_OUTCOME || saved == 0
         ? ""
-        : ". Transactions 1 to %d are saved: mend the file and run this again to go on".formatted(saved);
+        : ". Transactions 1 to %d are saved: mend the file and run this again to go on"
+            .formatted(saved);
   }
 
   private void advanced(Import.Progress now) {
@@ -85,7 +92,8 @@ final class FileImport {
       markedNs = nowNs;
       Console.note(
           "%s: %,d transactions saved, %,.0f facts/s"
-              .formatted(file.name(), now.saved().transactions(), now.facts() * 1e9 / (nowNs - startNs)));
+              .formatted(
+                  file.name(), now.saved().transactions(), now.facts() * 1e9 / (nowNs - startNs)));
       writeMark();
     }
   }

@@ -1,17 +1,5 @@
 package dev.varve.cli;
 
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Parameters;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import dev.varve.api.Basis;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
@@ -21,29 +9,50 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.TxProtocol;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
-@Command(name = "import", description = "Commit the transactions in files of any size, in order. Run it again to go on after a crash.")
+@Command(
+    name = "import",
+    description =
+        "Commit the transactions in files of any size, in order. Run it again to go on after a crash.")
 final class ImportCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   @Mixin private final DirOption dirOption = new DirOption();
 
-  @Parameters(paramLabel = "FILE", description = "JSON, JSON lines or EDN, gzipped or not, or - for standard input.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "JSON, JSON lines or EDN, gzipped or not, or - for standard input.")
   private List<String> files = new ArrayList<>();
 
-  @Option(names = "--key", description = "Names this import, and keys transactions without a key as KEY/1, KEY/2 and so on. Default: the file's name.")
+  @Option(
+      names = "--key",
+      description =
+          "Names this import, and keys transactions without a key as KEY/1, KEY/2 and so on. Default: the file's name.")
   private @Nullable String key;
 
   @Spec private @Nullable CommandSpec spec;
 
-  @Option( names = "--finish",
+  @Option(
+      names = "--finish",
       description = "Go live: from now on instants follow the clock. This cannot be undone.")
   private boolean finish;
 
@@ -91,11 +100,11 @@ final class ImportCommand implements Callable<Integer> {
     return new ParameterException(Objects.requireNonNull(spec).commandLine(), problem);
   }
 
-/** Asks each transactor in turn, since only the writer agrees. Asking twice does no harm. */
+  /** Asks each transactor in turn, since only the writer agrees. Asking twice does no harm. */
   static Position goLive(ClusterDir dir) {
     List<Cluster.Node> transactors = dir.nodes(Role.TRANSACTOR);
     String problem = "none is listed";
-String backlog = "";
+    String backlog = "";
     try (Host host = dir.admin()) {
       for (long startNs = host.nowNs(); host.nowNs() - startNs < PATIENCE.toNanos(); ) {
         for (Cluster.Node node : transactors) {
@@ -105,16 +114,20 @@ String backlog = "";
                     .call(node.address(), TxProtocol.GO_LIVE, Unit.UNIT, Basis.DEFAULT_TIMEOUT));
           } catch (VarveException e) {
             problem = e.getMessage();
- if (e.code() == ErrorCode.OVERLOADED && !problem.equals(backlog)) {
-   Console.note("Waiting: " + problem);
-   backlog = problem;
-   startNs = host.nowNs();
- }
+            if (e.code() == ErrorCode.OVERLOADED && !problem.equals(backlog)) {
+              Console.note("Waiting: " + problem);
+              backlog = problem;
+              startNs = host.nowNs();
+            }
           }
         }
         host.await(host.delay(PAUSE));
       }
     }
-    throw new VarveException(ErrorCode.UNAVAILABLE, backlog.isEmpty() ? "no transactor is writing: " + problem : backlog + ": check that an indexer is running");
+    throw new VarveException(
+        ErrorCode.UNAVAILABLE,
+        backlog.isEmpty()
+            ? "no transactor is writing: " + problem
+            : backlog + ": check that an indexer is running");
   }
 }

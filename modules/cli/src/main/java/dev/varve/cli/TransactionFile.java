@@ -1,29 +1,29 @@
 package dev.varve.cli;
 
-import dev.varve.model.ErrorCode;
-import java.io.IOException;
 import dev.varve.api.ImportItem;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import java.util.NoSuchElementException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.charset.StandardCharsets;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a JSON or EDN file of any size into the text of its transactions, by brackets alone. Each
- * is parsed later, on any thread. The file may be gzipped, and may hold transactions one after
- * another or in a list.
+ * Cuts a JSON or EDN file of any size into the text of its transactions, by brackets alone. Each is
+ * parsed later, on any thread. The file may be gzipped, and may hold transactions one after another
+ * or in a list.
  */
 final class TransactionFile implements Iterator<ImportItem>, Closeable {
   private static final int END = -1;
@@ -33,7 +33,8 @@ final class TransactionFile implements Iterator<ImportItem>, Closeable {
 
   /** How the first item of a list of transactions starts, unlike that of a list of operations. */
   private static final Pattern TRANSACTION_START =
-      Pattern.compile("[\\[(](?:[\\s,]|;.*)*+(?:[\\[({\\])]|#)|\\{(?:[\\s,]|;.*)*+[\":](?:data|key|user|reason)[\"\\s\\[(]");
+      Pattern.compile(
+          "[\\[(](?:[\\s,]|;.*)*+(?:[\\[({\\])]|#)|\\{(?:[\\s,]|;.*)*+[\":](?:data|key|user|reason)[\"\\s\\[(]");
 
   private final DataFile file;
   private final Reader in;
@@ -72,13 +73,17 @@ final class TransactionFile implements Iterator<ImportItem>, Closeable {
         String message =
             POSITION
                 .matcher(e.getMessage())
-                .replaceAll(found -> position(Long.parseLong(found.group(1)), Long.parseLong(found.group(2))));
+                .replaceAll(found ->
+                    position(Long.parseLong(found.group(1)), Long.parseLong(found.group(2))));
         throw new VarveException(e.code(), message, e);
       }
     }
 
     private String position(long ownLine, long column) {
-      return "at line " + (firstLine + ownLine - 1) + ", column " + (ownLine == 1 ? firstColumn + column - 1 : column);
+      return "at line "
+          + (firstLine + ownLine - 1)
+          + ", column "
+          + (ownLine == 1 ? firstColumn + column - 1 : column);
     }
 
     @Override
@@ -158,7 +163,9 @@ final class TransactionFile implements Iterator<ImportItem>, Closeable {
       at++;
       skipBlank();
       peek(256);
-      if (TRANSACTION_START.matcher(new String(buffer, at, Math.min(256, limit - at))).lookingAt()) {
+      if (TRANSACTION_START
+          .matcher(new String(buffer, at, Math.min(256, limit - at)))
+          .lookingAt()) {
         listLine = text.firstLine;
         kept = -1;
         return cut();

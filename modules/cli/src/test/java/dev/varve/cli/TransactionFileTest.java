@@ -1,21 +1,22 @@
 package dev.varve.cli;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.ArrayList;
-import dev.varve.model.text.Edn;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.model.text.Edn;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TransactionFileTest {
   @TempDir Path dir;
@@ -75,7 +76,9 @@ class TransactionFileTest {
     List<String> found = new ArrayList<>();
     try (TransactionFile file = new TransactionFile(new DataFile(path.toString()))) {
       file.forEachRemaining(item ->
-          found.add(item.place(0).replaceAll(".*, line (\\d+) .*", "$1 ") + Edn.print(item.request().data())));
+          found.add(
+              item.place(0).replaceAll(".*, line (\\d+) .*", "$1 ")
+                  + Edn.print(item.request().data())));
     }
     return found;
   }

@@ -116,9 +116,11 @@ final class Flusher {
   }
 
   /** Small flushes of an import would only have to be merged once more. */
-private boolean isImportFlowing(Batch latest) { return !position.live() && !latest.frames().isEmpty(); }
+  private boolean isImportFlowing(Batch latest) {
+    return !position.live() && !latest.frames().isEmpty();
+  }
 
-private void take(Batch batch) {
+  private void take(Batch batch) {
     if (batch.afterT() != position.t()) {
       if (!batch.frames().isEmpty()) {
         throw VarveException.corrupt(

@@ -77,7 +77,11 @@ public final class Frame {
 
     /** Completes a frame with datoms that are in order, and come after all of these. */
     public Frame frame(
-        long t, long instantMicros, List<Datom> last, Map<String, Long> tempids, long requestDigest) {
+        long t,
+        long instantMicros,
+        List<Datom> last,
+        Map<String, Long> tempids,
+        long requestDigest) {
       ByteWriter out = new ByteWriter(encoded.size() + 192);
       out.writeByte(VERSION).writeVarLong(t).writeLong(instantMicros).writeLong(requestDigest);
       out.writeVarLong((long) count + last.size()).writeRaw(encoded.buffer(), 0, encoded.size());

@@ -69,12 +69,12 @@ public interface Connection extends AutoCloseable {
    * are saved. It carries on across failovers. Running it again after any crash saves exactly those
    * that are missing. This peer may take a moment longer to hold them.
    *
-   * @throws dev.varve.model.VarveException the refusal of the first bad transaction, with its place.
-   *     All before it are saved, and none after it
+   * @throws dev.varve.model.VarveException the refusal of the first bad transaction, with its
+   *     place. All before it are saved, and none after it
    */
   Import.Progress importAll(Import job);
 
-/**
+  /**
    * Streams the transactions from one number to another, both included, up to this peer's newest
    * basis. The iterator blocks while it fetches.
    */

@@ -1,7 +1,8 @@
 package dev.varve.api;
 
-import java.util.function.Consumer;
 import java.util.Iterator;
+import java.util.function.Consumer;
+
 /**
  * Many transactions, to be committed in order. See {@link Connection#importAll}.
  *

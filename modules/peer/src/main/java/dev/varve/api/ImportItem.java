@@ -1,6 +1,7 @@
 package dev.varve.api;
 
 import dev.varve.model.TxRequest;
+
 /**
  * One transaction of an {@link Import}, not made yet. Items are made side by side, on other threads
  * than the one that listed them.

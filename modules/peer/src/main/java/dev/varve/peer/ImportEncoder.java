@@ -1,20 +1,20 @@
 package dev.varve.peer;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import dev.varve.tx.EncodedRequest;
-import dev.varve.runtime.Host;
-import dev.varve.api.Import;
-import dev.varve.api.ImportItem;
-import java.util.Iterator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.varve.model.TxRequest;
-import dev.varve.model.VarveException;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.tx.EncodedRequest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Makes and encodes an import's transactions side by side, and hands them out in order. */
 final class ImportEncoder {

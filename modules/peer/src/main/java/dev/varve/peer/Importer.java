@@ -1,22 +1,23 @@
 package dev.varve.peer;
 
-import dev.varve.runtime.Address;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import dev.varve.runtime.Cluster;
-import java.util.concurrent.CompletableFuture;
-import dev.varve.model.ConflictException;
-import java.util.Deque;
-import java.time.Duration;
-import dev.varve.model.ErrorCode;
-import dev.varve.runtime.Host;
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
-import java.util.List;
-import org.slf4j.LoggerFactory;
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.tx.TxProtocol;
-import dev.varve.model.VarveException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
+
 /**
  * Runs one {@link Import}: many transactions to a call and several calls in flight, which the
  * transactor applies in order. After any trouble it starts a new session from the first transaction
@@ -88,7 +89,8 @@ public final class Importer {
     progressNs = host.nowNs();
     while (true) {
       boolean mayAdd =
-          inFlight.isEmpty() || (bytesInFlight < windowBytes && !inFlight.element().reply().isDone());
+          inFlight.isEmpty()
+              || (bytesInFlight < windowBytes && !inFlight.element().reply().isDone());
       if (mayAdd && send()) {
         continue;
       }
@@ -124,7 +126,10 @@ public final class Importer {
     }
     TxProtocol.Load load =
         new TxProtocol.Load(
-            job.name(), session, calls++, entries.stream().map(ImportEncoder.Entry::request).toList());
+            job.name(),
+            session,
+            calls++,
+            entries.stream().map(ImportEncoder.Entry::request).toList());
     bytesInFlight += bytes;
     inFlight.add(
         new Sent(
@@ -163,7 +168,10 @@ public final class Importer {
               && conflict.detail().reason() == ConflictException.Reason.KEY_REUSED;
       throw loaded
           .refusal()
-          .toException(changed ? place + "this has changed since it was imported, or repeats a key: " : place);
+          .toException(
+              changed
+                  ? place + "this has changed since it was imported, or repeats a key: "
+                  : place);
     }
     startAgain(loaded.saved(), refusal);
   }
@@ -178,7 +186,10 @@ public final class Importer {
     }
     progress =
         new Import.Progress(
-            mark, progress.repeated() + loaded.repeated(), progress.facts() + loaded.facts(), loaded.t());
+            mark,
+            progress.repeated() + loaded.repeated(),
+            progress.facts() + loaded.facts(),
+            loaded.t());
     progressNs = host.nowNs();
     job.listener().accept(progress);
   }
@@ -195,7 +206,10 @@ public final class Importer {
     LoggerFactory.getLogger(Importer.class).debug("Starting again: {}", cause.getMessage());
     while (!inFlight.isEmpty()) {
       List<ImportEncoder.Entry> entries = inFlight.removeLast().entries();
-      entries.subList(inFlight.isEmpty() ? saved : 0, entries.size()).reversed().forEach(toResend::addFirst);
+      entries
+          .subList(inFlight.isEmpty() ? saved : 0, entries.size())
+          .reversed()
+          .forEach(toResend::addFirst);
     }
     newSession();
     if (saved == 0) {

@@ -1,9 +1,9 @@
 package dev.varve.peer;
 
-import dev.varve.api.Import;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.api.Import;
 import dev.varve.api.PeerStatus;
 import dev.varve.api.Subscription;
 import dev.varve.api.Transaction;
@@ -52,7 +52,8 @@ public final class Peer implements Connection {
   /** How long a new peer spends catching up before it reads at whatever basis it has. */
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(3);
 
-  private final Host host; private final Cluster cluster;
+  private final Host host;
+  private final Cluster cluster;
   private final DatabaseInfo info;
   private final TailClient tail;
   private final StoredDatabase stored;
@@ -65,7 +66,8 @@ public final class Peer implements Connection {
   private final AtomicBoolean closed = new AtomicBoolean();
 
   private Peer(Host host, Cluster cluster, PeerConfig config, Runnable onClose) {
-    this.host = host; this.cluster = cluster;
+    this.host = host;
+    this.cluster = cluster;
     this.onClose = onClose;
     this.tail = new TailClient(host, cluster);
     this.stored =
@@ -164,9 +166,13 @@ public final class Peer implements Connection {
     return transact(data);
   }
 
-  @Override public Import.Progress importAll(Import job) { requireOpen(); return Importer.run(host, cluster, job); }
+  @Override
+  public Import.Progress importAll(Import job) {
+    requireOpen();
+    return Importer.run(host, cluster, job);
+  }
 
-@Override
+  @Override
   public Iterable<Transaction> log(long fromT, long toT) {
     requireOpen();
     Db newest = follower.view().db();

@@ -47,13 +47,15 @@ final class Admission {
   }
 
   /** Admits a call of an import, which waits for novelty by itself, or throws. */
- synchronized Admit admitLoad(long bytes) {
-   if (isFull(bytes)) { throw queueIsFull(); }
-   queuedBytes += bytes;
-   return new Admit(0, bytes);
- }
+  synchronized Admit admitLoad(long bytes) {
+    if (isFull(bytes)) {
+      throw queueIsFull();
+    }
+    queuedBytes += bytes;
+    return new Admit(0, bytes);
+  }
 
- synchronized Verdict admit(int requestBytes, long noveltyBytes, long limitBytes, long nowNs) {
+  synchronized Verdict admit(int requestBytes, long noveltyBytes, long limitBytes, long nowNs) {
     long bytes = (long) requestBytes + OVERHEAD_BYTES;
     long room = limitBytes - noveltyBytes;
     boolean paced = room < limitBytes / 2;
@@ -61,7 +63,9 @@ final class Admission {
     if (room <= 0 || delayNs > LONGEST_DELAY_NS) {
       return shed(indexingIsBehind());
     }
-    if (isFull(bytes)) { return shed(queueIsFull()); }
+    if (isFull(bytes)) {
+      return shed(queueIsFull());
+    }
     queuedBytes += bytes;
     long turnNs =
         paced ? (long) Math.min(LONGEST_DELAY_NS, (double) HORIZON_NS * requestBytes / room) : 0;
@@ -82,13 +86,16 @@ final class Admission {
     return queuedBytes;
   }
 
-  private boolean isFull(long bytes) { return queuedBytes > 0 && queuedBytes + bytes > config.queuedBytes(); }
+  private boolean isFull(long bytes) {
+    return queuedBytes > 0 && queuedBytes + bytes > config.queuedBytes();
+  }
 
-private VarveException queueIsFull() {
- return new VarveException(ErrorCode.OVERLOADED, "the transactor has " + queuedBytes + " bytes of requests waiting");
-}
+  private VarveException queueIsFull() {
+    return new VarveException(
+        ErrorCode.OVERLOADED, "the transactor has " + queuedBytes + " bytes of requests waiting");
+  }
 
-private Verdict shed(VarveException refusal) {
+  private Verdict shed(VarveException refusal) {
     if (shed == MOST_SHED) {
       return new Drop();
     }

@@ -1,10 +1,9 @@
 package dev.varve.transactor;
 
-import dev.varve.model.BuiltIns;
-import dev.varve.tx.KeyIsSaved;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Position;
@@ -13,6 +12,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.KeyIsSaved;
 import dev.varve.tx.Plan;
 import dev.varve.tx.RecentChanges;
 import dev.varve.tx.Stamp;
@@ -34,7 +34,7 @@ final class Applier implements AutoCloseable {
   /** What the serial stage takes in one piece. */
   sealed interface Work permits Attempt, Load.Slice {}
 
-private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
@@ -52,7 +52,7 @@ private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
   private final Loop loop;
   private final LongAdder busyNs;
   private final LongAdder rejudged;
-private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
+  private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
   private final RecentChanges recent = new RecentChanges(RECENT_BITS);
   private Position position;
@@ -79,18 +79,25 @@ private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
     this.lastTickNs = host.nowNs();
     this.busyNs =
         host.metrics().counter("transactor_apply_nanoseconds", "Time spent in the serial stage");
-    this.rejudged = host.metrics().counter("transactor_rejudged", "Transactions whose rules ran in the serial stage");
-this.loop = host.newLoop("apply");
+    this.rejudged =
+        host.metrics()
+            .counter("transactor_rejudged", "Transactions whose rules ran in the serial stage");
+    this.loop = host.newLoop("apply");
     run(this::settle);
     loop.every(config.watermarkEvery(), () -> guarded(this::settle));
   }
 
   /** Returns the last transaction that changed the rules. It is set before that one is appended. */
-long rulesT() { return rulesT; }
+  long rulesT() {
+    return rulesT;
+  }
 
-RecentChanges recent() { return recent; }
+  RecentChanges recent() {
+    return recent;
+  }
 
-void offer(Work work) { ready.add(work);
+  void offer(Work work) {
+    ready.add(work);
     scheduleDrain();
   }
 
@@ -188,10 +195,10 @@ void offer(Work work) { ready.add(work);
     try {
       outcome = judge(live.latest(), attempt, group.end);
     } catch (KeyIsSaved e) {
- // An import has saved it meanwhile.
- group.onConfirm.add(_ -> retries.repeat(attempt, e.t()));
- return;
-} catch (RuntimeException | StackOverflowError e) {
+      // An import has saved it meanwhile.
+      group.onConfirm.add(_ -> retries.repeat(attempt, e.t()));
+      return;
+    } catch (RuntimeException | StackOverflowError e) {
       VarveException refusal = refusal(e);
       group.onConfirm.add(_ -> reply.completeExceptionally(refusal));
       return;
@@ -251,9 +258,11 @@ void offer(Work work) { ready.add(work);
     Plan plan = attempt.plan;
     if (plan == null || !plan.holdsAt(db.t(), rulesT)) {
       String key = attempt.request.key();
-long saved = key == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, key);
-if (saved != Ids.NONE) { throw new KeyIsSaved(Ids.t(saved)); }
-plan = rules.plan(db, attempt.request);
+      long saved = key == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, key);
+      if (saved != Ids.NONE) {
+        throw new KeyIsSaved(Ids.t(saved));
+      }
+      plan = rules.plan(db, attempt.request);
     }
     return rules.apply(db, plan, new Stamp(attempt.author, after, host.wallMicros()), recent);
   }

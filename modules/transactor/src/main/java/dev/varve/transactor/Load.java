@@ -1,19 +1,20 @@
 package dev.varve.transactor;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import dev.varve.tx.EncodedRequest;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
-import dev.varve.runtime.Host;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.varve.tx.TxProtocol;
-import dev.varve.runtime.Unit;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.EncodedRequest;
+import dev.varve.tx.TxProtocol;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One session of an import: calls of many transactions, applied in order until the first that is
  * refused. Thread-safe.
@@ -172,7 +173,9 @@ final class Load {
   }
 
   private CompletableFuture<Unit> step(Slice slice, Consumer<List<Attempt>> step) {
-    return stopped ? Unit.done() : preparation.spawn(slice.bytes, () -> step.accept(slice.attempts));
+    return stopped
+        ? Unit.done()
+        : preparation.spawn(slice.bytes, () -> step.accept(slice.attempts));
   }
 
   private void fetch(List<Attempt> attempts) {

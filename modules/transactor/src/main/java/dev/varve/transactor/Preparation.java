@@ -1,21 +1,22 @@
 package dev.varve.transactor;
 
-import java.util.ArrayList;
+import dev.varve.db.Db;
+import dev.varve.db.LiveDb;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.Plan;
+import dev.varve.tx.TxRules;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import dev.varve.db.Db;
-import dev.varve.runtime.Host;
-import dev.varve.model.Ids;
-import java.util.List;
-import dev.varve.db.LiveDb;
-import dev.varve.tx.Plan;
-import dev.varve.model.Scan;
-import dev.varve.model.TxRequest;
-import dev.varve.tx.TxRules;
-import dev.varve.runtime.Unit;
-import dev.varve.model.VarveException;
+
 /**
  * The parallel stage: all that can be done for attempts on a database that is already out of date.
  * Thread-safe. Its methods block.
@@ -100,12 +101,12 @@ final class Preparation {
   private void rehearse(Attempt attempt, Db db, long rulesT) {
     Plan plan = attempt.plan;
     if (plan == null || !plan.hasRulesOf(rulesT)) {
-  // What it uses may have been defined since it was fetched for.
-  attempt.plan = null;
-  plan = rules.plan(db, attempt.request);
-  attempt.plan = plan;
-}
-rules.rehearse(db, plan, applier.recent());
+      // What it uses may have been defined since it was fetched for.
+      attempt.plan = null;
+      plan = rules.plan(db, attempt.request);
+      attempt.plan = plan;
+    }
+    rules.rehearse(db, plan, applier.recent());
   }
 
   /**

@@ -1,18 +1,18 @@
 package dev.varve.transactor;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import dev.varve.model.Ids;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
+import dev.varve.model.Ids;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a request whose key is already saved, from the transaction's frame in the log. */
 final class Retries {
@@ -57,26 +57,31 @@ final class Retries {
   /** Refuses each attempt whose key is saved with another request. Blocks. */
   void check(List<Attempt> attempts) {
     List<Attempt> saved = attempts.stream().filter(attempt -> attempt.saved != Ids.NONE).toList();
-    List<CompletableFuture<Frame>> firsts = saved.stream().map(attempt -> frames.get(Ids.t(attempt.saved))).toList();
+    List<CompletableFuture<Frame>> firsts =
+        saved.stream().map(attempt -> frames.get(Ids.t(attempt.saved))).toList();
     repeated.add(saved.size());
     for (int i = 0; i < saved.size(); i++) {
       saved.get(i).refusal = reuse(saved.get(i), host.await(firsts.get(i)));
     }
   }
 
-private static TxResult firstReply(Attempt attempt, Frame first) {
- ConflictException reuse = reuse(attempt, first);
- if (reuse != null) { throw reuse; }
- return TxResult.of(first);
-}
+  private static TxResult firstReply(Attempt attempt, Frame first) {
+    ConflictException reuse = reuse(attempt, first);
+    if (reuse != null) {
+      throw reuse;
+    }
+    return TxResult.of(first);
+  }
 
-private static @Nullable ConflictException reuse(Attempt attempt, Frame first) {
+  private static @Nullable ConflictException reuse(Attempt attempt, Frame first) {
     if (first.requestDigest() != attempt.digest()) {
       String key = attempt.request.key();
       return new ConflictException(
           "the key %s was used by transaction %s, with other data, user or reason"
               .formatted(Coercion.describe(key), first.t()),
           new ConflictException.Detail(
-              ConflictException.Reason.KEY_REUSED, List.of("key"), key, first.t())); } return null;
+              ConflictException.Reason.KEY_REUSED, List.of("key"), key, first.t()));
+    }
+    return null;
   }
 }

@@ -1,22 +1,16 @@
 package dev.varve.transactor;
 
-import dev.varve.tx.TxProtocol;
-import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
-import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
-import dev.varve.model.Scan;
-import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.EncodedRequest;
-import dev.varve.tx.Plan;
+import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxRules;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -48,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("UndefinedEquals") // Replies are told apart by identity.
 final class Term {
   /** How many imports are followed at once. One that is pushed out starts again. */
-private static final int MOST_LOADS = 64;
+  private static final int MOST_LOADS = 64;
 
   private static final List<Object> KEY_NAMES =
       Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
@@ -56,7 +49,9 @@ private static final int MOST_LOADS = 64;
   private final Host host;
   private final long epoch;
   private final LiveDb live;
-  private final Preparation preparation; private final Retries retries; private final TransactorConfig config;
+  private final Preparation preparation;
+  private final Retries retries;
+  private final TransactorConfig config;
   private final Committer committer;
   private final Applier applier;
   private final Admission admission;
@@ -69,7 +64,7 @@ private static final int MOST_LOADS = 64;
       new LinkedHashMap<>();
   private final Map<String, Attempt> lastByKey = new HashMap<>();
   private final LinkedHashMap<String, Load> loads = new LinkedHashMap<>();
-private boolean open = true;
+  private boolean open = true;
 
   Term(
       Host host,
@@ -77,11 +72,15 @@ private boolean open = true;
       LiveDb live,
       TxRules rules,
       Committer committer,
-      Applier applier, Retries retries, TransactorConfig config) {
+      Applier applier,
+      Retries retries,
+      TransactorConfig config) {
     this.host = host;
     this.epoch = epoch;
     this.live = live;
-    this.preparation = new Preparation(host, live, rules, applier); this.retries = retries; this.config = config;
+    this.preparation = new Preparation(host, live, rules, applier);
+    this.retries = retries;
+    this.config = config;
     this.committer = committer;
     this.applier = applier;
     this.admission = new Admission(config, host.nowNs());
@@ -100,7 +99,11 @@ private boolean open = true;
     long arrivedNs = host.nowNs();
     String key = request.key();
     Admission.Verdict verdict =
-        admission.admit(request.body().length, live.noveltyBytes(), config.noveltyLimit(committer.committed()), arrivedNs);
+        admission.admit(
+            request.body().length,
+            live.noveltyBytes(),
+            config.noveltyLimit(committer.committed()),
+            arrivedNs);
     long number = arrivals.incrementAndGet();
     if (!(verdict instanceof Admission.Admit)) {
       notAdmitted.increment();
@@ -158,7 +161,8 @@ private boolean open = true;
     if (load != null) {
       load.stop();
     }
-    load = new Load(host, call.session(), author, preparation, applier, retries, this::hasRoomToLoad);
+    load =
+        new Load(host, call.session(), author, preparation, applier, retries, this::hasRoomToLoad);
     loads.putLast(call.name(), load);
     if (loads.size() > MOST_LOADS) {
       loads.pollFirstEntry().getValue().stop();
@@ -171,17 +175,18 @@ private boolean open = true;
     return live.noveltyBytes() < config.noveltyLimit(committer.committed()) / 2;
   }
 
-CompletableFuture<Position> sync() {
+  CompletableFuture<Position> sync() {
     CompletableFuture<Position> reply = expect(Term::unavailable);
     committer.confirm(reply::complete);
     return reply;
   }
 
   /** Waits for the indexer first, since a live database refuses writes with so much unindexed. */
-CompletableFuture<Position> goLive() {
- if (!committer.committed().live() && live.noveltyBytes() > config.noveltyBytes() / 2) {
-  throw new VarveException(ErrorCode.OVERLOADED, live.noveltyDatoms() + " imported facts are not indexed yet");
- }
+  CompletableFuture<Position> goLive() {
+    if (!committer.committed().live() && live.noveltyBytes() > config.noveltyBytes() / 2) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, live.noveltyDatoms() + " imported facts are not indexed yet");
+    }
     CompletableFuture<Position> reply =
         expect(cause -> new VarveException(ErrorCode.UNKNOWN_OUTCOME, cause + ": ask again"));
     applier.goLive(reply::complete);
@@ -206,7 +211,8 @@ CompletableFuture<Position> goLive() {
     synchronized (this) {
       open = false;
       left = new LinkedHashMap<>(unanswered);
-      unanswered.clear(); loads.values().forEach(Load::stop);
+      unanswered.clear();
+      loads.values().forEach(Load::stop);
     }
     left.forEach(
         (reply, error) -> reply.completeExceptionally(error.apply(stopped() + ": " + cause)));
@@ -262,7 +268,8 @@ CompletableFuture<Position> goLive() {
       host.schedule(Duration.ofNanos(delayNs), () -> start(attempt, 0));
       return;
     }
-    preparation.spawn(attempt.request.body().length, () -> prepare(attempt))
+    preparation
+        .spawn(attempt.request.body().length, () -> prepare(attempt))
         .exceptionally(failure -> {
           String cause = VarveException.from(failure).getMessage();
           attempt.reply.completeExceptionally(
@@ -280,9 +287,9 @@ CompletableFuture<Position> goLive() {
     } else {
       judged(named, attempt.number).thenRun(() -> applier.offer(attempt));
     }
-    }
+  }
 
-/** Finds lookup refs on keys without the schema, which may itself be still in flight. */
+  /** Finds lookup refs on keys without the schema, which may itself be still in flight. */
   private static void findKeys(@Nullable Object data, List<String> keys) {
     if (data instanceof Map<?, ?> map) {
       map.values().forEach(value -> findKeys(value, keys));

@@ -75,7 +75,8 @@ public final class Transactor implements AutoCloseable {
     this.cluster = cluster;
     this.log = log;
     this.stored = stored;
-    this.config = config; this.rules = new TxRules(config.hintBytes());
+    this.config = config;
+    this.rules = new TxRules(config.hintBytes());
     this.feed = new FeedServer(host, config.feed());
     this.retries = new Retries(host, stored);
   }
@@ -106,7 +107,7 @@ public final class Transactor implements AutoCloseable {
     Network network = host.network();
     network.serve(TxProtocol.TRANSACT, this::transact);
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, caller.name()));
-network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
+    network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
     network.serve(TxProtocol.GO_LIVE, (_, _) -> writing().goLive());
     network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver());
   }

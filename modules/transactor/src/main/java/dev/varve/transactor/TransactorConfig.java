@@ -1,8 +1,8 @@
 package dev.varve.transactor;
 
-import dev.varve.model.Position;
 import dev.varve.db.DbConfig;
 import dev.varve.feed.FeedConfig;
+import dev.varve.model.Position;
 import java.time.Duration;
 
 /**
@@ -22,7 +22,10 @@ import java.time.Duration;
  */
 public record TransactorConfig(
     long queuedBytes,
-    long noveltyBytes, long importNoveltyBytes, long hintBytes, int groupBytes,
+    long noveltyBytes,
+    long importNoveltyBytes,
+    long hintBytes,
+    int groupBytes,
     int appendsInFlight,
     Duration watermarkEvery,
     Duration acquireEvery,
@@ -32,9 +35,13 @@ public record TransactorConfig(
     FeedConfig feed) {
   /** Returns the defaults, with the bounds on memory fitted to the heap. */
   public static TransactorConfig defaults() {
-    long heap = Runtime.getRuntime().maxMemory(); long noveltyBytes = Math.min(160L << 20, heap / 4);
+    long heap = Runtime.getRuntime().maxMemory();
+    long noveltyBytes = Math.min(160L << 20, heap / 4);
     return new TransactorConfig(
-        Math.min(32L << 20, heap / 64), noveltyBytes, Math.min(3L << 30, heap / 5), heap / 24,
+        Math.min(32L << 20, heap / 64),
+        noveltyBytes,
+        Math.min(3L << 30, heap / 5),
+        heap / 24,
         1 << 20,
         4,
         Duration.ofMillis(50),
@@ -45,27 +52,48 @@ public record TransactorConfig(
         FeedConfig.defaults());
   }
 
-  long noveltyLimit(Position at) { return at.live() ? noveltyBytes : importNoveltyBytes; }
+  long noveltyLimit(Position at) {
+    return at.live() ? noveltyBytes : importNoveltyBytes;
+  }
 
-public TransactorConfig withMemory(long newQueuedBytes, long newNoveltyBytes) {
+  public TransactorConfig withMemory(long newQueuedBytes, long newNoveltyBytes) {
     return new TransactorConfig(
-        newQueuedBytes, newNoveltyBytes, newNoveltyBytes, hintBytes, groupBytes,
+        newQueuedBytes,
+        newNoveltyBytes,
+        newNoveltyBytes,
+        hintBytes,
+        groupBytes,
         appendsInFlight,
         watermarkEvery,
         acquireEvery,
         rootEvery,
-        stallLimit, withChunks(db, Math.min(db.chunkLinks(), chunkLinks(newNoveltyBytes))), feed); }
+        stallLimit,
+        withChunks(db, Math.min(db.chunkLinks(), chunkLinks(newNoveltyBytes))),
+        feed);
+  }
 
-/** Proving a value absent probes every chunk of novelty, so a writer has few and large ones. */
-private static int chunkLinks(long noveltyBytes) { return Math.clamp(noveltyBytes / 1280, 1 << 14, 1 << 17); }
+  /** Proving a value absent probes every chunk of novelty, so a writer has few and large ones. */
+  private static int chunkLinks(long noveltyBytes) {
+    return Math.clamp(noveltyBytes / 1280, 1 << 14, 1 << 17);
+  }
 
-private static DbConfig withChunks(DbConfig db, int chunkLinks) {
- return new DbConfig(db.cacheBytes(), db.viewBytes(), db.maxFamilyDatoms(), db.maxLookupDatoms(), chunkLinks, db.readBytes());
-}
+  private static DbConfig withChunks(DbConfig db, int chunkLinks) {
+    return new DbConfig(
+        db.cacheBytes(),
+        db.viewBytes(),
+        db.maxFamilyDatoms(),
+        db.maxLookupDatoms(),
+        chunkLinks,
+        db.readBytes());
+  }
 
   public TransactorConfig withParts(DbConfig newDb, FeedConfig newFeed) {
     return new TransactorConfig(
-        queuedBytes, noveltyBytes, importNoveltyBytes, hintBytes, groupBytes,
+        queuedBytes,
+        noveltyBytes,
+        importNoveltyBytes,
+        hintBytes,
+        groupBytes,
         appendsInFlight,
         watermarkEvery,
         acquireEvery,

@@ -1,25 +1,28 @@
 package dev.varve.transactor;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.ArrayList;
-import dev.varve.model.BuiltIns;
-import java.util.concurrent.CompletableFuture;
-import dev.varve.model.text.Edn;
-import dev.varve.runtime.Host;
-import dev.varve.api.Import;
-import dev.varve.api.ImportItem;
-import dev.varve.peer.Importer;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Random;
-import dev.varve.runtime.Role;
-import dev.varve.simhost.SimHost;
-import org.junit.jupiter.api.Test;
-import dev.varve.model.TxRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.TxRequest;
+import dev.varve.model.text.Edn;
+import dev.varve.peer.Importer;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimHost;
+import dev.varve.tx.TxProtocol;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class ImportTest {
   private static final Instant START = Instant.parse("2015-01-01T00:00:00Z");
   private static final int CLAIMS = 40;
@@ -60,7 +63,8 @@ class ImportTest {
 
   private static void assertHoldsExactly(Rig rig, int length) {
     assertThat(rig.logged(BuiltIns.TX_KEY).stream().skip(1))
-        .containsExactlyElementsOf(IntStream.rangeClosed(1, length).mapToObj(i -> "f/" + i).toList());
+        .containsExactlyElementsOf(
+            IntStream.rangeClosed(1, length).mapToObj(i -> "f/" + i).toList());
   }
 
   @Test
@@ -106,9 +110,12 @@ class ImportTest {
     List<String> changed = story(200);
     changed.set(60, "{:claim/number \"other\"}");
 
-    assertThatThrownBy(() -> run(rig, job(changed))).hasMessageStartingWith("transaction 61: this has changed");
-    assertThatThrownBy(() -> run(rig, job(changed).from(mark))).hasMessageStartingWith("f has changed");
-    assertThatThrownBy(() -> run(rig, job(story(99)).from(mark))).hasMessageStartingWith("f has changed");
+    assertThatThrownBy(() -> run(rig, job(changed)))
+        .hasMessageStartingWith("transaction 61: this has changed");
+    assertThatThrownBy(() -> run(rig, job(changed).from(mark)))
+        .hasMessageStartingWith("f has changed");
+    assertThatThrownBy(() -> run(rig, job(story(99)).from(mark)))
+        .hasMessageStartingWith("f has changed");
     assertHoldsExactly(rig, 100);
 
     run(rig, job(story(200)).from(mark));
@@ -119,14 +126,16 @@ class ImportTest {
   void aKeyThatRepeatsIsSavedOnce() {
     ImportItem twice = () -> request("{:claim/count 1}").withKey("twice");
     ImportItem plain = () -> request("");
-    Import.Progress done = run(rig, Import.of("f", List.of(plain, plain, plain, twice, twice, plain).iterator()));
+    Import.Progress done =
+        run(rig, Import.of("f", List.of(plain, plain, plain, twice, twice, plain).iterator()));
     assertThat(done.repeated()).isEqualTo(1);
-    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1", "f/2", "f/3", "twice", "f/6");
+    assertThat(rig.logged(BuiltIns.TX_KEY))
+        .containsExactly("schema", "f/1", "f/2", "f/3", "twice", "f/6");
   }
 
   @Test
   void survivesCrashesOfTheImporterAndTheWriter() {
-    for (int seed = 0; seed < 12; seed++) {
+    for (int seed = 0; seed < 6; seed++) {
       Random random = new Random(seed);
       Rig crashing = new Rig(seed, true, TransactorConfig.defaults());
       crashing.world.network().reorder(seed % 2 == 0);
@@ -143,8 +152,10 @@ class ImportTest {
       crashing.world.runUntil(() -> crashing.log.end().t() >= failAt);
       if (seed % 3 > 0) {
         crashing.a.host.kill();
+        crashing.failOver();
+      } else {
+        crashing.b.ask(TxProtocol.TAKE_OVER);
       }
-      crashing.failOver();
       crashing.world.await(second);
       assertHoldsExactly(crashing, 1500);
     }

@@ -3,10 +3,11 @@ package dev.varve.tx;
 import dev.varve.db.Db;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.ValueType;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import dev.varve.model.ValueType;
+
 /**
  * What a rehearsal made of a plan, encoded. It becomes the transaction if nothing that it read has
  * changed, and the serial stage then adds only the number, the instant and the author.
@@ -33,7 +34,8 @@ record Draft(long basisT, int[] read, int[] written, Frame.Body body, Map<String
     for (Change change : changes) {
       if (change.e() >= firstNew
           || own.equals(change.v())
-          || (change.attribute().type() == ValueType.TUPLE && ((List<?>) change.v()).contains(own))) {
+          || (change.attribute().type() == ValueType.TUPLE
+              && ((List<?>) change.v()).contains(own))) {
         return false;
       }
     }

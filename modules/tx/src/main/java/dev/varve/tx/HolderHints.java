@@ -1,10 +1,10 @@
 package dev.varve.tx;
 
-import dev.varve.model.Ids;
-import java.util.UUID;
-import dev.varve.model.Values;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.varve.model.Ids;
+import dev.varve.model.Values;
+import java.util.UUID;
 
 /**
  * Guesses which entity holds a unique value, so that a lookup ref to an entity that must be read

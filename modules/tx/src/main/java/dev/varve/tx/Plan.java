@@ -93,7 +93,7 @@ public final class Plan {
 
   final Reads.Notes notes;
 
-@Nullable Draft draft;
+  @Nullable Draft draft;
 
   /** The new constraints that the data already met at {@code basisT}. */
   final List<Constraint> surveyed = new ArrayList<>(0);
@@ -103,7 +103,7 @@ public final class Plan {
 
   Plan(long basisT, TxRequest request, long digest) {
     this.basisT = basisT;
-this.notes = new Reads.Notes(basisT);
+    this.notes = new Reads.Notes(basisT);
     this.digest = digest;
     this.key = request.key();
     this.user = request.user();
@@ -121,9 +121,11 @@ this.notes = new Reads.Notes(basisT);
   }
 
   /** Tells whether the schema that this plan was read against still holds. */
- public boolean hasRulesOf(long rulesT) { return basisT >= rulesT; }
+  public boolean hasRulesOf(long rulesT) {
+    return basisT >= rulesT;
+  }
 
-int size() {
+  int size() {
     return asserts.size()
         + retracts.size()
         + retractEntities.size()

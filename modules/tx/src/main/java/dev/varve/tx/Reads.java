@@ -1,13 +1,14 @@
 package dev.varve.tx;
 
-import java.util.BitSet;
-import dev.varve.model.Datom;
 import dev.varve.db.Db;
-import java.util.HashMap;
+import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Values;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.varve.model.Values;
+
 /**
  * The frequent reads of the database that a transaction follows. Their answers are noted in the
  * plan, and carried to a later database unless their subject has changed since.

@@ -1,10 +1,11 @@
 package dev.varve.tx;
 
-import java.util.Arrays;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Ids;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * When each unique value and each family last changed, at the latest. It lets a writer trust what
  * was read from an older database. One thread writes it, before it appends the transaction, so any

@@ -1,15 +1,15 @@
 package dev.varve.tx;
 
-import dev.varve.model.VarveException;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
-import java.util.List;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,8 @@ public final class TxProtocol {
 
   /**
    * One call of an import. Its transactions are applied in order, after those of the call before,
-   * and none after one that is refused. One whose key is saved with the same request is passed over.
+   * and none after one that is refused. One whose key is saved with the same request is passed
+   * over.
    *
    * @param name a new session ends the one before of the same import
    * @param call counts from 0 in each session. A call out of turn is refused
@@ -56,20 +57,25 @@ public final class TxProtocol {
   public record Loaded(int saved, int repeated, long facts, long t, @Nullable Refusal refusal) {}
 
   /** An error as part of a reply. */
-  public record Refusal(ErrorCode code, String message, ConflictException.@Nullable Detail conflict) {
+  public record Refusal(
+      ErrorCode code, String message, ConflictException.@Nullable Detail conflict) {
     public static Refusal of(VarveException e) {
-      return new Refusal(e.code(), e.getMessage(), e instanceof ConflictException c ? c.detail() : null);
+      return new Refusal(
+          e.code(), e.getMessage(), e instanceof ConflictException c ? c.detail() : null);
     }
 
     public VarveException toException(String prefix) {
-      return conflict == null ? new VarveException(code, prefix + message) : new ConflictException(prefix + message, conflict);
+      return conflict == null
+          ? new VarveException(code, prefix + message)
+          : new ConflictException(prefix + message, conflict);
     }
   }
 
   /** Commits many transactions in order. */
-  public static final Rpc<Load, Loaded> LOAD = Rpc.restricted("tx.load", Load.class, Loaded.class, Role.PEER);
+  public static final Rpc<Load, Loaded> LOAD =
+      Rpc.restricted("tx.load", Load.class, Loaded.class, Role.PEER);
 
-/** Commits a transaction, or returns the first reply to its key. */
+  /** Commits a transaction, or returns the first reply to its key. */
   public static final Rpc<Submit, TxResult> TRANSACT =
       Rpc.restricted("tx.transact", Submit.class, TxResult.class, Role.PEER);
 

@@ -1,19 +1,18 @@
 package dev.varve.tx;
 
-import dev.varve.model.Index;
 import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Bytes;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Index;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
-import dev.varve.runtime.Host;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  * Turns a request into the frame of the next transaction, or throws the error that refuses it.
  * Thread-safe. Methods block while the database fetches what is not cached.
  *
- * <p>{@link #speculate} does it all at once. A writer makes a {@link #plan} on any thread against
- * a recent database, fetches its {@link #firstReads} and {@link #secondReads}, may {@link #rehearse} it against a later one, and then calls
- * {@link #apply} against the newest. Answering a retry is the writer's business.
+ * <p>{@link #speculate} does it all at once. A writer makes a {@link #plan} on any thread against a
+ * recent database, fetches its {@link #firstReads} and {@link #secondReads}, may {@link #rehearse}
+ * it against a later one, and then calls {@link #apply} against the newest. Answering a retry is
+ * the writer's business.
  */
 public final class TxRules {
   /**
@@ -36,18 +36,22 @@ public final class TxRules {
    *
    * @param changedRules whether plans that were made before it must be made again
    * @param asRehearsed whether its draft stood, so that the rules did not run again
- */
+   */
   public record Outcome(Frame frame, TxResult result, boolean changedRules, boolean asRehearsed) {}
 
   private final Extensions extensions = new Extensions();
-private final HolderHints hints;
+  private final HolderHints hints;
   private volatile Composites recentComposites = new Composites(Schema.BUILT_IN);
 
   /** Finds the transaction functions and predicates on the class path. */
-  public TxRules() { this(0); }
+  public TxRules() {
+    this(0);
+  }
 
-/** Also spends up to so much memory on remembering who was given which unique value. */
-public TxRules(long hintBytes) { hints = new HolderHints(hintBytes); }
+  /** Also spends up to so much memory on remembering who was given which unique value. */
+  public TxRules(long hintBytes) {
+    hints = new HolderHints(hintBytes);
+  }
 
   /**
    * Returns the frame that a request would become after a database, for {@link Db#with}. Its
@@ -82,8 +86,8 @@ public TxRules(long hintBytes) { hints = new HolderHints(hintBytes); }
     for (Ref ref : plan.refs) {
       if (ref instanceof Ref.Lookup lookup && Ref.within(lookup.value()).isEmpty()) {
         int a = lookup.attribute().id();
-long guess = plan.subjects.get(ref.slot()) ? hints.guess(a, lookup.value()) : Ids.NONE;
-scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess, Scan.ANY));
+        long guess = plan.subjects.get(ref.slot()) ? hints.guess(a, lookup.value()) : Ids.NONE;
+        scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess, Scan.ANY));
       } else if (ref instanceof Ref.Id id
           && Ids.family(id.e()) != Ids.SCHEMA_FAMILY
           && !Ids.isTransaction(id.e())
@@ -101,12 +105,14 @@ scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess,
 
   /** Returns the entity of the transaction that has a plan's key, or {@link Ids#NONE}. */
   public long savedAs(Db db, Plan plan) {
-    return plan.key == null ? Ids.NONE : new Reads(db, plan, hints).holder(BuiltIns.TX_KEY, plan.key);
+    return plan.key == null
+        ? Ids.NONE
+        : new Reads(db, plan, hints).holder(BuiltIns.TX_KEY, plan.key);
   }
 
   /**
-   * Returns the entities that a plan reads. Call it once its {@link #firstReads} are cached, with the
-   * database that it was made for.
+   * Returns the entities that a plan reads. Call it once its {@link #firstReads} are cached, with
+   * the database that it was made for.
    */
   public List<Scan> secondReads(Db db, Plan plan) {
     Reads reads = new Reads(db, plan, hints);
@@ -117,7 +123,8 @@ scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess,
     List<Scan> scans = new ArrayList<>();
     for (Ref ref : plan.refs) {
       if (ref instanceof Ref.Lookup lookup) {
-        long e = Ref.within(lookup.value()).isEmpty() ? reads.holder(lookup, lookup.value()) : Ids.NONE;
+        long e =
+            Ref.within(lookup.value()).isEmpty() ? reads.holder(lookup, lookup.value()) : Ids.NONE;
         if (e != Ids.NONE && read.get(ref.slot())) {
           scans.add(Scan.entity(e, Scan.ANY));
         }
@@ -159,9 +166,15 @@ scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess,
         }
       }
     } else if (Draft.isPossible(db, plan, changes)) {
- plan.draft = new Draft(db.t(), plan.notes.hashes(), RecentChanges.hashes(changes, plan.key), body(changes), tempids(plan, resolver));
- hint(changes);
-}
+      plan.draft =
+          new Draft(
+              db.t(),
+              plan.notes.hashes(),
+              RecentChanges.hashes(changes, plan.key),
+              body(changes),
+              tempids(plan, resolver));
+      hint(changes);
+    }
   }
 
   /**
@@ -178,7 +191,8 @@ scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess,
     long t = db.t() + 1;
     long instant = stamp.instantMicros(plan.instant);
     Map<String, Long> tempids = draft.tempidsAt(t);
-    Frame frame = frame(draft.body(), new ArrayList<>(5), plan, t, instant, stamp.author(), tempids);
+    Frame frame =
+        frame(draft.body(), new ArrayList<>(5), plan, t, instant, stamp.author(), tempids);
     recent.changed(draft.written(), t);
     return new Outcome(frame, new TxResult(t, instant, tempids), false, true);
   }
@@ -210,7 +224,14 @@ scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess,
       about--;
     }
     Frame frame =
-        frame(body(changes.subList(0, about)), datoms(changes.subList(about, changes.size()), t), plan, t, instant, stamp.author(), tempids);
+        frame(
+            body(changes.subList(0, about)),
+            datoms(changes.subList(about, changes.size()), t),
+            plan,
+            t,
+            instant,
+            stamp.author(),
+            tempids);
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions);
       rules.check(toSchema);
@@ -254,17 +275,24 @@ scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess,
 
   private static Frame.Body body(List<Change> changes) {
     List<Datom> datoms = datoms(changes, 0);
- // A short request can retract more long values than fit in memory, so count before encoding.
- long atLeast = 0;
+    // A short request can retract more long values than fit in memory, so count before encoding.
+    long atLeast = 0;
     for (Datom datom : datoms) {
       atLeast += length(datom.v());
     }
-    Limits.check("the size of the transaction in bytes", atLeast, Limits.TRANSACTION_BYTES); return new Frame.Body(datoms);
+    Limits.check("the size of the transaction in bytes", atLeast, Limits.TRANSACTION_BYTES);
+    return new Frame.Body(datoms);
   }
 
   /** Adds the built-in facts to those about the transaction itself, and completes its frame. */
   private static Frame frame(
-      Frame.Body body, List<Datom> own, Plan plan, long t, long instant, String author, Map<String, Long> tempids) {
+      Frame.Body body,
+      List<Datom> own,
+      Plan plan,
+      long t,
+      long instant,
+      String author,
+      Map<String, Long> tempids) {
     Limits.check("the length of the author", author.length(), Limits.NAME_LENGTH);
     describe(own, t, BuiltIns.TX_INSTANT, Instants.ofMicros(instant));
     describe(own, t, BuiltIns.TX_AUTHOR, author);
@@ -273,7 +301,8 @@ scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess,
     describe(own, t, BuiltIns.TX_REASON, plan.reason);
     own.sort(Index.EAVT.historyOrder());
     Frame frame = body.frame(t, instant, own, tempids, plan.digest);
-    Limits.check("the size of the transaction in bytes", frame.bytes().length, Limits.TRANSACTION_BYTES);
+    Limits.check(
+        "the size of the transaction in bytes", frame.bytes().length, Limits.TRANSACTION_BYTES);
     return frame;
   }
 

@@ -48,7 +48,8 @@ final class Ledger {
   final RecentChanges recent = new RecentChanges(8);
   final LiveDb live;
   Position position;
-  TxResult last; boolean asRehearsed;
+  TxResult last;
+  boolean asRehearsed;
 
   Ledger(boolean isLive) {
     live = TieredDb.empty(host, DbConfig.defaults());
@@ -81,7 +82,8 @@ final class Ledger {
     Frame frame = outcome.frame();
     live.append(frame);
     position = new Position(frame.t(), frame.instantMicros(), position.live());
-    last = outcome.result(); asRehearsed = outcome.asRehearsed();
+    last = outcome.result();
+    asRehearsed = outcome.asRehearsed();
     return frame;
   }
 

@@ -43,7 +43,8 @@ class RandomHistoryTest {
 
   @Test
   void aPlanMadeEarlyGivesWhatAFreshOneDoesAndTheFactsStaySound() {
-    int committed = 0; int drafted = 0;
+    int committed = 0;
+    int drafted = 0;
     for (int seed = 0; seed < 40; seed++) {
       Random random = new Random(seed);
       Ledger early = new Ledger(Ledger.CLAIMS);
@@ -62,18 +63,20 @@ class RandomHistoryTest {
               .as("seed %d", seed)
               .isEqualTo(outcome(() -> fresh.commit(next.request())));
           if (outcome instanceof Frame frame) {
-            committed++; drafted += early.asRehearsed ? 1 : 0;
+            committed++;
+            drafted += early.asRehearsed ? 1 : 0;
             checkSound(frame, holding, early.db().schema());
           }
         }
       }
     }
-    assertThat(committed).isBetween(3000, 9000); assertThat(drafted).isGreaterThan(100);
+    assertThat(committed).isBetween(3000, 9000);
+    assertThat(drafted).isGreaterThan(100);
   }
 
   private static Plan warm(Ledger ledger, Plan plan) {
     ledger.rules.secondReads(ledger.db(), plan);
-ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
     return plan;
   }
 

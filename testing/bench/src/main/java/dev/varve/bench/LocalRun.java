@@ -54,8 +54,10 @@ final class LocalRun implements Callable<Integer> {
     RunFolder folder = new RunFolder(dir.resolve("results"));
     try (LocalCluster cluster = new LocalCluster(BIN.resolve("varve"), dir.resolve("cluster"))) {
       preload(cluster);
-if (pace.seconds == 0) { return 0; }
-plan(cluster, folder);
+      if (pace.seconds == 0) {
+        return 0;
+      }
+      plan(cluster, folder);
       Map<String, ProcessHandle> nodes = cluster.processes();
       drive(cluster, folder, nodes);
       Report report = folder.report();
@@ -73,7 +75,8 @@ plan(cluster, folder);
     }
   }
 
-  private void preload(LocalCluster cluster) throws IOException { if (Files.exists(cluster.dir().resolve("cluster.json"))) {
+  private void preload(LocalCluster cluster) throws IOException {
+    if (Files.exists(cluster.dir().resolve("cluster.json"))) {
       cluster.varve("up");
     } else {
       String httpPeers = String.valueOf(http ? peers : 1);
@@ -90,17 +93,19 @@ plan(cluster, folder);
           httpPeers);
     }
     Map<String, ProcessHandle> processes = cluster.processes();
-processes.put("generator", ProcessHandle.current());
-try (Connection connection = Varve.connect(cluster.dir())) {
-  Map<String, Long> before = cpuMillis(processes);
-  long startNs = System.nanoTime();
-  Preload.run(connection, size.scale());
-  System.out.println("Cores used by the import: " + cores(processes, before, (System.nanoTime() - startNs) / 1e9));
-}
-}
+    processes.put("generator", ProcessHandle.current());
+    try (Connection connection = Varve.connect(cluster.dir())) {
+      Map<String, Long> before = cpuMillis(processes);
+      long startNs = System.nanoTime();
+      Preload.run(connection, size.scale());
+      System.out.println(
+          "Cores used by the import: "
+              + cores(processes, before, (System.nanoTime() - startNs) / 1e9));
+    }
+  }
 
-private void plan(LocalCluster cluster, RunFolder folder) throws IOException {
-try (Connection connection = Varve.connect(cluster.dir())) {
+  private void plan(LocalCluster cluster, RunFolder folder) throws IOException {
+    try (Connection connection = Varve.connect(cluster.dir())) {
       if (!connection.status().position().live()) {
         cluster.varve("import", "--finish");
       }
@@ -171,13 +176,18 @@ try (Connection connection = Varve.connect(cluster.dir())) {
     return driver.start();
   }
 
-  private static Map<String, Double> cores(Map<String, ProcessHandle> nodes, Map<String, Long> millisBefore, double seconds) {
- Map<String, Double> cores = new LinkedHashMap<>();
- cpuMillis(nodes).forEach((name, ms) -> cores.put(name, Math.rint((ms - millisBefore.getOrDefault(name, 0L)) / 10.0 / seconds) / 100));
- return cores;
-}
+  private static Map<String, Double> cores(
+      Map<String, ProcessHandle> nodes, Map<String, Long> millisBefore, double seconds) {
+    Map<String, Double> cores = new LinkedHashMap<>();
+    cpuMillis(nodes)
+        .forEach((name, ms) ->
+            cores.put(
+                name,
+                Math.rint((ms - millisBefore.getOrDefault(name, 0L)) / 10.0 / seconds) / 100));
+    return cores;
+  }
 
-private static Map<String, Long> cpuMillis(Map<String, ProcessHandle> nodes) {
+  private static Map<String, Long> cpuMillis(Map<String, ProcessHandle> nodes) {
     Map<String, Long> millis = new LinkedHashMap<>();
     nodes.forEach((name, node) ->
         node.info().totalCpuDuration().ifPresent(cpu -> millis.put(name, cpu.toMillis())));

@@ -1,28 +1,21 @@
 package dev.varve.bench;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.LongStream;
-import java.util.Iterator;
-import dev.varve.api.ImportItem;
-import dev.varve.api.Import;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
-import dev.varve.model.ConflictException;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
 import dev.varve.model.Keyword;
-import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.oracle.load.Past;
 import dev.varve.oracle.load.Scale;
 import dev.varve.oracle.load.StandardLoad;
-import dev.varve.oracle.load.Tx;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,13 +45,18 @@ final class Preload {
                 .withListener(progress -> {
                   long nowNs = System.nanoTime();
                   if (nowNs - last[0] > 10 * Plan.SECOND_NS) {
-                    LOG.info("saved {} of {} transactions, at {} facts/s", progress.t(), past.lastT(), rate(progress.facts() - last[1], nowNs - last[0]));
+                    LOG.info(
+                        "saved {} of {} transactions, at {} facts/s",
+                        progress.t(),
+                        past.lastT(),
+                        rate(progress.facts() - last[1], nowNs - last[0]));
                     last[0] = nowNs;
                     last[1] = progress.facts();
                   }
                 }));
     if (done.t() != past.lastT()) {
-      throw VarveException.invalid("something else is writing: transaction " + past.lastT() + " became " + done.t());
+      throw VarveException.invalid(
+          "something else is writing: transaction " + past.lastT() + " became " + done.t());
     }
     long savedNs = System.nanoTime() - startNs;
     while (connection.status().indexedT() < past.lastT()) {
@@ -67,7 +65,11 @@ final class Preload {
     long indexedNs = System.nanoTime() - startNs;
     System.out.printf(
         "Imported %d facts: saved in %.1f s (%d facts/s), indexed in %.1f s (%d facts/s)%n",
-        done.facts(), savedNs / 1e9, rate(done.facts(), savedNs), indexedNs / 1e9, rate(done.facts(), indexedNs));
+        done.facts(),
+        savedNs / 1e9,
+        rate(done.facts(), savedNs),
+        indexedNs / 1e9,
+        rate(done.facts(), indexedNs));
   }
 
   private static long rate(long facts, long nanos) {
@@ -87,6 +89,4 @@ final class Preload {
           "this database was not loaded with the same --facts, --seed and --open-claims");
     }
   }
-
-  
 }
