@@ -34,6 +34,27 @@ leaves local ports open to any user of the machine. Certificates carry no expiry
 faults that Varve must ride out would otherwise cut a node off. The price is that withdrawing
 credentials means a new authority.
 
+## Which TLS
+
+Peers that started cold under full load fell seconds behind, and one had a network thread that could
+not keep up. The JDK's AES-GCM is fast only once the JIT has compiled it, so that was a suspect. Both
+were measured in a fresh JVM sized to two cores, as the CPU time of both ends' network threads for one
+call. Three runs each, alternately, on a machine at a load average of about 65:
+
+| µs a call | JDK | BoringSSL |
+| --- | ---: | ---: |
+| The first 200 replies of 42 KB | 3,411–3,760 | 1,488–2,634 |
+| The next 800 | 533–993 | 463–575 |
+| The next 8,000 | 286–334 | 202–276 |
+| 500 bytes, warm | 66–108 | 50–104 |
+| 42 KB, warm | 205–252 | 146–180 |
+| The whole process, in seconds | 24.7–29.2 | 17.8–20.9 |
+
+BoringSSL ships. It adds 6 MB of native libraries to a peer that already carries zstd's. The guess was
+that cold encryption would be ten times dearer and would explain the slow start. It is about twice, and
+only for the first 10 MB or so. In a profile of a peer 40 s after a cold start, the JIT compiler itself
+took 39% of the CPU and the collector 20%.
+
 ## What the simulation cannot see
 
 Data races between real threads, since fibers never overlap. The tests with real threads and the

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Calls between processes, over one TCP connection for each address called.
  *
  * <p>Every connection uses mutual TLS, on loopback too. A node is trusted for what the cluster's
- * authority signed, not for its host name, so nodes can move.
+ * authority signed, not for its host name, so nodes can move. Netty encrypts with BoringSSL, which
+ * is fast from the first byte, while the JDK's cipher is slow until it has been compiled.
  */
 final class TlsNetwork implements SystemHost.Link {
   private static final int CONNECT_TIMEOUT_MS = 900;

@@ -129,7 +129,8 @@ final class ShrunkCluster {
         size(64, 1 << 20),
         size(2, 1024),
         size(2, 256),
-        1 << dice.between(4, 10), DbConfig.defaults().readBytes());
+        1 << dice.between(4, 10),
+        DbConfig.defaults().readBytes());
   }
 
   private FeedConfig feed() {
