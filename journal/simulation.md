@@ -3,7 +3,7 @@
 ## The problem
 
 Each module had its own seeded test against fakes of its neighbours. Nothing ran the real parts together
-under faults, and a fault test of real processes gives a few thousand faults an hour and cannot replay one.
+under faults, and a fault test of real processes runs in real time and cannot replay a failure.
 
 ## Where the truth comes from
 
@@ -44,7 +44,8 @@ Two failures were the simulation's own:
 ## Does it have teeth?
 
 Beyond the six plants, one guard at a time was taken out of the source, and seeds were run from 1 until one failed, to 200 at most.
-The seeds of the first column of results pass without the edit. Those of the second are from after the changes below.
+Seeds 1 to 19 and 88 passed without any edit. The last column is from after the changes below, whose
+causes were reasoned from the code.
 
 | Edit | First failing seed | Later |
 | --- | --- | --- |
