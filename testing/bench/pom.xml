@@ -19,6 +19,10 @@
       <artifactId>varve-oracle</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.varve</groupId>
+      <artifactId>varve-memstore</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
@@ -38,6 +42,7 @@
               <artifactSet>
                 <includes>
                   <include>dev.varve:varve-oracle</include>
+                  <include>dev.varve:varve-memstore</include>
                   <include>org.hdrhistogram:HdrHistogram</include>
                 </includes>
               </artifactSet>

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = LocalRun.class)
+    subcommands = {LocalRun.class, CacheBench.class})
 public final class Bench {
   /** The folder that the parts of a run share. */
   static final class Out {
