@@ -1,6 +1,7 @@
 package dev.varve.db;
 
 import dev.varve.model.Datom;
+import dev.varve.runtime.Hurry;
 
 /** One read's share of the heap that all reads of a database draw on. For one thread. */
 public final class Allowance implements AutoCloseable {
@@ -24,6 +25,9 @@ public final class Allowance implements AutoCloseable {
   public void take(long bytes) {
     usedBytes += bytes;
     if (usedBytes > heldBytes + STEP_BYTES) {
+      if (usedBytes > ReadMemory.SMALL_READ_BYTES) {
+        Hurry.beforeSlowWork();
+      }
       long before = heldBytes;
       heldBytes = 0;
       memory.grow(before, usedBytes);

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
  * little more is kept for small reads, which large ones cannot crowd out.
  */
 final class ReadMemory {
-  private static final long SMALL_READ_BYTES = 1 << 20;
+  static final long SMALL_READ_BYTES = 1 << 20;
 
   private final long readBytes;
   private final LongAdder refusals;

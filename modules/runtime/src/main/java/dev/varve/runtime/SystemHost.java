@@ -240,6 +240,7 @@ public final class SystemHost implements Host {
   }
 
   private <T> T block(CompletableFuture<T> wait) throws ExecutionException, InterruptedException {
+    Hurry.beforeSlowWork();
     awaited.put(Thread.currentThread(), wait);
     try {
       if (closed) {

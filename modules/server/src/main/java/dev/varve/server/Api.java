@@ -13,6 +13,8 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.peer.Peer;
+import dev.varve.runtime.Hurry;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -42,7 +44,7 @@ final class Api {
   List<Route> routes() {
     return List.of(
         write("/v1/transact", this::transact, "data", "key", "user", "reason"),
-        read("POST", "/v1/pull", this::pull, "entity", "pattern", "asOf", "with"),
+        read("POST", "/v1/pull", this::pull, "entity", "pattern", "asOf", "with").inAHurry(),
         read("POST", "/v1/query", this::query, QueryCall.FIELDS),
         read(
             "POST",
@@ -85,6 +87,10 @@ final class Api {
   private Object pull(Request request) {
     Object entity = request.required("entity");
     Object pattern = request.required("pattern");
+    // Only a peer is known to wait through its host, and a function in "with" may do anything.
+    if (!(peer.get() instanceof Peer) || request.flag("sync") || request.optional("with") != null) {
+      Hurry.beforeSlowWork();
+    }
     Database saved = db(request, request.moment("asOf"));
     Database db = request.speculate(saved);
     Object result = db.pull(pattern, entity);

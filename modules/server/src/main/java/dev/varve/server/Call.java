@@ -20,6 +20,7 @@ final class Call {
   private static final int HEAP_PER_VALUE = 64;
   private static final int VALUES_PER_CHARGE = 64;
   private static final int BODY_BYTES_PER_VALUE = 16;
+  private static final int MAX_HURRIED_BODY_BYTES = 4096;
 
   final Route route;
   final Format replyFormat;
@@ -76,8 +77,16 @@ final class Call {
     charged = 0;
   }
 
-  /** Reads the fields. */
+  boolean isWorthHurrying() {
+    return route.hurried() && bodyBytes <= MAX_HURRIED_BODY_BYTES;
+  }
+
+  /** Reads the fields, once. */
   Request parse(long startNs) {
+    Request known = request;
+    if (known != null) {
+      return known;
+    }
     Map<?, ?> fields = Map.of();
     if (route.method().equals("POST")) {
       fields = bodyFields();

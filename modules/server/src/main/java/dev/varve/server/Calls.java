@@ -2,6 +2,7 @@ package dev.varve.server;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Hurry;
 import dev.varve.runtime.Metrics;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.EnumMap;
@@ -12,10 +13,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs calls on virtual threads, within one server's limits. */
+/** Runs calls, on virtual threads if they may block, within one server's limits. */
 final class Calls {
   private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
 
@@ -42,6 +44,18 @@ final class Calls {
     }
     this.refused = metrics.counter("http_client_errors", "Replies with a status of 400 to 499");
     this.failed = metrics.counter("http_server_errors", "Replies with a status of 500 or more");
+  }
+
+  /** Answers a call from memory on this thread, or returns null if it has to be started. */
+  @Nullable Response hurry(Call call) {
+    long startNs = System.nanoTime();
+    Response response = call.isWorthHurrying() ? Hurry.attempt(() -> run(call, startNs)) : null;
+    if (response != null) {
+      Objects.requireNonNull(shares.get(call.route.kind()))
+          .timer()
+          .accept(System.nanoTime() - startNs);
+    }
+    return response;
   }
 
   /** Starts a call whose body is complete. Its thread passes on exactly one response. */

@@ -225,6 +225,12 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   }
 
   private void run(ChannelHandlerContext context, Call call) {
+    Response atOnce = calls.hurry(call);
+    if (atOnce != null) {
+      dropBody();
+      send(context, atOnce, null);
+      return;
+    }
     Thread thread = calls.start(call, response -> deliver(context, call, response));
     receiving = null;
     running = new Running(call, thread);

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param access the role that it needs, or null if it needs no token
  * @param fields what its body, or for a GET its query string, may hold
  * @param handler may block, and returns plain data or a {@link Document}
+ * @param hurried whether the handler is first tried on the network thread, under {@link
+ *     dev.varve.runtime.Hurry}
  */
 record Route(
     String method,
@@ -17,7 +19,22 @@ record Route(
     Kind kind,
     @Nullable Access access,
     List<String> fields,
-    Function<Request, Object> handler) {
+    Function<Request, Object> handler,
+    boolean hurried) {
+  Route(
+      String method,
+      String path,
+      Kind kind,
+      @Nullable Access access,
+      List<String> fields,
+      Function<Request, Object> handler) {
+    this(method, path, kind, access, fields, handler, false);
+  }
+
+  Route inAHurry() {
+    return new Route(method, path, kind, access, fields, handler, true);
+  }
+
   /** Each kind has its own share of calls in progress, so that none can starve another. */
   enum Kind {
     READ,

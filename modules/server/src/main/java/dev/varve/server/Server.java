@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class Server implements AutoCloseable {
   private static final int MAX_HEAD_BYTES = 16 << 10;
   private static final int CHUNK_BYTES = 64 << 10;
-  private static final int CORES_PER_THREAD = 4;
+  private static final int MAX_THREADS = 8;
 
   /** The node that a server speaks for. */
   public record Node(String name, Role role, UUID database, Metrics metrics) {}
@@ -88,7 +88,7 @@ public final class Server implements AutoCloseable {
     int cores = node.role() == Role.PEER ? Runtime.getRuntime().availableProcessors() : 1;
     this.threads =
         new MultiThreadIoEventLoopGroup(
-            Math.ceilDiv(cores, CORES_PER_THREAD),
+            Math.min(cores, MAX_THREADS),
             new DefaultThreadFactory("http", true),
             NioIoHandler.newFactory());
     ChannelFuture bound =

@@ -1,31 +1,31 @@
 package dev.varve.bench;
 
-import dev.varve.runtime.Address;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
+import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
-import dev.varve.model.Frame;
-import dev.varve.runtime.Host;
-import java.util.List;
-import dev.varve.runtime.LocalNetwork;
-import java.util.Map;
-import dev.varve.runtime.Role;
+import dev.varve.db.TieredDb;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.RunWriter;
-import dev.varve.model.Schema;
-import dev.varve.storage.SegmentId;
-import dev.varve.db.TieredDb;
-import dev.varve.model.TxRequest;
-import dev.varve.tx.TxRules;
-import dev.varve.db.Db;
 import dev.varve.memstore.MemorySegments;
-import dev.varve.oracle.load.Claim;
+import dev.varve.model.Frame;
+import dev.varve.model.Schema;
+import dev.varve.model.TxRequest;
 import dev.varve.oracle.Dice;
+import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.Scale;
 import dev.varve.oracle.load.StandardLoad;
 import dev.varve.oracle.load.Tx;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.LocalNetwork;
+import dev.varve.runtime.Role;
+import dev.varve.storage.SegmentId;
+import dev.varve.tx.TxRules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -51,7 +51,8 @@ final class CacheBench implements Callable<Integer> {
   @Option(names = "--open-claims", description = "Claims open at a time.")
   private int openClaims = 20_000;
 
-  private final Host host = new LocalNetwork().host("bench", Role.PEER, new Address("bench", 1), null);
+  private final Host host =
+      new LocalNetwork().host("bench", Role.PEER, new Address("bench", 1), null);
   private final MemorySegments segments = new MemorySegments();
   private final RunWriter writer = new RunWriter(host, segments, RunConfig.defaults());
   private final List<RunRef> runs = new ArrayList<>();
@@ -70,14 +71,20 @@ final class CacheBench implements Callable<Integer> {
       for (int i = 0; i < txsAFlush; i++) {
         Db db = source.latest();
         Tx tx = load.past().transaction(db.t() + 1);
-        frames.add(rules.speculate(db, TxRequest.of(tx.data()).withUser(tx.user()), "bench", host.wallMicros()));
+        frames.add(
+            rules.speculate(
+                db, TxRequest.of(tx.data()).withUser(tx.user()), "bench", host.wallMicros()));
         source.append(frames.getLast());
         peers.forEach(peer -> peer.append(frames.getLast()));
         if (!peers.isEmpty() && i * READS_A_SECOND % TXS_A_SECOND < READS_A_SECOND) {
           int second = i / TXS_A_SECOND;
           boolean merged = (flush - 1) % (FAN_IN * FAN_IN) == 0;
-          read(load, db.t() + 1,
-              second > 0 ? CachingPeer.Moment.STEADY : merged ? CachingPeer.Moment.MERGED : CachingPeer.Moment.FLUSHED);
+          read(
+              load,
+              db.t() + 1,
+              second > 0
+                  ? CachingPeer.Moment.STEADY
+                  : merged ? CachingPeer.Moment.MERGED : CachingPeer.Moment.FLUSHED);
         }
       }
       index(flush, frames, source.latest().schema());
@@ -98,7 +105,9 @@ final class CacheBench implements Callable<Integer> {
     runs.add(writer.write(new SegmentId.Job(1, ++jobs), frames, schema));
     for (int left = flush; left % FAN_IN == 0; left /= FAN_IN) {
       List<RunRef> newest = runs.subList(runs.size() - FAN_IN, runs.size());
-      RunRef merged = writer.merge(new SegmentId.Job(1, ++jobs), List.copyOf(newest), schema, RunWriter.Throttle.NONE);
+      RunRef merged =
+          writer.merge(
+              new SegmentId.Job(1, ++jobs), List.copyOf(newest), schema, RunWriter.Throttle.NONE);
       newest.clear();
       runs.add(merged);
     }
@@ -115,7 +124,8 @@ final class CacheBench implements Callable<Integer> {
   }
 
   private void start(String name, long familyBytes, long blockBytes, CachingPeer.OnRoot onRoot) {
-    peers.add(new CachingPeer(name, host, segments, familyBytes, blockBytes, onRoot, List.copyOf(runs)));
+    peers.add(
+        new CachingPeer(name, host, segments, familyBytes, blockBytes, onRoot, List.copyOf(runs)));
   }
 
   /** Four reads in ten are of the claim's past. Every peer's answer is checked. */
@@ -123,8 +133,10 @@ final class CacheBench implements Callable<Integer> {
     Dice dice = new Dice(nowT);
     long ticks = load.past().ticksAt(nowT);
     Claim claim = load.readers().claim(dice, ticks);
-    long t = dice.percent(40) ? load.past().tOf(load.readers().tickInLife(dice, claim, ticks)) : nowT;
-    Map<String, Object> expected = load.stories().view(claim, load.schedule().version(claim, load.past().ticksAt(t)));
+    long t =
+        dice.percent(40) ? load.past().tOf(load.readers().tickInLife(dice, claim, ticks)) : nowT;
+    Map<String, Object> expected =
+        load.stories().view(claim, load.schedule().version(claim, load.past().ticksAt(t)));
     for (CachingPeer peer : peers) {
       String difference = Comparison.difference(expected, peer.read(claim.lookupRef(), t, moment));
       if (difference != null) {

@@ -1,25 +1,25 @@
 package dev.varve.bench;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
+import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
-import java.util.EnumMap;
-import dev.varve.model.Frame;
-import dev.varve.runtime.Host;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import dev.varve.db.Pull;
 import dev.varve.db.PullPattern;
+import dev.varve.db.TieredDb;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.RunRef;
-import dev.varve.storage.SegmentReader;
-import java.util.stream.Stream;
-import dev.varve.db.TieredDb;
-import dev.varve.db.Db;
+import dev.varve.model.Frame;
 import dev.varve.oracle.load.ClaimsSchema;
+import dev.varve.runtime.Host;
+import dev.varve.storage.SegmentReader;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** One of {@link CacheBench}'s peers, with a count of what it asks of storage. */
@@ -64,7 +64,14 @@ final class CachingPeer {
   private final Histogram timesNs = new Histogram(3);
   private TieredDb db;
 
-  CachingPeer(String name, Host host, SegmentReader storage, long familyBytes, long blockBytes, OnRoot onRoot, List<RunRef> runs) {
+  CachingPeer(
+      String name,
+      Host host,
+      SegmentReader storage,
+      long familyBytes,
+      long blockBytes,
+      OnRoot onRoot,
+      List<RunRef> runs) {
     this.name = name;
     this.host = host;
     this.onRoot = onRoot;
@@ -73,13 +80,18 @@ final class CachingPeer {
         (batch, priority) -> {
           fetches.incrementAndGet();
           requests.addAndGet(batch.size());
-          return storage.read(batch, priority).thenApply(replies -> {
-            replies.forEach(reply -> reply.blocks().forEach(block -> bytes.addAndGet(block.payload().length)));
-            return replies;
-          });
+          return storage
+              .read(batch, priority)
+              .thenApply(replies -> {
+                replies.forEach(reply ->
+                    reply.blocks().forEach(block -> bytes.addAndGet(block.payload().length)));
+                return replies;
+              });
         };
     RunConfig runConfig = RunConfig.defaults();
-    this.opener = new RunOpener(host, counting, runConfig.withCaches(blockBytes, runConfig.filterCacheBytes()));
+    this.opener =
+        new RunOpener(
+            host, counting, runConfig.withCaches(blockBytes, runConfig.filterCacheBytes()));
     this.db = open(host, opener, runs, config);
   }
 
@@ -117,12 +129,23 @@ final class CachingPeer {
   }
 
   String report() {
-    return "%s: %s; %s; %s; %s".formatted(
-        name,
-        row("%.2f", counts.values().stream().map(count -> count.requests / (double) count.reads)),
-        row("%.1f", counts.values().stream().map(count -> count.bytes / 1e3 / count.reads)),
-        row("%.1f", Arrays.stream(readsByFetches).mapToObj(reads -> 100.0 * reads / timesNs.getTotalCount())),
-        row("%.0f", Stream.of(timesNs.getValueAtPercentile(50) / 1e3, timesNs.getMean() / 1e3, timesNs.getValueAtPercentile(99) / 1e3)));
+    return "%s: %s; %s; %s; %s"
+        .formatted(
+            name,
+            row(
+                "%.2f",
+                counts.values().stream().map(count -> count.requests / (double) count.reads)),
+            row("%.1f", counts.values().stream().map(count -> count.bytes / 1e3 / count.reads)),
+            row(
+                "%.1f",
+                Arrays.stream(readsByFetches)
+                    .mapToObj(reads -> 100.0 * reads / timesNs.getTotalCount())),
+            row(
+                "%.0f",
+                Stream.of(
+                    timesNs.getValueAtPercentile(50) / 1e3,
+                    timesNs.getMean() / 1e3,
+                    timesNs.getValueAtPercentile(99) / 1e3)));
   }
 
   private static String row(String format, Stream<Double> figures) {
