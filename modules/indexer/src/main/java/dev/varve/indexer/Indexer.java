@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * An indexer node: active while it holds the catalog's epoch, and otherwise standing by.
  *
  * <p>The active one changes the catalog several times a lease, if only to show that it lives. A
- * standby that sees one version for a whole lease takes over. A wrong guess costs only repeated
- * work.
+ * standby that sees one version for a whole lease takes over, and so does one that sees the holder
+ * start again. A wrong guess costs only repeated work.
  */
 public final class Indexer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
@@ -93,6 +93,7 @@ public final class Indexer implements AutoCloseable {
   private Unit run() {
     long seenVersion = 0;
     long seenNs = 0;
+    Catalog.Lease watched = null;
     String lastProblem = "";
     while (!closed) {
       Duration rest = seenVersion == 0 ? config.timing().poll() : beat;
@@ -102,11 +103,18 @@ public final class Indexer implements AutoCloseable {
         // A lease in this node's own name, found at start, is left from its last life.
         boolean vacant =
             lease.epoch() == 0 || (seenVersion == 0 && lease.holder().equals(host.name()));
+        // A holder that keeps restarting keeps changing the catalog, and may never finish a flush.
+        boolean restarted =
+            watched != null
+                && watched.holder().equals(lease.holder())
+                && watched.epoch() < lease.epoch();
+        watched = lease;
         if (ref.version() != seenVersion) {
           seenVersion = ref.version();
           seenNs = host.nowNs();
         }
-        if (vacant || host.nowNs() - seenNs >= config.timing().lease().toNanos()) {
+        if (vacant || restarted || host.nowNs() - seenNs >= config.timing().lease().toNanos()) {
+          watched = null;
           serve(ref);
         }
         lastProblem = "";

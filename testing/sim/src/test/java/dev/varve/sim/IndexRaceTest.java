@@ -83,6 +83,23 @@ class IndexRaceTest {
   }
 
   @Test
+  void anIndexerThatKeepsRestartingMakesWayForTheStandby() {
+    Stage.play(stage -> {
+      String flapping = stage.active(Role.INDEXER);
+      String standby = stage.standby(Role.INDEXER);
+      stage.changeClaims(1);
+      // Each life is shorter than the wait before a flush, and each gap shorter than the lease.
+      for (int life = 0; life < 30; life++) {
+        stage.rig.start(flapping);
+        stage.world.runFor(Duration.ofMillis(100));
+      }
+
+      assertThat(stage.rig.figure(standby, "indexer_indexed_t"))
+          .isEqualTo((double) stage.rig.ledger.shownT());
+    });
+  }
+
+  @Test
   void aFetchLandsAfterItsNoveltyWasDropped() {
     Stage.play(stage -> {
       stage.world.runFor(Duration.ofSeconds(2));
