@@ -141,6 +141,37 @@ paths:
             application/edn: { schema: { $ref: "#/components/schemas/LogReply" } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/schema:
+    get:
+      operationId: schema
+      summary: List the attributes.
+      parameters:
+        - { name: asOf, in: query, schema: { $ref: "#/components/schemas/Moment" }, example: 1 }
+        - { name: minT, in: query, schema: { $ref: "#/components/schemas/MinT" } }
+        - { name: sync, in: query, schema: { $ref: "#/components/schemas/Sync" } }
+        - { name: timeoutMs, in: query, schema: { $ref: "#/components/schemas/TimeoutMs" } }
+        - { name: db, in: query, schema: { $ref: "#/components/schemas/Db" } }
+        - { name: longsAsStrings, in: query, schema: { $ref: "#/components/schemas/LongsAsStrings" } }
+      responses:
+        "200":
+          description: Every attribute at that basis, built-in ones included.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/SchemaReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/SchemaReply" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: Ask every listed node how far it has got.
+      responses:
+        "200":
+          description: The nodes, as this peer finds them within a second.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/ClusterReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/ClusterReply" } }
+        default: { $ref: "#/components/responses/Error" }
+
   /health:
     get:
       operationId: health
@@ -349,6 +380,44 @@ components:
         user: { type: [string, "null"] }
         reason: { type: [string, "null"] }
         facts: { type: array, items: { $ref: "#/components/schemas/Fact" } }
+    SchemaReply:
+      type: object
+      required: [t, db, result]
+      properties:
+        t: { $ref: "#/components/schemas/T" }
+        db: { $ref: "#/components/schemas/Db" }
+        result: { type: array, items: { $ref: "#/components/schemas/Attribute" } }
+    Attribute:
+      type: object
+      required: [id, ident, type, many, unique, component]
+      properties:
+        id: { type: integer }
+        ident: { type: string }
+        type: { type: string }
+        many: { type: boolean }
+        unique: { type: boolean }
+        component: { type: boolean }
+    ClusterReply:
+      type: object
+      required: [db, nodes]
+      properties:
+        db: { $ref: "#/components/schemas/Db" }
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+    Node:
+      type: object
+      required: [name, role, up]
+      properties:
+        name: { type: string }
+        role: { enum: [storage, transactor, indexer, relay, peer] }
+        up: { type: boolean }
+        problem: { type: string, description: Why the node is not up. }
+        t: { $ref: "#/components/schemas/T" }
+        indexedT: { $ref: "#/components/schemas/T" }
+        unindexedFacts: { type: integer, format: int64 }
+        active: { type: boolean }
+        indexing: { type: boolean }
+        voting: { type: boolean }
+        misplacedSegments: { type: integer, format: int64 }
     Health:
       type: object
       required: [status, name, role, db, pid]
@@ -362,6 +431,9 @@ components:
         indexedT: { $ref: "#/components/schemas/T" }
         unindexedFacts: { type: integer, format: int64 }
         active: { type: boolean }
+        indexing: { type: boolean }
+        voting: { type: boolean }
+        misplacedSegments: { type: integer, format: int64 }
     Error:
       type: object
       required: [error]

@@ -29,4 +29,12 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/console</directory>
+        <targetPath>dev/varve/server/console</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -87,8 +87,12 @@ record ClusterDir(Path root) {
 
   /** Returns the listed nodes that have not been retired. */
   List<Cluster.Node> nodes() {
+    return unretired(cluster());
+  }
+
+  List<Cluster.Node> unretired(Cluster cluster) {
     Properties settings = settings();
-    return cluster().nodes().stream()
+    return cluster.nodes().stream()
         .filter(node -> !settings.containsKey(RETIRED + node.name()))
         .toList();
   }
@@ -164,15 +168,18 @@ record ClusterDir(Path root) {
 
   /** Makes a new admin token unless the file holds one that is still accepted. */
   void ensureAdminToken() throws IOException {
-    List<TokenFile.Token> known = tokens().read();
-    if (Files.exists(adminToken())
-        && TokenFile.find(known, Files.readString(adminToken()).strip()) != null) {
-      return;
+    if (!Files.exists(adminToken())
+        || TokenFile.find(tokens().read(), Files.readString(adminToken()).strip()) == null) {
+      replace(adminToken(), renewToken(ADMIN, Access.ADMIN) + "\n");
     }
-    if (known.stream().anyMatch(token -> token.name().equals(ADMIN))) {
-      tokens().revoke(ADMIN);
+  }
+
+  /** Makes a token in place of any that has its name, and returns the secret. */
+  String renewToken(String name, Access access) {
+    if (tokens().read().stream().anyMatch(token -> token.name().equals(name))) {
+      tokens().revoke(name);
     }
-    replace(adminToken(), tokens().add(ADMIN, Access.ADMIN) + "\n");
+    return tokens().add(name, access);
   }
 
   /** Starts a host that makes calls as the operator. */

@@ -3,6 +3,7 @@ package dev.varve.cli;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
+import dev.varve.server.Access;
 import dev.varve.server.Format;
 import dev.varve.server.Server;
 import java.io.IOException;
@@ -50,6 +51,7 @@ final class Demo implements Callable<Integer> {
     }
     Files.createDirectories(dir.root());
     dir.set("demo", true);
+    String token = dir.renewToken("demo-console", Access.READ);
     Up up = new Up();
     up.port = port;
     up.importing = true;
@@ -61,7 +63,9 @@ final class Demo implements Callable<Integer> {
     Console.print(
         """
 
-        The cluster is still running. Go on with:
+        The cluster is still running. Open its console in a browser, with this read-only token:
+          %4$s/#token=%5$s
+        Or go on with:
           %1$s status --dir %2$s
           %1$s history --dir %2$s claim/number=C-1001 --components
           %1$s diff --dir %2$s claim/number=C-1001 --from %3$s
@@ -74,7 +78,8 @@ final class Demo implements Callable<Integer> {
                 quoted(System.getProperty("varve.command", "varve")),
                 quoted(root.toString()),
                 PAST,
-                Server.url(cluster.nodes(Role.PEER).getFirst().http())));
+                Server.url(cluster.nodes(Role.PEER).getFirst().http()),
+                token));
     return 0;
   }
 

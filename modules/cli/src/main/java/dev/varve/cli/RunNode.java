@@ -16,6 +16,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.SystemHost;
 import dev.varve.server.Server;
 import dev.varve.server.ServerConfig;
+import dev.varve.server.Survey;
 import dev.varve.server.TokenFile;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -178,8 +179,8 @@ class RunNode implements Callable<Integer> {
     findAddresses(cluster, self);
     Address httpAddress = Objects.requireNonNull(http);
     Path dataDir = role != Role.STORAGE ? null : data != null ? data : dir("--data").data(self);
-    TokenFile tokenFile =
-        tokens != null ? new TokenFile(tokens) : new ClusterDir(file.resolveSibling(".")).tokens();
+    ClusterDir beside = new ClusterDir(file.resolveSibling("."));
+    TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
 
     Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials));
     if (role != Role.PEER) {
@@ -191,10 +192,11 @@ class RunNode implements Callable<Integer> {
               role,
               indexAfter == null ? config : config.withIndexAfter(indexAfter)));
     }
+    Survey survey = Survey.start(host, () -> beside.unretired(ClusterFile.read(file)));
     Server server =
         keep(
             Server.start(
-                new Server.Node(self, role, cluster.database(), host.metrics()),
+                new Server.Node(self, role, cluster.database(), host.metrics(), survey::take),
                 httpAddress,
                 () -> tls(credentials),
                 tokenFile,

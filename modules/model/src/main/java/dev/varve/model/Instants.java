@@ -6,6 +6,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Instants as Varve keeps them: whole microseconds since 1970, in the years 0 to 9999. */
 public final class Instants {
@@ -17,6 +18,8 @@ public final class Instants {
   private static final DateTimeFormatter MICROS =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
+
+  private static final Pattern BASIC_OFFSET = Pattern.compile("([+-]\\d\\d)(\\d\\d)$");
 
   private Instants() {}
 
@@ -33,10 +36,13 @@ public final class Instants {
         Math.floorDiv(micros, 1_000_000), Math.floorMod(micros, 1_000_000) * 1000L);
   }
 
-  /** Reads ISO-8601 with an offset. A space may stand for the {@code T}. */
+  /**
+   * Reads ISO-8601 with an offset: Z, +01:00, +0100 or +01. A space may stand for the {@code T}.
+   */
   public static Instant parse(String text) {
     try {
-      return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant();
+      String spelt = text.endsWith("Z") ? text : BASIC_OFFSET.matcher(text).replaceFirst("$1:$2");
+      return OffsetDateTime.parse(spelt.replace(' ', 'T')).toInstant();
     } catch (DateTimeParseException e) {
       throw new VarveException(
           ErrorCode.INVALID,

@@ -6,6 +6,7 @@ import dev.varve.api.Database;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Transaction;
+import dev.varve.model.Attribute;
 import dev.varve.model.Bytes;
 import dev.varve.model.ConflictException;
 import dev.varve.model.DatabaseInfo;
@@ -58,6 +59,7 @@ final class Api {
             "cursor",
             "asOf"),
         read("POST", "/v1/diff", this::diff, "entity", "from", "to"),
+        read("GET", "/v1/schema", this::schema, "asOf"),
         read("GET", "/v1/log", this::log, "from", "to", "limit"));
   }
 
@@ -141,6 +143,22 @@ final class Api {
     return reply(later.t())
         .with("from", fromT)
         .with("result", changes(request, later, changes))
+        .build();
+  }
+
+  private Object schema(Request request) {
+    Database db = db(request, request.moment("asOf"));
+    return reply(db.t()).with("result", lazily(db.schema().attributes(), Api::describe)).build();
+  }
+
+  private static Object describe(Attribute attribute) {
+    return new Reply()
+        .with("id", (long) attribute.id())
+        .with("ident", attribute.ident())
+        .with("type", attribute.type().label())
+        .with("many", attribute.many())
+        .with("unique", attribute.isUnique())
+        .with("component", attribute.component())
         .build();
   }
 

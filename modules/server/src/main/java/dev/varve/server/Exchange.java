@@ -208,7 +208,8 @@ final class Exchange extends ChannelInboundHandlerAdapter {
           VarveException.invalid(
               Coercion.describe(path)
                   + " is not a call: this node serves "
-                  + String.join(", ", routes.keySet()));
+                  + String.join(
+                      ", ", routes.keySet().stream().filter(WebConsole::isNotPart).toList()));
       send(context, Response.error(HttpResponseStatus.NOT_FOUND, replyFormat, e), null);
       return null;
     }
@@ -312,6 +313,9 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     headers.setInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
     if (!keepAlive || !version.isKeepAliveDefault()) {
       headers.set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+    }
+    if (!response.contentType().startsWith("application/")) {
+      WebConsole.HEADERS.forEach(headers::set);
     }
     if (allow != null) {
       headers.set(HttpHeaderNames.ALLOW, allow);

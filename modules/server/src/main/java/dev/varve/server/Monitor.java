@@ -1,26 +1,30 @@
 package dev.varve.server;
 
 import dev.varve.api.Connection;
-import dev.varve.api.PeerStatus;
 import dev.varve.runtime.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 
-/** The calls that every node answers. */
+/** The calls that say how nodes are doing. */
 record Monitor(Server.Node node, Supplier<Connection> peer) {
   /** Metrics need a token only where other machines can reach them. */
   List<Route> routes(boolean loopback) {
     return List.of(
-        new Route("GET", "/health", Route.Kind.MONITOR, null, List.of(), _ -> health()),
-        new Route(
-            "GET",
-            "/metrics",
-            Route.Kind.MONITOR,
-            loopback ? null : Access.READ,
-            List.of(),
-            _ -> metrics()));
+        Route.plain("/health", null, this::health),
+        Route.plain("/metrics", loopback ? null : Access.READ, this::metrics));
+  }
+
+  /** Returns the call that reports on every listed node. */
+  Route cluster() {
+    return Route.plain(
+        "/v1/cluster",
+        Access.READ,
+        () ->
+            new Reply()
+                .with("db", node.database())
+                .with("nodes", node.survey().get().stream().map(Monitor::describe).toList())
+                .build());
   }
 
   private Object health() {
@@ -32,20 +36,19 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
             .with("db", node.database())
             .with("pid", ProcessHandle.current().pid());
     if (node.role() == Role.PEER) {
-      PeerStatus status = peer.get().status();
-      reply
-          .with("t", status.position().t())
-          .with("indexedT", status.indexedT())
-          .with("unindexedFacts", status.unindexedFacts());
-    } else if (node.role() == Role.TRANSACTOR) {
-      Map<String, Double> gauges = node.metrics().values();
-      reply
-          .with("t", gauges.getOrDefault("t", 0.0).longValue())
-          .with("indexedT", gauges.getOrDefault("indexed_t", 0.0).longValue())
-          .with("unindexedFacts", gauges.getOrDefault("unindexed_facts", 0.0).longValue())
-          .with("active", gauges.getOrDefault("active", 0.0) > 0);
+      peer.get(); // Refuses until the peer can read.
     }
-    return reply.build();
+    return Figure.add(reply, Figure.read(node.metrics())).build();
+  }
+
+  private static Object describe(Survey.Sighting sighting) {
+    Reply reply =
+        new Reply()
+            .with("name", sighting.node().name())
+            .with("role", sighting.node().role().label())
+            .with("up", sighting.problem() == null)
+            .withOptional("problem", sighting.problem());
+    return Figure.add(reply, sighting.gauges()).build();
   }
 
   private Object metrics() {

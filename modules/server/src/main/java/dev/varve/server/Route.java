@@ -2,6 +2,7 @@ package dev.varve.server;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,11 @@ record Route(
 
   Route inAHurry() {
     return new Route(method, path, kind, access, fields, handler, true);
+  }
+
+  /** Returns a GET that takes no fields and does not touch the database. */
+  static Route plain(String path, @Nullable Access access, Supplier<Object> reply) {
+    return new Route("GET", path, Kind.MONITOR, access, List.of(), _ -> reply.get());
   }
 
   /** Each kind has its own share of calls in progress, so that none can starve another. */

@@ -28,6 +28,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -40,8 +41,17 @@ public final class Server implements AutoCloseable {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int MAX_THREADS = 8;
 
-  /** The node that a server speaks for. */
-  public record Node(String name, Role role, UUID database, Metrics metrics) {}
+  /**
+   * The node that a server speaks for.
+   *
+   * @param survey asks after the cluster's nodes, and may block
+   */
+  public record Node(
+      String name,
+      Role role,
+      UUID database,
+      Metrics metrics,
+      Supplier<List<Survey.Sighting>> survey) {}
 
   private final Node node;
   private final Calls calls;
@@ -77,12 +87,13 @@ public final class Server implements AutoCloseable {
     this.node = node;
     this.calls = new Calls(config, node.metrics());
     boolean loopback = isLoopback(listen);
+    Monitor monitor = new Monitor(node, this::connection);
     if (node.role() == Role.PEER) {
-      new Api(this::connection).routes().forEach(route -> routes.put(route.path(), route));
+      add(new Api(this::connection).routes());
+      add(List.of(monitor.cluster()));
+      add(WebConsole.routes());
     }
-    new Monitor(node, this::connection)
-        .routes(loopback)
-        .forEach(route -> routes.put(route.path(), route));
+    add(monitor.routes(loopback));
     Gate gate = new Gate(tokens);
     SslContext ssl = loopback ? null : tls.get();
     int cores = node.role() == Role.PEER ? Runtime.getRuntime().availableProcessors() : 1;
@@ -141,6 +152,10 @@ public final class Server implements AutoCloseable {
 
   Collection<Route> routes() {
     return routes.values();
+  }
+
+  private void add(List<Route> more) {
+    more.forEach(route -> routes.put(route.path(), route));
   }
 
   private void prepare(Channel channel, @Nullable SslContext ssl, Gate gate) {

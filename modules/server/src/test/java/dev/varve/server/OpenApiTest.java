@@ -28,10 +28,13 @@ class OpenApiTest {
     try (Connection connection = Embedded.open(dir.resolve("db"));
         TestServer http = new TestServer(dir, connection, ServerConfig.defaults())) {
       http.ok("transact", TestServer.SCHEMA);
+      List<Route> routes =
+          http.server.routes().stream()
+              .filter(route -> WebConsole.isNotPart(route.path()))
+              .toList();
       assertThat(SPEC.get("paths").propertyNames())
-          .containsExactlyInAnyOrderElementsOf(
-              http.server.routes().stream().map(Route::path).toList());
-      for (Route route : http.server.routes()) {
+          .containsExactlyInAnyOrderElementsOf(routes.stream().map(Route::path).toList());
+      for (Route route : routes) {
         JsonNode call =
             SPEC.get("paths").get(route.path()).required(route.method().toLowerCase(Locale.ROOT));
         Answer answer =

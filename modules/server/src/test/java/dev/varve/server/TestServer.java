@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
 import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
 import java.net.URI;
@@ -66,7 +67,8 @@ final class TestServer implements AutoCloseable {
     token = tokens.add("tester", Access.WRITE);
     server =
         Server.start(
-            new Server.Node("peer-1", Role.PEER, UUID.randomUUID(), new Metrics()),
+            new Server.Node(
+                "peer-1", Role.PEER, UUID.randomUUID(), new Metrics(), TestServer::survey),
             new Address("127.0.0.1", 0),
             () -> null,
             tokens,
@@ -74,6 +76,19 @@ final class TestServer implements AutoCloseable {
     if (connection != null) {
       server.serve(connection);
     }
+  }
+
+  private static List<Survey.Sighting> survey() {
+    Address nowhere = new Address("127.0.0.1", 0);
+    return List.of(
+        new Survey.Sighting(
+            new Cluster.Node("transactor-1", Role.TRANSACTOR, nowhere, nowhere, false, false),
+            Map.of("t", 7L, "active", 1L),
+            null),
+        new Survey.Sighting(
+            new Cluster.Node("relay-1", Role.RELAY, nowhere, nowhere, false, false),
+            Map.of(),
+            "no reply"));
   }
 
   /** Posts JSON that is written with single quotes. */

@@ -1,0 +1,170 @@
+// The nodes, and plots of what they have reported since this page was opened.
+
+import { call } from "./api.js";
+import { count, h, problem, table } from "./dom.js";
+import { plot } from "./plot.js";
+
+/**
+ * @typedef {{name: string, role: string, up: boolean, problem?: string, t?: number,
+ *   indexedT?: number, unindexedFacts?: number, active?: boolean, indexing?: boolean,
+ *   voting?: boolean, misplacedSegments?: number}} Node
+ * @typedef {{ms: number, t?: number, rate?: number, unindexed?: number, lag?: number}} Sample
+ */
+
+const EVERY_MS = 1000;
+const MINUTE_MS = 60_000;
+const KEEP_MS = 10 * MINUTE_MS;
+const PLOTS = /** @type {const} */ ([
+  ["rate", "Commit rate", "transactions a second"],
+  ["unindexed", "Unindexed facts", "on the writer"],
+  ["lag", "Peer lag", "transactions, on the slowest peer"],
+]);
+
+/** @param {Record<string, string>} _ @param {AbortSignal} left */
+export async function clusterPage(_, left) {
+  /** @type {Sample[]} */
+  let samples = [];
+  const [summary, plots, nodeTable] = [h("div"), h("div", { class: "plots" }), h("div")];
+
+  /** @param {Node[]} nodes */
+  function record(nodes) {
+    const next = sample(nodes, performance.now(), samples.at(-1));
+    samples = [...samples.filter(({ ms }) => next.ms - ms < KEEP_MS), next];
+    plots.replaceChildren(...PLOTS.map((kind) => figure(kind, samples)));
+    nodeTable.replaceChildren(nodeRows(nodes, next.t));
+  }
+
+  async function poll() {
+    /** @type {{db: string, nodes: Node[]}} */
+    const { db, nodes } = await call("v1/cluster");
+    record(nodes);
+    summary.replaceChildren(h("p", { class: "quiet" }, `Database ${db}`), verdict(nodes));
+  }
+
+  async function keepPolling() {
+    if (!left.aborted) {
+      await poll().catch((error) => {
+        record([]);
+        summary.replaceChildren(problem(error));
+      });
+      setTimeout(keepPolling, EVERY_MS);
+    }
+  }
+
+  await poll();
+  setTimeout(keepPolling, EVERY_MS);
+  return [h("h1", {}, "Cluster"), summary, plots, nodeTable];
+}
+
+/** A transactor that has just been deposed may still say that it writes. @param {Node[]} nodes */
+function writer(nodes) {
+  return nodes
+    .filter((node) => node.active)
+    .sort((a, b) => (b.t ?? 0) - (a.t ?? 0))
+    .at(0);
+}
+
+/** @param {Node[]} nodes @param {number} ms @param {Sample} [last] @returns {Sample} */
+export function sample(nodes, ms, last) {
+  const { t, unindexedFacts } = writer(nodes) ?? {};
+  if (t === undefined) {
+    return { ms };
+  }
+  const lags = nodes.flatMap((node) =>
+    node.role === "peer" && node.t !== undefined ? t - node.t : [],
+  );
+  return {
+    ms,
+    t,
+    rate: last?.t === undefined ? undefined : (Math.max(0, t - last.t) * 1000) / (ms - last.ms),
+    unindexed: unindexedFacts,
+    lag: lags.length > 0 ? Math.max(0, ...lags) : undefined,
+  };
+}
+
+/** @param {Node[]} nodes */
+function verdict(nodes) {
+  const down = nodes.filter((node) => !node.up).length;
+  const troubles = [
+    !writer(nodes) && "No transactor is writing.",
+    !nodes.some((node) => node.indexing) && "No indexer is active.",
+    down > 0 && `No answer from ${down} of ${count(nodes.length, "node")}.`,
+  ].filter(Boolean);
+  return troubles.length > 0
+    ? h("p", { class: "problem" }, troubles.join(" "))
+    : h(
+        "p",
+        { class: "notice" },
+        `All ${nodes.length} nodes answer, and ${writer(nodes)?.name} is writing.`,
+      );
+}
+
+/** @param {(typeof PLOTS)[number]} kind @param {Sample[]} samples */
+function figure([field, title, unit], samples) {
+  const points = samples.map((sample) => ({ ms: sample.ms, value: sample[field] }));
+  const last = points[points.length - 1];
+  const minutes = Math.max(1, Math.ceil((last.ms - points[0].ms) / MINUTE_MS));
+  return h(
+    "figure",
+    {},
+    h(
+      "figcaption",
+      {},
+      h("h2", {}, title),
+      h("strong", {}, number(last.value) || "–"),
+      h("small", {}, unit),
+    ),
+    plot(title, points, minutes * MINUTE_MS),
+  );
+}
+
+/** @param {number | undefined} value */
+function number(value) {
+  return value === undefined ? "" : Math.round(value).toLocaleString("en");
+}
+
+/** @param {Node} node */
+function state({ up, role, t, active, indexing, voting }) {
+  if (!up) {
+    return "no answer";
+  }
+  switch (role) {
+    case "transactor":
+      return active ? "writing" : "standby";
+    case "indexer":
+      return indexing ? "indexing" : "standby";
+    case "storage":
+      return voting ? "voting" : "up";
+    default:
+      return t === undefined ? "starting" : "up";
+  }
+}
+
+/** @param {Node[]} nodes @param {number | undefined} writerT */
+function nodeRows(nodes, writerT) {
+  const headings = ["Node", "State", "Transaction", "Behind", "Indexed to", "Unindexed facts", ""];
+  return table(
+    "list nodes",
+    headings,
+    nodes.toSorted((a, b) => +a.up - +b.up),
+    (node) => {
+      const behind =
+        node.t === undefined || writerT === undefined ? undefined : Math.max(0, writerT - node.t);
+      const { misplacedSegments: misplaced } = node;
+      return h(
+        "tr",
+        {},
+        h("td", {}, node.name),
+        h("td", {}, h("span", { class: node.up ? "state" : "state down" }, state(node))),
+        [node.t, behind, node.indexedT, node.unindexedFacts].map((value) =>
+          h("td", {}, number(value)),
+        ),
+        h(
+          "td",
+          { class: "quiet" },
+          misplaced ? `${count(misplaced, "segment")} being copied` : node.problem,
+        ),
+      );
+    },
+  );
+}

@@ -1,0 +1,86 @@
+// An entity at two moments, side by side.
+
+/** @import { View } from "./entity.js" */
+import { call } from "./api.js";
+import { changesCsv } from "./csv.js";
+import { count, form, h, labelled, saveButton, table } from "./dom.js";
+import { go } from "./place.js";
+import { causeCell, momentInput, readRows, recordRow, resolve } from "./record.js";
+import { differences } from "./rows.js";
+
+/** @type {View["controls"]} */
+function controls({ e, steps }, params) {
+  const submit = (/** @type {Event & {target: HTMLInputElement}} */ event) =>
+    event.target.form?.requestSubmit();
+  return form(
+    { class: "controls" },
+    (fields) => go("compare", { e, ...fields }),
+    labelled("Earlier", momentInput("from", params.from ?? String(steps[0].first.t))),
+    labelled("Later", momentInput("to", params.to)),
+    h("button", { class: "primary" }, "Compare"),
+    h(
+      "label",
+      { class: "check" },
+      h("input", {
+        type: "checkbox",
+        id: "only",
+        name: "only",
+        checked: "only" in params,
+        change: submit,
+      }),
+      "Only differences",
+    ),
+  );
+}
+
+/** @type {View["body"]} */
+async function body(story, newest, params, name) {
+  const { e, steps } = story;
+  const [earlier, later] = await Promise.all([
+    resolve(params.from ?? String(steps[0].first.t), newest),
+    resolve(params.to, newest),
+  ]);
+  if (earlier.t > later.t) {
+    throw new Error("The earlier moment comes after the later one. Swap them.");
+  }
+  const { rows, before, after } = await readRows(e, earlier, later);
+  const between = steps.filter(({ first }) => first.t > earlier.t && first.t <= later.t).length;
+  const changed = rows.filter((row) => row.changed && !row.part).length;
+  const diff = { entity: e, from: earlier.t, to: later.t, db: later.db };
+  return h(
+    "section",
+    {},
+    h(
+      "div",
+      { class: "stepper" },
+      h(
+        "h2",
+        {},
+        `${count(changed, "difference")}, after ${count(between, "transaction")} in between`,
+      ),
+      saveButton("Differences as CSV", `${name}-t${earlier.t}-t${later.t}.csv`, async () =>
+        changesCsv((await call("v1/diff", diff)).result),
+      ),
+    ),
+    table(
+      "record compared",
+      ["Attribute", earlier.note, later.note, "Last changed"],
+      "only" in params ? differences(rows) : rows,
+      (row) =>
+        recordRow(
+          row,
+          side(before(row), row.changed && "del"),
+          side(after(row), row.changed && "ins"),
+          causeCell(story, row.changed ? story.cause(row, later.t) : undefined, true),
+        ),
+    ),
+  );
+}
+
+/** @param {Node | false} value @param {"del" | "ins" | false} mark */
+function side(value, mark) {
+  return h("td", {}, value && mark ? h(mark, {}, value) : value);
+}
+
+/** @type {View} */
+export const compare = { page: "compare", controls, body };

@@ -1,0 +1,134 @@
+// Builds elements. A string always becomes a text node, so stored text can never be markup.
+
+/**
+ * @typedef {Node | string | number | false | null | undefined} Child
+ * @typedef {Record<string, string | number | boolean | undefined | ((event: any) => void)>} Props
+ */
+
+/**
+ * @template {Element} E
+ * @param {E} element
+ * @param {Props} props a function listens for the event of that name
+ * @param {(Child | Child[])[]} children
+ */
+function fill(element, props, children) {
+  for (const [name, value] of Object.entries(props)) {
+    if (typeof value === "function") {
+      element.addEventListener(name, value);
+    } else if (value !== undefined && value !== false) {
+      element.setAttribute(name, String(value));
+    }
+  }
+  for (const child of children.flat()) {
+    if (child !== false && child !== null && child !== undefined) {
+      element.append(typeof child === "number" ? String(child) : child);
+    }
+  }
+  return element;
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} K
+ * @param {K} tag
+ * @param {Props} props
+ * @param {...(Child | Child[])} children
+ */
+export function h(tag, props = {}, ...children) {
+  return fill(document.createElement(tag), props, children);
+}
+
+/** @param {string} tag @param {Props} props @param {...(Child | Child[])} children */
+export function svg(tag, props, ...children) {
+  return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), props, children);
+}
+
+/**
+ * @param {Props} props
+ * @param {(fields: Record<string, string>) => void} submit
+ * @param {...(Child | Child[])} children
+ */
+export function form(props, submit, ...children) {
+  const element = h("form", props, ...children);
+  element.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const fields = [...new FormData(element)].map(([name, value]) => [name, String(value)]);
+    submit(Object.fromEntries(fields));
+  });
+  return element;
+}
+
+/** @param {string} name @param {...Child} children */
+export function labelled(name, ...children) {
+  return h("label", {}, h("span", {}, name), ...children);
+}
+
+/** @param {unknown} error */
+export function problem(error) {
+  return h(
+    "p",
+    { class: "problem", role: "alert" },
+    error instanceof Error ? error.message : `${error}`,
+  );
+}
+
+/** @param {number} number @param {string} noun */
+export function count(number, noun) {
+  return `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
+}
+
+const STEP_ROWS = 500;
+
+/**
+ * A table that draws a long list a part at a time, and says how much is left.
+ * @template T
+ * @param {string} kind
+ * @param {(Child | Child[])[]} headings
+ * @param {T[]} items
+ * @param {(item: T) => Node} row
+ */
+export function table(kind, headings, items, row) {
+  const body = h("tbody");
+  const more = h("button", { type: "button", class: "more", click: grow });
+  function grow() {
+    body.append(...items.slice(body.rows.length, body.rows.length + STEP_ROWS).map(row));
+    more.textContent = `Show more (${count(items.length - body.rows.length, "row")} left)`;
+    more.hidden = body.rows.length === items.length;
+  }
+  grow();
+  const head = h(
+    "tr",
+    {},
+    headings.map((heading) => h("th", { scope: "col" }, heading)),
+  );
+  return h(
+    "div",
+    { class: "sheet" },
+    h("table", { class: kind }, h("thead", {}, head), body),
+    more,
+  );
+}
+
+/**
+ * A button that saves a file, or says why it could not.
+ * @param {string} label
+ * @param {string} fileName
+ * @param {() => Promise<Blob>} content
+ */
+export function saveButton(label, fileName, content) {
+  const button = h("button", { type: "button", click: save }, label);
+  const holder = h("span", { class: "save" }, button);
+  async function save() {
+    button.disabled = true;
+    holder.replaceChildren(button);
+    try {
+      const href = URL.createObjectURL(await content());
+      h("a", { href, download: fileName.replace(/[^\p{L}\p{N}._-]+/gu, "_") }).click();
+      setTimeout(() => URL.revokeObjectURL(href), 60_000);
+    } catch (error) {
+      holder.append(problem(error));
+    } finally {
+      button.disabled = false;
+    }
+  }
+  return holder;
+}

@@ -1,0 +1,156 @@
+// Finds an entity by a unique value, past or present, and lists the latest transactions.
+
+/** @import { Attribute, Basis, Change, Fact, Stamp } from "./api.js" */
+import { basis, call, parseExactly, Refusal } from "./api.js";
+import { count, form, h, labelled, problem, table } from "./dom.js";
+import { go, link } from "./place.js";
+import { entityLink, names, text, when, who } from "./values.js";
+
+const LATEST = 15;
+const ENTITIES_SHOWN = 6;
+const ID = "db/id";
+
+/** @param {Record<string, string>} params */
+export async function findPage({ q = "", a = "", at }) {
+  const newest = await basis();
+  const unique = [...newest.attributes.values()].filter((attribute) => attribute.unique);
+  const choices = [...unique.map(({ ident }) => ident).sort(), ID];
+  return [
+    h("h1", {}, "Find a record"),
+    form(
+      { class: "controls search", role: "search" },
+      (fields) => go("find", fields),
+      labelled(
+        "A claim number, or any other unique value",
+        h("input", {
+          id: "q",
+          name: "q",
+          value: q,
+          type: "search",
+          autofocus: true,
+          autocomplete: "off",
+        }),
+      ),
+      labelled(
+        "In",
+        h(
+          "select",
+          { name: "a" },
+          h("option", { value: "" }, "Any unique attribute"),
+          choices.map((ident) => h("option", { value: ident, selected: ident === a }, ident)),
+        ),
+      ),
+      h("button", { class: "primary" }, "Find"),
+    ),
+    await (q === "" ? latest(newest) : search(q, a, unique, newest, at)).catch(problem),
+  ];
+}
+
+/**
+ * @param {string} q
+ * @param {string} only the attribute to look in, or nothing for all
+ * @param {Attribute[]} unique
+ * @param {Basis} newest
+ * @param {string | undefined} at the moment at which to open what is found
+ */
+async function search(q, only, unique, newest, at) {
+  const tried = [...unique, { ident: ID, type: "ref" }].filter(
+    ({ ident }) => !only || ident === only,
+  );
+  const found = await Promise.all(
+    tried.map(async ({ ident, type }) => {
+      // Pasted text often brings spaces along, but a stored value may have them too.
+      for (const value of new Set([q, q.trim()])) {
+        const e = await holder(ident, type, value, newest).catch((error) => {
+          const otherType =
+            error instanceof SyntaxError || (error instanceof Refusal && error.code === "invalid");
+          return otherType && !only ? undefined : Promise.reject(error);
+        });
+        if (e !== undefined) {
+          return [{ ident, e }];
+        }
+      }
+      return [];
+    }),
+  ).then((lists) => lists.flat());
+  if (new Set(found.map(({ e }) => e)).size === 1) {
+    location.replace(link("timeline", { e: found[0].e, at }));
+    return null;
+  }
+  if (found.length === 0) {
+    const advice = ". The whole value must match, capitals included.";
+    return h(
+      "p",
+      { class: "notice" },
+      "Nothing has ever had the value ",
+      h("q", {}, text(q)),
+      advice,
+    );
+  }
+  const known = await names(
+    found.map(({ e }) => e),
+    newest,
+  );
+  return table("list", ["Found in", "Record"], found, ({ ident, e }) =>
+    h("tr", {}, h("td", {}, text(ident)), h("td", {}, entityLink(e, known))),
+  );
+}
+
+/**
+ * A history, unlike a pull, also finds the last holder of a value that has been retracted.
+ * @param {string} ident @param {string} type @param {string} typed @param {Basis} newest
+ */
+async function holder(ident, type, typed, newest) {
+  const value = ["ref", "tuple", "boolean"].includes(type) ? parseExactly(typed, String) : typed;
+  /** @type {{result: Change[]}} */
+  const { result } = await call("v1/history", {
+    entity: ident === ID ? value : [ident, value],
+    limit: 1,
+    asOf: newest.t,
+  });
+  return result.at(0)?.e;
+}
+
+/** @param {Basis} newest */
+async function latest(newest) {
+  /** @type {(Stamp & {t: number, facts: Fact[]})[]} */
+  const log = [];
+  for (let from = Math.max(1, newest.t - LATEST + 1); from <= newest.t; ) {
+    const page = await call(`v1/log?from=${from}&to=${newest.t}`);
+    log.push(...page.result);
+    from = page.next ?? Number.POSITIVE_INFINITY;
+  }
+  const rows = log.reverse().map((transaction) => {
+    const facts = transaction.facts.filter((fact) => !fact.a.startsWith("db/tx"));
+    const entities = [...new Set(facts.map((fact) => fact.e))];
+    return { ...transaction, entities, shown: entities.slice(0, ENTITIES_SHOWN) };
+  });
+  const known = await names(
+    rows.flatMap((row) => row.shown),
+    newest,
+  );
+  return h(
+    "section",
+    {},
+    h("h2", {}, "Latest transactions"),
+    table("list", ["Number", "When", "Who", "Why", "Records"], rows, (row) => {
+      const named = row.shown.filter((e) => known.has(e));
+      const shown = named.length > 0 ? named : row.shown;
+      const rest = row.entities.length - shown.length;
+      return h(
+        "tr",
+        {},
+        h("td", {}, row.t),
+        h("td", {}, when(row)),
+        h("td", {}, who(row)),
+        h("td", {}, row.reason !== null && text(row.reason)),
+        h(
+          "td",
+          { class: "links" },
+          shown.map((e) => entityLink(e, known, row.t)),
+          rest > 0 && h("span", { class: "quiet" }, `and ${count(rest, "other")}`),
+        ),
+      );
+    }),
+  );
+}

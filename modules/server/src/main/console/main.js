@@ -1,0 +1,150 @@
+// Shows the page that the URL names.
+
+/** @import { Child } from "./dom.js" */
+import { hasToken, Refusal, setToken } from "./api.js";
+import { clusterPage } from "./cluster.js";
+import { compare } from "./compare.js";
+import { form, h, labelled, problem } from "./dom.js";
+import { entityPage } from "./entity.js";
+import { findPage } from "./find.js";
+import { chooseZone, here, link, refresh, zone } from "./place.js";
+import { queryPage } from "./query.js";
+import { timeline } from "./timeline.js";
+
+/** @typedef {(params: Record<string, string>, left: AbortSignal) => Promise<Child[]>} Page */
+
+/** @type {Record<string, Page>} */
+const PAGES = {
+  find: findPage,
+  timeline: (params) => entityPage(timeline, params),
+  compare: (params) => entityPage(compare, params),
+  query: queryPage,
+  cluster: clusterPage,
+};
+const MENU = { find: "Find", query: "Query", cluster: "Cluster" };
+
+const [header, main] = document.body.children;
+let visit = new AbortController();
+
+async function show() {
+  const token = /^#token=([\w.~+/=-]+)$/.exec(location.hash);
+  if (token) {
+    setToken(token[1]);
+    history.replaceState(null, "", link("find"));
+  }
+  visit.abort();
+  visit = new AbortController();
+  const { signal } = visit;
+  const { page: named, params } = here();
+  const page = Object.hasOwn(PAGES, named) ? named : "find";
+  main.ariaBusy = "true";
+  const content = hasToken() ? await PAGES[page](params, signal).catch(failure) : signIn();
+  if (signal.aborted) {
+    return;
+  }
+  const focused = document.activeElement?.id;
+  header.replaceChildren(...menu(page));
+  main.replaceChildren(h("div", {}, content));
+  main.ariaBusy = "false";
+  document.title = `${main.querySelector("h1")?.textContent ?? "Console"} · Varve`;
+  const steps = main.querySelector(".steps");
+  const step = steps?.querySelector("[aria-current]");
+  if (steps && step instanceof HTMLElement) {
+    steps.scrollTop = step.offsetTop - steps.clientHeight / 2;
+  }
+  if (focused) {
+    document.getElementById(focused)?.focus({ preventScroll: true });
+  }
+}
+
+/** @param {unknown} error */
+function failure(error) {
+  if (error instanceof Refusal && error.code === "unauthorized") {
+    setToken(null);
+    return signIn(error);
+  }
+  return [problem(error)];
+}
+
+/** @param {Error} [refusal] */
+function signIn(refusal) {
+  const submit = (/** @type {Record<string, string>} */ { token }) => {
+    setToken(token.trim());
+    refresh();
+  };
+  return [
+    form(
+      { class: "sign-in" },
+      submit,
+      h("h1", {}, "Sign in"),
+      refusal && problem(refusal),
+      labelled(
+        "Token",
+        h("input", {
+          name: "token",
+          type: "password", autocomplete: "current-password",
+          required: true,
+          pattern: "[ -~]+",
+          autofocus: true,
+        }),
+      ),
+      h("button", { class: "primary" }, "Sign in"),
+      h(
+        "p",
+        { class: "quiet" },
+        "The console only reads, and keeps the token until this tab closes. An operator makes one with ",
+        h("code", {}, "varve token add --dir D NAME --role read"),
+      ),
+    ),
+  ];
+}
+
+/** @param {string} current */
+function menu(current) {
+  const brand = h(
+    "a",
+    { class: "brand", href: link("find") },
+    h("img", { src: "console/icon.svg", alt: "" }),
+    "Varve",
+  );
+  if (!hasToken()) {
+    return [brand];
+  }
+  const zones = new Set(["UTC", ...Intl.supportedValuesOf("timeZone"), zone()]);
+  const zonePicker = h(
+    "select",
+    { id: "zone", change: () => chooseZone(zonePicker.value) },
+    [...zones].map((name) => h("option", { selected: name === zone() }, name)),
+  );
+  const signOut = () => {
+    setToken(null);
+    location.reload();
+  };
+  return [
+    brand,
+    h(
+      "nav",
+      { "aria-label": "Pages" },
+      Object.entries(MENU).map(([page, label]) =>
+        h("a", { href: link(page), "aria-current": page === current && "page" }, label),
+      ),
+    ),
+    labelled("Dates and times in", zonePicker),
+    h("button", { type: "button", click: signOut }, "Sign out"),
+  ];
+}
+
+addEventListener("hashchange", show);
+addEventListener("keydown", (event) => {
+  const typing = event.target instanceof Element && event.target.matches("input, textarea, select");
+  if (
+    !typing &&
+    !event.altKey &&
+    !event.metaKey &&
+    !event.shiftKey &&
+    event.key.startsWith("Arrow")
+  ) {
+    document.getElementById(event.key)?.click();
+  }
+});
+show();

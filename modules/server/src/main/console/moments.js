@@ -1,0 +1,88 @@
+// Dates as people type and read them, in a named zone. Instants stay text, to the microsecond.
+
+const SECOND_MS = 1000;
+const DAY_MS = 86_400_000;
+const TYPED =
+  /^(\d{4}-\d\d-\d\d)(?:[T ]+(\d\d:\d\d)(:\d\d)?(\.\d{1,9})? *(Z|[+-][01]\d(?::?[0-5]\d)?)?)?$/i;
+
+/** @type {Map<string, Intl.DateTimeFormat>} */
+const formats = new Map();
+
+/** Returns how far a zone's clocks are ahead of UTC. @param {number} ms @param {string} zone */
+function offsetMs(ms, zone) {
+  const format =
+    formats.get(zone) ??
+    new Intl.DateTimeFormat("en", { timeZone: zone, timeZoneName: "longOffset" });
+  formats.set(zone, format);
+  const [, sign, hours = 0, minutes = 0, seconds = 0] =
+    /GMT(?:([+-])(\d\d):(\d\d)(?::(\d\d))?)?/.exec(format.format(ms)) ?? [];
+  return (sign === "-" ? -1 : 1) * (+hours * 3600 + +minutes * 60 + +seconds) * SECOND_MS;
+}
+
+/**
+ * Returns the last whole second at which a zone's clocks had not passed a reading. If they were
+ * put back and showed it twice, that is the second time; if they skipped it, just before the jump.
+ * @param {number} readingMs
+ * @param {string} zone
+ */
+function lastSecondAt(readingMs, zone) {
+  const notPassed = (/** @type {number} */ ms) => ms + offsetMs(ms, zone) <= readingMs;
+  let [early, late] = [-DAY_MS, DAY_MS]
+    .map((shift) => readingMs - offsetMs(readingMs + shift, zone))
+    .sort((a, b) => a - b);
+  if (notPassed(late)) {
+    return late;
+  }
+  while (late - early > SECOND_MS) {
+    const middle = early + Math.floor((late - early) / 2 / SECOND_MS) * SECOND_MS;
+    [early, late] = notPassed(middle) ? [middle, late] : [early, middle];
+  }
+  return early;
+}
+
+/**
+ * Reads a moment: nothing or "now", a transaction number, a date, or a date and a time. A date
+ * alone means the last microsecond of that day.
+ * @param {string} typed
+ * @param {string} zone
+ * @param {number} nowMs
+ * @returns {{asOf?: number | string, meaning: string}} without `asOf`, the newest basis
+ */
+export function parseMoment(typed, zone, nowMs = Date.now()) {
+  const text = typed.trim();
+  if (/^(now)?$/i.test(text)) {
+    return { meaning: "Now" };
+  }
+  if (/^\d{1,15}$/.test(text)) {
+    return { asOf: Number(text), meaning: `After transaction ${Number(text)}` };
+  }
+  const [, date, time, seconds = ":00", fraction = "", offset] = TYPED.exec(text) ?? [];
+  const reading = `${date}T${time ? time + seconds : "23:59:59"}`;
+  const readingMs = Date.parse(`${reading}Z`);
+  if (Number.isNaN(readingMs) || !new Date(readingMs).toISOString().startsWith(reading)) {
+    throw new Error(
+      `"${text}" is not a date or a transaction number. Write 2024-05-20, 2024-05-20 14:30 or 42.`,
+    );
+  }
+  const ms = offset
+    ? Date.parse(
+        reading + offset.toUpperCase().replace(/(\d\d):?(\d\d)?/, (_, h, m) => `${h}:${m ?? "00"}`),
+      )
+    : lastSecondAt(readingMs, zone);
+  const asOf = `${new Date(ms).toISOString().slice(0, 19)}${time ? fraction : ".999999"}Z`;
+  const meaning = time ? `${formatInstant(asOf, zone)} in ${zone}` : `End of ${date} in ${zone}`;
+  return ms > nowMs
+    ? { meaning: `${meaning} is still to come, so this is now, and may yet change` }
+    : { asOf, meaning };
+}
+
+/** Writes an instant as a zone's clocks showed it. @param {string} instant @param {string} zone */
+export function formatInstant(instant, zone) {
+  const ms = Date.parse(instant);
+  return new Date(ms + offsetMs(ms, zone)).toISOString().replace(/T(.{8}).*/, " $1");
+}
+
+/** As `formatInstant`, with any fraction of a second. @param {string} instant @param {string} zone */
+export function formatExactly(instant, zone) {
+  return formatInstant(instant, zone) + (/\.\d*[1-9]\d*/.exec(instant)?.[0] ?? "");
+}

@@ -1,0 +1,48 @@
+// The URL's fragment says what is on screen, zone included, so that a link shows the same to all.
+
+/** @typedef {Record<string, string | number | undefined>} Params */
+
+const ZONE = "varve.zone";
+
+/** @returns {{page: string, params: Record<string, string>}} */
+export function here() {
+  const [page, query] = location.hash.replace(/^#\/?/, "").split(/\?(.*)/s);
+  return { page, params: Object.fromEntries(new URLSearchParams(query)) };
+}
+
+/** Returns the zone in which dates are read and shown. */
+export function zone() {
+  return here().params.zone ?? preferredZone();
+}
+
+export function preferredZone() {
+  return localStorage.getItem(ZONE) ?? Intl.DateTimeFormat().resolvedOptions().timeZone;
+}
+
+/** @param {string} name */
+export function chooseZone(name) {
+  localStorage.setItem(ZONE, name);
+  go(here().page, { ...here().params, zone: name });
+}
+
+/** @param {string} page @param {Params} params */
+export function link(page, params = {}) {
+  const given = Object.entries({ ...params, zone: params.zone ?? zone() })
+    .filter(([, value]) => value !== undefined && value !== "")
+    .map(([name, value]) => [name, String(value)]);
+  return `#/${page}?${new URLSearchParams(given)}`;
+}
+
+/** Shows a page, or reads it again if it is showing. @param {string} page @param {Params} params */
+export function go(page, params) {
+  const hash = link(page, params);
+  if (location.hash === hash) {
+    refresh();
+  } else {
+    location.hash = hash;
+  }
+}
+
+export function refresh() {
+  dispatchEvent(new HashChangeEvent("hashchange"));
+}

@@ -1,0 +1,147 @@
+// Reads two states of an entity, and knows who made each of its facts.
+
+/** @import { Basis, Change, Value } from "./api.js" */
+/** @import { Row } from "./rows.js" */
+import { allPages, basis, call } from "./api.js";
+import { h } from "./dom.js";
+import { parseMoment } from "./moments.js";
+import { link, zone } from "./place.js";
+import { align } from "./rows.js";
+import { names, text, valueNode, when, who } from "./values.js";
+
+/** The whole history of an entity and its parts, up to a basis. */
+export class Story {
+  /** @type {Story | undefined} */
+  static #last;
+
+  /** @type {Map<string, Change[]>} */
+  #byFact = new Map();
+
+  /** One for each transaction, oldest first. @type {{first: Change, facts: number}[]} */
+  steps = [];
+
+  /** Reads it again only if the entity has changed. @param {number} e @param {Basis} newest */
+  static async of(e, newest) {
+    const request = { entity: e, components: true, asOf: newest.t, db: newest.db };
+    const last = Story.#last;
+    if (last?.e === e && last.basis.db === newest.db && last.basis.t <= newest.t) {
+      const since = await call("v1/history", { ...request, from: last.basis.t + 1, limit: 1 });
+      if (since.result.length === 0) {
+        return last;
+      }
+    }
+    Story.#last = new Story(e, newest, await allPages("v1/history", request));
+    return Story.#last;
+  }
+
+  /** @param {number} e @param {Basis} basis @param {Change[]} changes */
+  constructor(e, basis, changes) {
+    this.e = e;
+    this.basis = basis;
+    this.changes = changes;
+    for (const change of changes) {
+      const key = JSON.stringify([change.e, basis.attributes.get(change.a)?.id, change.v]);
+      this.#byFact
+        .set(key, this.#byFact.get(key) ?? [])
+        .get(key)
+        ?.push(change);
+      if (this.steps.at(-1)?.first.t !== change.t) {
+        this.steps.push({ first: change, facts: 0 });
+      }
+      this.steps[this.steps.length - 1].facts++;
+    }
+  }
+
+  /** Returns the change that left a row as it was at t. @param {Row} row @param {number} t */
+  cause({ e, attribute, before, after }, t) {
+    const key = JSON.stringify([e, attribute.id, after ?? before]);
+    const last = this.#byFact.get(key)?.findLast((change) => change.t <= t);
+    return last?.added === (after !== undefined) ? last : undefined;
+  }
+}
+
+/**
+ * Fixes a typed moment as a basis.
+ * @param {string | undefined} typed
+ * @param {Basis} newest
+ */
+export async function resolve(typed, newest) {
+  const { asOf, meaning } = parseMoment(typed ?? "", zone());
+  if (typeof asOf === "number" && asOf > newest.t) {
+    throw new Error(`This peer has no transaction ${asOf}: its newest is ${newest.t}.`);
+  }
+  const fixed = asOf === undefined ? newest : await basis(asOf);
+  const note = typeof asOf === "number" ? meaning : `${meaning} · after transaction ${fixed.t}`;
+  return { ...fixed, note };
+}
+
+/** @param {string} name @param {string | undefined} value */
+export function momentInput(name, value) {
+  const title = "A date (meaning the end of that day), a date and time, or a transaction number";
+  return h("input", {
+    id: name,
+    name,
+    value,
+    title,
+    placeholder: "YYYY-MM-DD, or now",
+    size: 19,
+    autocomplete: "off",
+  });
+}
+
+/**
+ * Reads an entity at two bases, and returns its rows with the means to draw their values.
+ * @param {number} e
+ * @param {Basis} earlier
+ * @param {Basis} later
+ */
+export async function readRows(e, earlier, later) {
+  const [before, after] = await Promise.all(
+    [earlier, later].map(async ({ t, db, attributes }) => {
+      const { result } = await call("v1/pull", { entity: e, pattern: ["*"], asOf: t, db });
+      return { tree: result, attributes };
+    }),
+  );
+  const rows = align(before, after);
+  const refs = rows.filter((row) => row.attribute.type === "ref");
+  const [oldNames, newNames] = await Promise.all([
+    names(refs.map((row) => row.before).filter(isId), earlier),
+    names(refs.map((row) => row.after).filter(isId), later),
+  ]);
+  return {
+    rows,
+    before: (/** @type {Row} */ row) =>
+      row.before !== undefined && valueNode(row.before, row.attribute, oldNames, earlier.t),
+    after: (/** @type {Row} */ row) =>
+      row.after !== undefined && valueNode(row.after, row.attribute, newNames, later.t),
+  };
+}
+
+/** @param {Value | undefined} value */
+function isId(value) {
+  return typeof value === "number";
+}
+
+/** @param {Row} row @param {...Node} cells */
+export function recordRow(row, ...cells) {
+  const name = h(
+    "th",
+    { scope: "row", class: `depth-${Math.min(row.depth, 4)}` },
+    text(row.attribute.ident),
+  );
+  return h("tr", { class: row.part ? "part" : undefined }, name, ...cells);
+}
+
+/** @param {Story} story @param {Change | undefined} change @param {boolean} withReason */
+export function causeCell(story, change, withReason) {
+  return h(
+    "td",
+    { class: "cause", title: withReason ? undefined : (change?.reason ?? undefined) },
+    change && [
+      h("a", { href: link("timeline", { e: story.e, at: change.t }) }, when(change)),
+      " ",
+      h("span", {}, who(change)),
+      withReason && change.reason !== null && h("q", {}, text(change.reason)),
+    ],
+  );
+}

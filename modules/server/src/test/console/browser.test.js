@@ -1,0 +1,264 @@
+// Drives Chromium against the demo's cluster, and leaves screenshots in target/screenshots.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, afterEach, before, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>';
+const FORMULA = '=HYPERLINK("x")';
+const LONG = "9223372036854775807";
+const DECIMAL = "-12345678901234567890.10";
+
+const dir = mkdtempSync(join(tmpdir(), "varve-console-"));
+/** @type {string[]} */
+const complaints = [];
+/** @type {import("playwright-core").Browser} */
+let browser;
+/** @type {import("playwright-core").Page} */
+let page;
+/** @type {URL} */
+let start;
+
+/** @param {string[]} args */
+function varve(...args) {
+  return execFileSync("../../bin/varve", [...args, "--dir", dir], { encoding: "utf8" });
+}
+
+/** @param {object} body */
+async function transact(body) {
+  const reply = await fetch(new URL("/v1/transact", start), {
+    method: "POST",
+    headers: { Authorization: `Bearer ${readFileSync(join(dir, "token"), "utf8").trim()}` },
+    body: JSON.stringify({ timeoutMs: 60_000, ...body }),
+  });
+  assert.equal(reply.status, 200, await reply.text());
+}
+
+/** @param {string} text */
+const see = (text) => page.getByText(text).first().waitFor();
+/** @param {string} name */
+const press = (name) => page.getByRole("button", { name, exact: true }).click();
+/** @param {string} name */
+const follow = (name) => page.getByRole("link", { name, exact: true }).click();
+/** @param {string} selector */
+const texts = (selector) => page.locator(selector).allTextContents();
+/** @param {string} name */
+const shoot = (name) =>
+  page.screenshot({ path: `target/screenshots/${name}.png`, fullPage: true, caret: "initial" });
+
+/** @param {string} value */
+async function find(value) {
+  await follow("Find");
+  await page.getByRole("heading", { name: "Latest transactions" }).waitFor();
+  await page.getByRole("searchbox").fill(value);
+  await press("Find");
+}
+
+/** @param {string} button */
+async function saved(button) {
+  const [download] = await Promise.all([page.waitForEvent("download"), press(button)]);
+  return download.path();
+}
+
+before(async () => {
+  start = new URL(/http:\S+#token=\S+/.exec(varve("demo", "--port", "0"))?.[0] ?? "");
+  browser = await chromium.launch({
+    executablePath: process.env.CHROMIUM,
+    args: ["--disable-gpu", "--disable-quic"],
+  });
+  page = await browser.newPage({
+    timezoneId: "Europe/London",
+    viewport: { width: 1360, height: 800 },
+  });
+  page.on("pageerror", (error) => complaints.push(error.message));
+  page.on("console", (line) => line.text().includes("status of 4") || complaints.push(line.text()));
+  page.on(
+    "request",
+    (request) => new URL(request.url()).origin === start.origin || complaints.push(request.url()),
+  );
+});
+
+afterEach(() => assert.deepEqual(complaints.splice(0), []));
+
+after(async () => {
+  await browser?.close();
+  varve("down");
+  rmSync(dir, { recursive: true });
+});
+
+test("a wrong token is refused, and the demo's link signs in", async () => {
+  await page.goto(start.origin);
+  await page.getByLabel("Token").fill("wrong");
+  await press("Sign in");
+  await see("the token is unknown or has been revoked");
+  await shoot("sign-in");
+  await page.goto(start.href);
+  await see("Repairs paid in full");
+  assert.doesNotMatch(page.url(), /token/);
+  await shoot("find");
+});
+
+test("the timeline steps through a claim and its parts", async () => {
+  await find(" C-1001 ");
+  await see("Now · after transaction 5");
+  assert.deepEqual(await texts(".step .reason"), [
+    "Repairs paid in full",
+    "Inspection found water damage",
+    "First notice of loss",
+  ]);
+  await page.keyboard.press("ArrowLeft");
+  await see("After transaction 4");
+  assert.deepEqual(await texts("del"), ["4000.00", "Property desk"]);
+  assert.deepEqual(
+    (await texts("ins")).filter((text) => !text.startsWith("#")),
+    ["18500.00", "Large loss desk", "Rain came through the skylight into two ceilings."],
+  );
+  assert.deepEqual(await texts("tr:has-text('claim/status') .cause"), [
+    "2024-05-14 09:12:00 intake via peer-1/admin",
+  ]);
+  await shoot("timeline");
+});
+
+test("a date means the end of that day in the zone on screen", async () => {
+  // The inspection was recorded at 15:30 UTC on the 28th, which is the 29th in Tokyo.
+  await page.getByLabel("As it stood on").fill("2024-05-28");
+  await press("Show");
+  await see("End of 2024-05-28 in Europe/London · after transaction 4");
+  await page.getByLabel("Dates and times in").selectOption("Asia/Tokyo");
+  await see("End of 2024-05-28 in Asia/Tokyo · after transaction 3");
+  assert.deepEqual(await texts("tr:has-text('claim/reserve') ins"), ["4000.00"]);
+  await page.getByLabel("Dates and times in").selectOption("Europe/London");
+  await see("in Europe/London");
+  for (const [typed, answer] of [
+    ["2020-01-01", "Nothing had been recorded yet"],
+    ["28/05/2024", "is not a date"],
+    ["9999-01-01", "may yet change"],
+  ]) {
+    await page.getByLabel("As it stood on").fill(typed);
+    await press("Show");
+    await see(answer);
+  }
+});
+
+test("two dates stand side by side, and their differences export", async () => {
+  await follow("Compare two dates");
+  await page.getByLabel("Earlier").fill("2024-05-20");
+  await page.getByLabel("Later").fill("2024-12-31");
+  await press("Compare");
+  await see("End of 2024-12-31");
+  await see("6 differences, after 2 transactions in between");
+  assert.deepEqual(await texts("tr:has-text('claim/reserve') td"), [
+    "4000.00",
+    "0.00",
+    "2024-07-09 11:00:00 large-loss-desk via peer-1/adminRepairs paid in full",
+  ]);
+  await shoot("compare");
+  await page.getByLabel("Only differences").check();
+  await page.getByText("claim/lossDate").waitFor({ state: "detached" });
+  assert.match(
+    readFileSync(await saved("Differences as CSV"), "utf8"),
+    /^4,"2024-05-28T15:30:00.000Z",\d+,"claim\/reserve",4000.00,"retracted","peer-1\/admin","property-desk",/m,
+  );
+});
+
+test("a query runs at a date and leads to its records", async () => {
+  await follow("Query");
+  await page.getByLabel("Datalog").fill(`[:find ?number ?reserve ?desk
+ :in $ ?least
+ :where [?c :claim/number ?number] [?c :claim/reserve ?reserve] [(>= ?reserve ?least)]
+        [?c :claim/adjuster ?a] [?a :party/name ?desk]]`);
+  await page.getByLabel("Arguments").fill("650.00");
+  await page.getByLabel("As of").fill("2024-06-30");
+  await press("Run");
+  await see("2 rows");
+  await shoot("query");
+  assert.equal(
+    readFileSync(await saved("All rows as CSV"), "utf8"),
+    '\uFEFF"?number","?reserve","?desk"\r\n"C-1001",18500.00,"Large loss desk"\r\n"C-1002",650.00,"Motor desk"\r\n',
+  );
+  await follow("C-1002");
+  await see("A stone cracked the windscreen.");
+});
+
+test("stored text stays text, and numbers stay exact", async () => {
+  await transact({
+    data: [
+      {
+        "db/ident": "claim/serial",
+        "db/valueType": "long",
+        "db/cardinality": "one",
+        "db/unique": "value",
+      },
+    ],
+  });
+  await transact({
+    user: MARKUP,
+    reason: FORMULA,
+    data: [
+      {
+        "claim/number": MARKUP,
+        "claim/serial": LONG,
+        "claim/reserve": DECIMAL,
+        "claim/notes": [{ "note/body": FORMULA }],
+      },
+    ],
+  });
+  await find(LONG);
+  await page.getByRole("heading", { name: MARKUP }).waitFor();
+  assert.deepEqual(
+    (await texts("ins")).filter((text) => !text.startsWith("#")),
+    [MARKUP, DECIMAL, LONG, FORMULA],
+  );
+  assert.equal(await page.locator("main img").count(), 0);
+  await shoot("text");
+  const file = readFileSync(await saved("History as CSV"), "utf8");
+  for (const cell of [LONG, DECIMAL, `"'=HYPERLINK(""x"")"`]) {
+    assert.ok(file.includes(`,${cell},"added",`), cell);
+  }
+  assert.doesNotMatch(file, /,"?=/);
+});
+
+test("a retracted claim is still found", async () => {
+  await transact({
+    reason: "Entered twice",
+    data: [["db/retractEntity", ["claim/number", "C-1002"]]],
+  });
+  await find("C-1002");
+  await see("It left the entity with no facts.");
+  assert.ok((await texts("del")).includes("A stone cracked the windscreen."));
+  assert.deepEqual(await texts("h1"), ["C-1002"]);
+  await find("C-9999");
+  await see("Nothing has ever had the value");
+});
+
+test("a long history is drawn in parts", async () => {
+  const notes = Array.from({ length: 11_000 }, (_, i) => ({ "note/body": `Note ${i}` }));
+  await transact({ data: [{ "claim/number": "C-giant", "claim/notes": notes }] });
+  await find("C-giant");
+  await see("22,001 changes in 1 transaction");
+  await press("Show more (21,501 rows left)");
+  assert.equal(await page.locator("tbody tr").count(), 1000);
+});
+
+test("the cluster page plots commits and reports a stopped node", async () => {
+  await follow("Cluster");
+  await see("All 10 nodes answer");
+  while (!/^[1-9]/.test((await texts("figure strong"))[0])) {
+    await transact({ data: [] });
+  }
+  varve("down", "storage-3");
+  await see("No answer from 1 of 10 nodes.");
+  assert.deepEqual(await texts("figure h2"), ["Commit rate", "Unindexed facts", "Peer lag"]);
+  assert.match((await page.locator("figure path").first().getAttribute("d")) ?? "", /^M[\d. ]+h0/);
+  await shoot("cluster");
+});
+
+test("a revoked token is signed out", async () => {
+  varve("token", "revoke", "demo-console");
+  await follow("Find");
+  await page.getByRole("heading", { name: "Sign in" }).waitFor();
+});

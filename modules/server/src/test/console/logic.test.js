@@ -1,0 +1,139 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { sample } from "../../main/console/cluster.js";
+import { csv } from "../../main/console/csv.js";
+import { formatInstant, parseMoment } from "../../main/console/moments.js";
+import { align, differences } from "../../main/console/rows.js";
+import { findShape, tabulate } from "../../main/console/shape.js";
+
+test("a date alone is the last microsecond of that day in the zone", () => {
+  for (const [day, zone, instant] of [
+    ["2024-05-20", "UTC", "2024-05-20T23:59:59.999999Z"],
+    ["2024-05-20", "Asia/Kathmandu", "2024-05-20T18:14:59.999999Z"],
+    ["2024-03-10", "America/New_York", "2024-03-11T03:59:59.999999Z"],
+    // The last hour came twice; midnight was skipped; midnight came twice; the last hour was skipped.
+    ["2018-02-17", "America/Sao_Paulo", "2018-02-18T02:59:59.999999Z"],
+    ["2017-10-14", "America/Sao_Paulo", "2017-10-15T02:59:59.999999Z"],
+    ["2023-11-04", "America/Havana", "2023-11-05T03:59:59.999999Z"],
+    ["2024-03-30", "America/Nuuk", "2024-03-31T00:59:59.999999Z"],
+  ]) {
+    assert.equal(parseMoment(day, zone).asOf, instant, `${day} in ${zone}`);
+  }
+});
+
+test("in every zone the next microsecond is another day", () => {
+  for (const zone of Intl.supportedValuesOf("timeZone")) {
+    const calendar = new Intl.DateTimeFormat("en-CA", { timeZone: zone });
+    for (let ms = Date.UTC(2022, 0, 1); ms < Date.UTC(2023, 0, 1); ms += 86_400_000) {
+      const day = new Date(ms).toISOString().slice(0, 10);
+      const endMs = Date.parse(String(parseMoment(day, zone).asOf));
+      assert.equal(calendar.format(endMs), day, zone);
+      assert.ok(calendar.format(endMs + 1) > day, `${day} in ${zone}`);
+    }
+  }
+});
+
+test("other moments", () => {
+  const read = (/** @type {string} */ typed) => parseMoment(typed, "Europe/Paris").asOf;
+  assert.equal(read(" Now "), undefined);
+  assert.equal(read("42"), 42);
+  assert.equal(read("2024-05-20 14:30"), "2024-05-20T12:30:00Z");
+  assert.equal(read("2024-05-20T14:30:05.000123+0530"), "2024-05-20T09:00:05.000123Z");
+  assert.equal(read("2024-05-20 14:30:05 -03"), "2024-05-20T17:30:05Z");
+  assert.equal(formatInstant("2024-05-20T22:30:00.999999Z", "Europe/Paris"), "2024-05-21 00:30:00");
+  assert.match(
+    parseMoment("2024-05-20", "UTC", Date.UTC(2024, 4, 20, 12)).meaning,
+    /may yet change/,
+  );
+  for (const typed of [
+    "2024-02-30",
+    "05/06/2024",
+    "2024-05-20 24:00",
+    "2024-05-20 10:00+99",
+    "-1",
+  ]) {
+    assert.throws(() => read(typed), /is not a date/, typed);
+  }
+});
+
+test("CSV keeps numbers exact and lets no formula start a cell", async () => {
+  const row = [
+    "=1+1",
+    " @x",
+    "-2+3",
+    "\t",
+    "'a",
+    'a"\n,',
+    "-12.50",
+    "9223372036854775807",
+    null,
+    [1],
+  ];
+  assert.deepEqual(
+    Buffer.from(await csv([row]).arrayBuffer()).toString(),
+    `\uFEFF"'=1+1","' @x","'-2+3","'\t","''a","a""\n,",-12.50,9223372036854775807,,"[1]"\r\n`,
+  );
+});
+
+test("rows line up across a rename, and differences keep their parts", () => {
+  const schema = (/** @type {string} */ status) =>
+    new Map(
+      [status, "parts", "body"].map((ident, id) => {
+        const part = ident === "parts";
+        return [ident, { id, ident, type: "any", many: part, unique: false, component: part }];
+      }),
+    );
+  const part = (/** @type {number} */ id, /** @type {string} */ body) => ({ "db/id": id, body });
+  const rows = align(
+    {
+      tree: { "db/id": 1, old: "open", parts: [part(2, "a"), part(3, "b"), part(4, "c")] },
+      attributes: schema("old"),
+    },
+    {
+      tree: { "db/id": 1, new: "open", parts: [part(2, "a"), part(4, "d")] },
+      attributes: schema("new"),
+    },
+  );
+  assert.equal(rows.length, 7);
+  assert.deepEqual(
+    differences(rows).map((row) => [row.e, row.attribute.ident, row.before, row.after]),
+    [
+      [1, "parts", 3, undefined],
+      [3, "body", "b", undefined],
+      [1, "parts", 4, 4],
+      [4, "body", "c", "d"],
+    ],
+  );
+});
+
+test("every find form becomes a table", () => {
+  /** @type {[string, any, string[], any[][]][]} */
+  const cases = [
+    ["[:find ?a (sum  ?b) :where]", [[1, 2]], ["?a", "(sum ?b)"], [[1, 2]]],
+    ["[:find [?a ...] :in $]", [[1, 2]], ["?a"], [[[1, 2]]]],
+    ["[:find [?a ?b] :where]", [1, 2], ["?a", "?b"], [[1, 2]]],
+    ["; ] \n[:find (pull ?e [:a]) . :where]", null, ["(pull ?e [:a])"], []],
+    ["{:where [] :find [?a .]}", false, ["?a"], [[false]]],
+    ["[:find ?a :keys x :where]", [{ x: 1 }], ["x"], [[1]]],
+  ];
+  for (const [query, result, columns, rows] of cases) {
+    assert.deepEqual(tabulate(findShape(query), result), { columns, rows }, query);
+  }
+});
+
+test("the plots follow the newest writer and the slowest peer", () => {
+  const nodes = [
+    { name: "deposed", role: "transactor", up: true, active: true, t: 90, unindexedFacts: 1 },
+    { name: "writer", role: "transactor", up: true, active: true, t: 160, unindexedFacts: 7 },
+    { name: "slow", role: "peer", up: true, t: 150 },
+    { name: "dead", role: "peer", up: false },
+  ];
+  assert.deepEqual(sample(nodes, 3000, { ms: 1000, t: 100 }), {
+    ms: 3000,
+    t: 160,
+    rate: 30,
+    unindexed: 7,
+    lag: 10,
+  });
+  assert.deepEqual(sample(nodes.slice(2), 3000), { ms: 3000 });
+});
