@@ -166,7 +166,7 @@ paths:
       summary: Ask every listed node how far it has got.
       responses:
         "200":
-          description: The nodes, as this peer finds them within a second.
+          description: The nodes, as this peer finds them.
           content:
             application/json: { schema: { $ref: "#/components/schemas/ClusterReply" } }
             application/edn: { schema: { $ref: "#/components/schemas/ClusterReply" } }
@@ -416,6 +416,8 @@ components:
         unindexedFacts: { type: integer, format: int64 }
         active: { type: boolean }
         indexing: { type: boolean }
+        peerLag: { type: integer, format: int64 }
+        member: { type: boolean }
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }
     Health:
@@ -432,6 +434,8 @@ components:
         unindexedFacts: { type: integer, format: int64 }
         active: { type: boolean }
         indexing: { type: boolean }
+        peerLag: { type: integer, format: int64 }
+        member: { type: boolean }
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }
     Error:

@@ -7,7 +7,7 @@ import { plot } from "./plot.js";
 /**
  * @typedef {{name: string, role: string, up: boolean, problem?: string, t?: number,
  *   indexedT?: number, unindexedFacts?: number, active?: boolean, indexing?: boolean,
- *   voting?: boolean, misplacedSegments?: number}} Node
+ *   peerLag?: number, member?: boolean, voting?: boolean, misplacedSegments?: number}} Node
  * @typedef {{ms: number, t?: number, rate?: number, unindexed?: number, lag?: number}} Sample
  */
 
@@ -70,15 +70,16 @@ export function sample(nodes, ms, last) {
   if (t === undefined) {
     return { ms };
   }
-  const lags = nodes.flatMap((node) =>
-    node.role === "peer" && node.t !== undefined ? t - node.t : [],
-  );
+  // Peers inside applications are not listed, but whoever feeds them knows how far behind they are.
+  const lags = nodes
+    .filter((node) => node.t !== undefined && (node.role === "peer" || node.peerLag))
+    .map((node) => Math.max(0, t - Number(node.t)) + (node.peerLag ?? 0));
   return {
     ms,
     t,
     rate: last?.t === undefined ? undefined : (Math.max(0, t - last.t) * 1000) / (ms - last.ms),
     unindexed: unindexedFacts,
-    lag: lags.length > 0 ? Math.max(0, ...lags) : undefined,
+    lag: Math.max(0, ...lags),
   };
 }
 
@@ -88,6 +89,7 @@ function verdict(nodes) {
   const troubles = [
     !writer(nodes) && "No transactor is writing.",
     !nodes.some((node) => node.indexing) && "No indexer is active.",
+    nodes.some((node) => node.member && !node.voting) && "A member of the log group is not voting.",
     down > 0 && `No answer from ${down} of ${count(nodes.length, "node")}.`,
   ].filter(Boolean);
   return troubles.length > 0
@@ -124,9 +126,9 @@ function number(value) {
 }
 
 /** @param {Node} node */
-function state({ up, role, t, active, indexing, voting }) {
+function state({ up, role, active, indexing, member, voting }) {
   if (!up) {
-    return "no answer";
+    return "down";
   }
   switch (role) {
     case "transactor":
@@ -134,9 +136,9 @@ function state({ up, role, t, active, indexing, voting }) {
     case "indexer":
       return indexing ? "indexing" : "standby";
     case "storage":
-      return voting ? "voting" : "up";
+      return member ? `${voting ? "" : "not "}voting` : "up";
     default:
-      return t === undefined ? "starting" : "up";
+      return "up";
   }
 }
 
@@ -155,7 +157,15 @@ function nodeRows(nodes, writerT) {
         "tr",
         {},
         h("td", {}, node.name),
-        h("td", {}, h("span", { class: node.up ? "state" : "state down" }, state(node))),
+        h(
+          "td",
+          {},
+          h(
+            "span",
+            { class: node.up && node.member === node.voting ? "state" : "state down" },
+            state(node),
+          ),
+        ),
         [node.t, behind, node.indexedT, node.unindexedFacts].map((value) =>
           h("td", {}, number(value)),
         ),

@@ -64,7 +64,7 @@ async function body(story, newest, params, name) {
     ),
     table(
       "record compared",
-      ["Attribute", earlier.note, later.note, "Last changed"],
+      ["Attribute", heading(earlier), heading(later), "Last changed"],
       "only" in params ? differences(rows) : rows,
       (row) =>
         recordRow(
@@ -75,6 +75,11 @@ async function body(story, newest, params, name) {
         ),
     ),
   );
+}
+
+/** @param {{note: string}} moment */
+function heading({ note }) {
+  return note.split(" · ").map((line, i) => h(i === 0 ? "strong" : "div", {}, line));
 }
 
 /** @param {Node | false} value @param {"del" | "ins" | false} mark */

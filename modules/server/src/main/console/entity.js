@@ -55,7 +55,7 @@ export async function entityPage(view, params) {
     h(
       "p",
       { class: "quiet caution" },
-      "The proofs hold whole transactions, with any facts that those have about other records.",
+      "Proofs hold whole transactions, which may mention other records.",
     ),
     h(
       "nav",

@@ -7,7 +7,7 @@ import { go, link } from "./place.js";
 import { entityLink, names, text, when, who } from "./values.js";
 
 const LATEST = 15;
-const ENTITIES_SHOWN = 6;
+const ENTITIES_SHOWN = 4;
 const ID = "db/id";
 
 /** @param {Record<string, string>} params */

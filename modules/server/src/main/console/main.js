@@ -82,7 +82,8 @@ function signIn(refusal) {
         "Token",
         h("input", {
           name: "token",
-          type: "password", autocomplete: "current-password",
+          type: "password",
+          autocomplete: "current-password",
           required: true,
           pattern: "[ -~]+",
           autofocus: true,

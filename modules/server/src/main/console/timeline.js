@@ -62,12 +62,13 @@ export const timeline = {
     const notice = h(
       "p",
       { class: "notice" },
-      "Marked below is the last change by then, on ",
+      h("small", {}, "The last change by then, marked below"),
       when(last),
-      " by ",
+      " · ",
       who(last),
-      last.reason === null ? "." : [": ", h("q", {}, text(last.reason))],
-      rows.every((row) => row.after === undefined) && " It left the entity with no facts.",
+      last.reason !== null && [" · ", h("q", {}, text(last.reason))],
+      rows.every((row) => row.after === undefined) &&
+        h("b", {}, " It left the entity with no facts."),
     );
     return h(
       "div",

@@ -78,8 +78,13 @@ export function when({ instant }) {
 
 /** The author is authenticated. The user is that author's word. @param {Stamp} stamp */
 export function who({ user, author }) {
-  const recorded = h("span", { title: "Author: authenticated by the cluster" }, text(author));
+  const via = h(
+    "span",
+    { class: "author", title: "Author: authenticated by the cluster" },
+    user !== null && "via ",
+    text(author),
+  );
   return user === null
-    ? [recorded]
-    : [h("b", { title: "User: as the author stated it" }, text(user)), " via ", recorded];
+    ? [via]
+    : [h("b", { title: "User: as the author stated it" }, text(user)), " ", via];
 }

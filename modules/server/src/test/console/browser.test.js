@@ -75,7 +75,12 @@ before(async () => {
     viewport: { width: 1360, height: 800 },
   });
   page.on("pageerror", (error) => complaints.push(error.message));
-  page.on("console", (line) => line.text().includes("status of 4") || complaints.push(line.text()));
+  page.on("console", (line) => {
+    // A search expects some refusals. Any other error, such as a breach of the policy, counts.
+    if (line.type() === "error" && !line.text().includes("status of 4")) {
+      complaints.push(line.text());
+    }
+  });
   page.on(
     "request",
     (request) => new URL(request.url()).origin === start.origin || complaints.push(request.url()),
@@ -247,13 +252,16 @@ test("a long history is drawn in parts", async () => {
 test("the cluster page plots commits and reports a stopped node", async () => {
   await follow("Cluster");
   await see("All 10 nodes answer");
-  while (!/^[1-9]/.test((await texts("figure strong"))[0])) {
-    await transact({ data: [] });
+  for (let plotted = 0; plotted < 6; ) {
+    await Promise.all(Array.from({ length: 20 }, () => transact({ data: [] })));
+    plotted = ((await page.locator("figure path").first().getAttribute("d")) ?? "").split(
+      "L",
+    ).length;
   }
+  assert.match((await texts("figure strong")).join(" "), /^[1-9][\d,]* [\d,]+ [\d,]+$/);
   varve("down", "storage-3");
   await see("No answer from 1 of 10 nodes.");
   assert.deepEqual(await texts("figure h2"), ["Commit rate", "Unindexed facts", "Peer lag"]);
-  assert.match((await page.locator("figure path").first().getAttribute("d")) ?? "", /^M[\d. ]+h0/);
   await shoot("cluster");
 });
 

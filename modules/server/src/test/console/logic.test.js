@@ -135,5 +135,7 @@ test("the plots follow the newest writer and the slowest peer", () => {
     unindexed: 7,
     lag: 10,
   });
+  const relay = { name: "relay", role: "relay", up: true, t: 158, peerLag: 40 };
+  assert.equal(sample([...nodes, relay], 3000).lag, 42);
   assert.deepEqual(sample(nodes.slice(2), 3000), { ms: 3000 });
 });

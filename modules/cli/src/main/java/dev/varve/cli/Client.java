@@ -17,7 +17,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
+import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -55,6 +56,15 @@ final class Client {
       return !report.isEmpty();
     }
 
+    boolean is(String flag) {
+      return Objects.equals(report.get(flag), true);
+    }
+
+    /** Tells whether this is a member of the log group that does not count toward a commit. */
+    boolean isAside() {
+      return is("member") && !is("voting");
+    }
+
     @Nullable Long number(String name) {
       return (Long) report.get(name);
     }
@@ -70,11 +80,19 @@ final class Client {
   private final ClusterDir dir;
   private final Cluster cluster;
   private final Set<Cluster.Node> seenUp = ConcurrentHashMap.newKeySet();
+  private final Supplier<Certificate> authority;
+  private @Nullable SSLSocketFactory sockets;
   private Cluster.@Nullable Node peer;
 
   Client(ClusterDir dir) {
+    this(dir, dir.cluster(), dir::authority);
+  }
+
+  /** The authority is asked for only if some node speaks HTTPS. */
+  Client(ClusterDir dir, Cluster cluster, Supplier<Certificate> authority) {
     this.dir = dir;
-    this.cluster = dir.cluster();
+    this.cluster = cluster;
+    this.authority = authority;
   }
 
   /** Returns a field of an object that was read from JSON or EDN. */
@@ -86,10 +104,7 @@ final class Client {
 
   /** Returns the writing transactor. One that has just been deposed may still claim to be it. */
   static @Nullable Health writer(List<Health> nodes) {
-    return nodes.stream()
-        .filter(node -> Objects.equals(node.report().get("active"), true))
-        .max(BY_T)
-        .orElse(null);
+    return nodes.stream().filter(node -> node.is("active")).max(BY_T).orElse(null);
   }
 
   Health health(Cluster.Node node) {
@@ -257,21 +272,23 @@ final class Client {
     }
   }
 
-  SSLSocketFactory trustingTheAuthority() {
-    try (InputStream in = Files.newInputStream(dir.authorityCertificate())) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      trusted.setCertificateEntry(
-          "authority", CertificateFactory.getInstance("X.509").generateCertificate(in));
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context.getSocketFactory();
-    } catch (IOException | GeneralSecurityException e) {
-      throw new VarveException(
-          ErrorCode.INVALID, "cannot read " + dir.authorityCertificate() + ": " + e, e);
+  /** Connections are kept open only for the factory that made them. */
+  synchronized SSLSocketFactory trustingTheAuthority() {
+    if (sockets == null) {
+      try {
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        trusted.setCertificateEntry("authority", authority.get());
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(trusted);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        sockets = context.getSocketFactory();
+      } catch (IOException | GeneralSecurityException e) {
+        throw new IllegalStateException(e);
+      }
     }
+    return sockets;
   }
 
   private static String silence(Cluster.Node node, Exception e) {

@@ -1,5 +1,6 @@
 package dev.varve.cli;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.runtime.Cluster;
@@ -11,6 +12,7 @@ import dev.varve.runtime.SystemHost;
 import dev.varve.server.Access;
 import dev.varve.server.TokenFile;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -19,6 +21,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
@@ -51,6 +55,15 @@ record ClusterDir(Path root) {
   /** The authority's certificate alone, for HTTPS clients. */
   Path authorityCertificate() {
     return root.resolve("credentials").resolve("authority.crt");
+  }
+
+  Certificate authority() {
+    try (InputStream in = Files.newInputStream(authorityCertificate())) {
+      return CertificateFactory.getInstance("X.509").generateCertificate(in);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new VarveException(
+          ErrorCode.INVALID, "cannot read " + authorityCertificate() + ": " + e, e);
+    }
   }
 
   Path adminToken() {

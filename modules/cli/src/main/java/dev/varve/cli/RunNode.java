@@ -16,7 +16,6 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.SystemHost;
 import dev.varve.server.Server;
 import dev.varve.server.ServerConfig;
-import dev.varve.server.Survey;
 import dev.varve.server.TokenFile;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -192,7 +191,10 @@ class RunNode implements Callable<Integer> {
               role,
               indexAfter == null ? config : config.withIndexAfter(indexAfter)));
     }
-    Survey survey = Survey.start(host, () -> beside.unretired(ClusterFile.read(file)));
+    Survey survey =
+        new Survey(
+            new Client(beside, cluster, credentials::authority),
+            () -> beside.unretired(ClusterFile.read(file)));
     Server server =
         keep(
             Server.start(

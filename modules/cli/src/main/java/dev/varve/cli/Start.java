@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
 final class Start implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Duration PEER_PATIENCE = Duration.ofSeconds(15);
+  private static final Duration VOTE_PATIENCE = Duration.ofSeconds(5);
 
   @Mixin private final DirOption dirOption = new DirOption();
 
@@ -49,6 +50,11 @@ final class Start implements Callable<Integer> {
           ErrorCode.UNAVAILABLE, silence + ". Its log is " + dir.log(node.name()));
     }
     String waiting = local.start(nodes, PEER_PATIENCE, () -> client.firstUnhealthy(nodes));
+    if (waiting == null) {
+      String aside = node.name() + " is up, but does not vote yet: \"varve member list\" says why";
+      waiting =
+          local.start(nodes, VOTE_PATIENCE, () -> client.health(node).isAside() ? aside : null);
+    }
     Console.print(
         waiting != null
             ? waiting

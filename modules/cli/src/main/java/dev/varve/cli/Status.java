@@ -72,6 +72,12 @@ final class Status implements Callable<Integer> {
   }
 
   private static String state(Client.Health health, boolean running) {
+    if (health.is("member")) {
+      return health.isAside() ? "not voting" : "voting";
+    }
+    if (health.is("indexing")) {
+      return "indexing";
+    }
     if (health.answered()) {
       return health.isUp() ? "up" : "starting";
     }

@@ -6,6 +6,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,7 @@ public final class FeedServer {
   private final Host host;
   private final FeedConfig config;
   private final LongAdder polls;
+  private final RecentPeak lag = new RecentPeak();
 
   /**
    * Consecutive frames ending at {@code position}. Those before {@code first} have been dropped.
@@ -41,7 +43,12 @@ public final class FeedServer {
     this.host = host;
     this.config = config;
     this.polls = host.metrics().counter("feed_polls", "Requests for the feed");
-    host.network().serve(FeedProtocol.POLL, (_, after) -> poll(after));
+    host.network().serve(FeedProtocol.POLL, (caller, after) -> poll(caller.role(), after));
+    host.metrics()
+        .gauge(
+            "feed_peer_lag",
+            "The most transactions that a peer lacked when it asked, in the last second or two",
+            this::peerLag);
   }
 
   /** Starts serving what follows a committed position, forgetting anything earlier. */
@@ -88,14 +95,21 @@ public final class FeedServer {
     writer = current;
   }
 
+  private synchronized double peerLag() {
+    return lag.value(host.nowNs());
+  }
+
   private void forget() {
     frames.clear();
     first = 0;
     bytes = 0;
   }
 
-  private synchronized CompletableFuture<FeedProtocol.News> poll(Position after) {
+  private synchronized CompletableFuture<FeedProtocol.News> poll(Role caller, Position after) {
     polls.increment();
+    if (caller == Role.PEER && position != null) {
+      lag.note(host.nowNs(), position.t() - after.t());
+    }
     if (position == null || position.isAfter(after)) {
       return news(after);
     }

@@ -152,6 +152,10 @@ public final class LogNode implements AutoCloseable {
   }
 
   private void exportGauges() {
+    gauge(
+        "log_member",
+        "1 if this node is in the group",
+        a -> a.store().group().includes(host.name()) ? 1 : 0);
     gauge("log_voting", "1 if this node votes", a -> a.standing().isVoting() ? 1 : 0);
     gauge("log_epoch", "The highest epoch promised", a -> a.store().promised());
     gauge("log_committed_t", "The last committed t here", a -> a.store().chain().committed().t());

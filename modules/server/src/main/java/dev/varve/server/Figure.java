@@ -1,9 +1,7 @@
 package dev.varve.server;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import dev.varve.runtime.Metrics;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /** A gauge that says how a node is doing, and its field in a reply. Each role has only some. */
 enum Figure {
@@ -12,6 +10,8 @@ enum Figure {
   UNINDEXED_FACTS("unindexedFacts", "unindexed_facts", false),
   ACTIVE("active", "active", true),
   INDEXING("indexing", "indexer_active", true),
+  PEER_LAG("peerLag", "feed_peer_lag", false),
+  MEMBER("member", "log_member", true),
   VOTING("voting", "log_voting", true),
   MISPLACED_SEGMENTS("misplacedSegments", "segments_misplaced", false);
 
@@ -25,21 +25,22 @@ enum Figure {
     this.flag = flag;
   }
 
-  /** Reads the gauges that a node has, by their names. */
-  static Map<String, Long> read(Metrics metrics) {
-    Map<String, Double> all = metrics.values();
-    return Stream.of(values())
-        .map(figure -> figure.gauge)
-        .filter(all::containsKey)
-        .collect(Collectors.toMap(gauge -> gauge, gauge -> all.getOrDefault(gauge, 0.0).longValue()));
+  /** Adds this node's own figures to a reply. */
+  static Reply read(Metrics metrics, Reply reply) {
+    Map<String, Double> gauges = metrics.values();
+    for (Figure figure : values()) {
+      Double value = gauges.get(figure.gauge);
+      if (value != null) {
+        reply.with(figure.field, figure.flag ? (Object) (value > 0) : (Object) value.longValue());
+      }
+    }
+    return reply;
   }
 
-  static Reply add(Reply reply, Map<String, Long> gauges) {
+  /** Adds the figures that another node reported. */
+  static Reply copy(Map<?, ?> health, Reply reply) {
     for (Figure figure : values()) {
-      Long value = gauges.get(figure.gauge);
-      if (value != null) {
-        reply.with(figure.field, figure.flag ? (Object) (value > 0) : value);
-      }
+      reply.withOptional(figure.field, health.get(figure.field));
     }
     return reply;
   }

@@ -36,19 +36,19 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
             .with("db", node.database())
             .with("pid", ProcessHandle.current().pid());
     if (node.role() == Role.PEER) {
-      peer.get(); // Refuses until the peer can read.
+      var _ = peer.get(); // Refuses until the peer can read.
     }
-    return Figure.add(reply, Figure.read(node.metrics())).build();
+    return Figure.read(node.metrics(), reply).build();
   }
 
-  private static Object describe(Survey.Sighting sighting) {
+  private static Object describe(Server.Sighting sighting) {
     Reply reply =
         new Reply()
             .with("name", sighting.node().name())
             .with("role", sighting.node().role().label())
             .with("up", sighting.problem() == null)
             .withOptional("problem", sighting.problem());
-    return Figure.add(reply, sighting.gauges()).build();
+    return Figure.copy(sighting.health(), reply).build();
   }
 
   private Object metrics() {

@@ -5,6 +5,7 @@ import dev.varve.api.Connection;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
 import io.netty.bootstrap.ServerBootstrap;
@@ -47,11 +48,14 @@ public final class Server implements AutoCloseable {
    * @param survey asks after the cluster's nodes, and may block
    */
   public record Node(
-      String name,
-      Role role,
-      UUID database,
-      Metrics metrics,
-      Supplier<List<Survey.Sighting>> survey) {}
+      String name, Role role, UUID database, Metrics metrics, Supplier<List<Sighting>> survey) {}
+
+  /**
+   * What a node of the cluster answered to {@code /health}.
+   *
+   * @param problem why it is not up, or null
+   */
+  public record Sighting(Cluster.Node node, Map<?, ?> health, @Nullable String problem) {}
 
   private final Node node;
   private final Calls calls;

@@ -78,14 +78,14 @@ final class TestServer implements AutoCloseable {
     }
   }
 
-  private static List<Survey.Sighting> survey() {
+  private static List<Server.Sighting> survey() {
     Address nowhere = new Address("127.0.0.1", 0);
     return List.of(
-        new Survey.Sighting(
+        new Server.Sighting(
             new Cluster.Node("transactor-1", Role.TRANSACTOR, nowhere, nowhere, false, false),
-            Map.of("t", 7L, "active", 1L),
+            Map.of("t", 7L, "active", true),
             null),
-        new Survey.Sighting(
+        new Server.Sighting(
             new Cluster.Node("relay-1", Role.RELAY, nowhere, nowhere, false, false),
             Map.of(),
             "no reply"));
