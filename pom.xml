@@ -23,6 +23,7 @@
     <module>modules/transactor</module>
     <module>modules/indexer</module>
     <module>modules/peer</module>
+    <module>modules/audit</module>
     <module>modules/node</module>
     <module>modules/server</module>
     <module>modules/cli</module>
@@ -129,6 +130,11 @@
       <dependency>
         <groupId>dev.varve</groupId>
         <artifactId>varve-peer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.varve</groupId>
+        <artifactId>varve-audit</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

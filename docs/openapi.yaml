@@ -172,6 +172,45 @@ paths:
             application/edn: { schema: { $ref: "#/components/schemas/ClusterReply" } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/checkpoint:
+    get:
+      operationId: checkpoint
+      summary: Give the signed checkpoint of the log up to a basis.
+      parameters:
+        - { name: asOf, in: query, schema: { $ref: "#/components/schemas/Moment" }, example: 2 }
+        - { name: minT, in: query, schema: { $ref: "#/components/schemas/MinT" } }
+        - { name: sync, in: query, schema: { $ref: "#/components/schemas/Sync" } }
+        - { name: timeoutMs, in: query, schema: { $ref: "#/components/schemas/TimeoutMs" } }
+        - { name: db, in: query, schema: { $ref: "#/components/schemas/Db" } }
+        - { name: longsAsStrings, in: query, schema: { $ref: "#/components/schemas/LongsAsStrings" } }
+      responses:
+        "200":
+          description: A checkpoint, to be kept outside the database.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/CheckpointReply" } }
+            application/edn: { schema: { $ref: "#/components/schemas/CheckpointReply" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/export:
+    post:
+      operationId: export
+      summary: Give an entity's history, other transactions or the log's growth, with proofs.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/ExportRequest" }
+            example:
+              entity: [claim/number, C-1]
+              since: 1
+          application/edn: { schema: { $ref: "#/components/schemas/ExportRequest" } }
+      responses:
+        "200":
+          description: The file that "varve check" reads. It is always JSON.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Export" } }
+        default: { $ref: "#/components/responses/Error" }
+
   /health:
     get:
       operationId: health
@@ -300,6 +339,52 @@ components:
         db: { $ref: "#/components/schemas/Db" }
         longsAsStrings: { $ref: "#/components/schemas/LongsAsStrings" }
 
+    ExportRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        entity: { $ref: "#/components/schemas/Entity" }
+        transactions: { type: array, items: { $ref: "#/components/schemas/T" }, description: In place of an entity. }
+        since: { type: integer, format: int64, description: The size of an earlier checkpoint. }
+        asOf: { $ref: "#/components/schemas/Moment" }
+        minT: { $ref: "#/components/schemas/MinT" }
+        sync: { $ref: "#/components/schemas/Sync" }
+        timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }
+        db: { $ref: "#/components/schemas/Db" }
+        longsAsStrings: { $ref: "#/components/schemas/LongsAsStrings" }
+
+    CheckpointReply:
+      type: object
+      required: [t, db, checkpoint]
+      properties:
+        t: { $ref: "#/components/schemas/T" }
+        db: { $ref: "#/components/schemas/Db" }
+        checkpoint: { type: string, description: A signed note in the format of c2sp.org/tlog-checkpoint. }
+    Proof: { type: array, items: { type: string, contentEncoding: base64 } }
+    Export:
+      type: object
+      required: [format, db, t, checkpoint, entity, transactions, consistency]
+      properties:
+        format: { enum: [varve-export/1] }
+        db: { $ref: "#/components/schemas/Db" }
+        t: { $ref: "#/components/schemas/T" }
+        checkpoint: { type: string }
+        entity: { type: [integer, "null"], format: int64 }
+        transactions:
+          type: array
+          items:
+            type: object
+            required: [t, frame, proof]
+            properties:
+              t: { $ref: "#/components/schemas/T" }
+              frame: { type: string, contentEncoding: base64 }
+              proof: { $ref: "#/components/schemas/Proof" }
+        consistency:
+          type: [object, "null"]
+          required: [since, proof]
+          properties:
+            since: { $ref: "#/components/schemas/T" }
+            proof: { $ref: "#/components/schemas/Proof" }
     TransactReply:
       type: object
       required: [t, db, instant, tempids]

@@ -3,6 +3,7 @@ package dev.varve.cli;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.CertificateAuthority;
+import dev.varve.node.KeyFiles;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
@@ -36,6 +37,9 @@ record ClusterDir(Path root) {
   /** The setting that says, until the database has been created, whether it will be importing. */
   static final String CREATE_IMPORTING = "createImporting";
 
+  /** The setting that names the backup of a restore that has not finished. */
+  static final String RESTORING = "restoring";
+
   static final String INDEX_AFTER = "indexAfter";
   private static final String RETIRED = "retired.";
   private static final String ADMIN = "admin";
@@ -48,8 +52,12 @@ record ClusterDir(Path root) {
     return root.resolve("cluster.json");
   }
 
+  Path credentials() {
+    return root.resolve("credentials");
+  }
+
   Path credentials(String name) {
-    return root.resolve("credentials").resolve(name + ".pem");
+    return credentials().resolve(name + ".pem");
   }
 
   /** The authority's certificate alone, for HTTPS clients. */
@@ -122,6 +130,14 @@ record ClusterDir(Path root) {
     return node;
   }
 
+  /** Keeps an empty database from being created on top of half a restored one. */
+  void checkNotRestoring() {
+    if (setting(RESTORING) != null) {
+      throw VarveException.invalid(
+          "a restore into " + root + " has not finished: run \"varve restore\" again");
+    }
+  }
+
   void retire(String name) throws IOException {
     set(RETIRED + name, true);
   }
@@ -161,7 +177,9 @@ record ClusterDir(Path root) {
     nodes.forEach(node -> issue(authority, node));
     ensureAdminToken();
     set(CREATE_IMPORTING, importing);
-    ClusterFile.write(clusterFile(), new Cluster(UUID.randomUUID(), nodes));
+    UUID database = UUID.randomUUID();
+    KeyFiles.create(credentials(), database);
+    ClusterFile.write(clusterFile(), new Cluster(database, nodes));
   }
 
   /** Writes the cluster file anew, with credentials for the nodes that it adds. */

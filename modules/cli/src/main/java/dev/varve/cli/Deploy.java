@@ -30,6 +30,7 @@ final class Deploy {
    * as an empty database under the old identity.
    */
   static void create(ClusterDir dir) throws IOException {
+    dir.checkNotRestoring();
     Cluster cluster = dir.cluster();
     String importing = dir.setting(ClusterDir.CREATE_IMPORTING);
     if (importing == null) {
@@ -104,7 +105,8 @@ final class Deploy {
       segments.forEach(host -> nodes.add(Layout.next(nodes, Role.STORAGE, on(host), false, true)));
       dir.initialise(Layout.sorted(nodes), importing);
       Console.note(
-          "Copy cluster.json, token-hashes and each node's own credentials to its host, and run there:");
+          "Copy cluster.json, token-hashes and each node's own credentials to its host, with"
+              + " checkpoint.key for an indexer, and run there:");
       Console.table(
           Layout.sorted(nodes).stream()
               .map(node ->

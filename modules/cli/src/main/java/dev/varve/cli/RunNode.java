@@ -1,8 +1,10 @@
 package dev.varve.cli;
 
 import dev.varve.api.Connection;
+import dev.varve.audit.Notary;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.node.KeyFiles;
 import dev.varve.node.NodeConfig;
 import dev.varve.node.Nodes;
 import dev.varve.peer.Peer;
@@ -22,6 +24,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
@@ -164,9 +167,9 @@ class RunNode implements Callable<Integer> {
     if (pem == null && name == null) {
       throw VarveException.invalid("give --name or --credentials");
     }
-    Credentials credentials =
-        Credentials.load(
-            pem != null ? pem : dir("--credentials").credentials(Objects.requireNonNull(name)));
+    Path pemFile =
+        pem != null ? pem : dir("--credentials").credentials(Objects.requireNonNull(name));
+    Credentials credentials = Credentials.load(pemFile);
     String self = name != null ? name : credentials.holder().name();
     if (credentials.holder().role() != role) {
       throw VarveException.invalid(
@@ -195,6 +198,14 @@ class RunNode implements Callable<Integer> {
         new Survey(
             new Client(beside, cluster, credentials::authority),
             () -> beside.unretired(ClusterFile.read(file)));
+    if (role == Role.INDEXER) {
+      Path key = pemFile.resolveSibling(KeyFiles.SECRET);
+      if (Files.exists(key)) {
+        Notary.start(host, cluster, KeyFiles.load(key));
+      } else {
+        log().warn("{} signs no checkpoints: there is no {}", self, key);
+      }
+    }
     Server server =
         keep(
             Server.start(

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     name = "up",
     description = "Create or reopen a cluster on this machine, and return when it takes writes.")
 final class Up implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int INDEXERS = 2;
 
   @Mixin private final DirOption dirOption = new DirOption();
@@ -75,9 +75,9 @@ final class Up implements Callable<Integer> {
     checkPositive("--peers", peers);
     checkPositive("--index-after", indexAfter);
     try (LocalNodes local = new LocalNodes(dir)) {
+      dir.checkNotRestoring();
       if (!dir.exists()) {
-        dir.initialise(
-            resized(List.of(), new Ports(port == null ? Ports.USUAL : port, List.of())), importing);
+        initialise(dir);
       }
       boolean cold = dir.cluster().nodes().stream().noneMatch(local::isRunning);
       Cluster cluster = dir.update(reopened(dir, cold));
@@ -97,6 +97,12 @@ final class Up implements Callable<Integer> {
     }
   }
 
+  void initialise(ClusterDir dir) throws IOException {
+    checkPositive("--storage", storage);
+    dir.initialise(
+        resized(List.of(), new Ports(port == null ? Ports.USUAL : port, List.of())), importing);
+  }
+
   private static void start(ClusterDir dir, LocalNodes local)
       throws IOException, InterruptedException {
     Client client = new Client(dir);
@@ -111,7 +117,7 @@ final class Up implements Callable<Integer> {
     check(dir, local.start(all, PATIENCE, client::whyNoWrites));
   }
 
-  private static void check(ClusterDir dir, @Nullable String missing) {
+  static void check(ClusterDir dir, @Nullable String missing) {
     if (missing != null) {
       throw new VarveException(
           ErrorCode.NOT_READY,

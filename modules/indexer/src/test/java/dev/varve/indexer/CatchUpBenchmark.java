@@ -41,7 +41,7 @@ final class CatchUpBenchmark {
   public static void main(String[] args) {
     MemoryLog log = new MemoryLog();
     MemoryRefs refs = new MemoryRefs();
-    Catalog.create(refs, new DatabaseInfo(UUID.randomUUID(), null), true).join();
+    Catalog.create(refs, new DatabaseInfo(UUID.randomUUID()), true).join();
     LogWriter writer = log.acquire("writer", true).join();
     RandomGenerator random = new SplittableRandom();
     long facts = 0;

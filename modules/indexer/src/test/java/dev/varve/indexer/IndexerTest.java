@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.StoredReader;
+import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.Batch;
@@ -17,6 +18,7 @@ import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.model.merkle.Proofs;
 import dev.varve.model.merkle.Subtree;
+import dev.varve.runtime.Role;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.simhost.SimWorld;
@@ -207,10 +209,11 @@ class IndexerTest {
           .isTrue();
     }
     assertThatThrownBy(() -> hashes(List.of(new Subtree(0, 481))))
-        .hasMessageContaining("not sealed");
+        .hasMessageContaining("has transaction 481");
   }
 
   private List<Hash> hashes(List<Subtree> subtrees) {
-    return world.await(rig.reader.hashes(subtrees));
+    return world.run(
+        () -> new TreeReader(world.host("prover", Role.PEER), rig.reader).hashes(subtrees));
   }
 }

@@ -70,7 +70,7 @@ final class Rig {
   Rig(long seed, boolean importing) {
     world = new SimWorld(seed);
     server = RemoteStorage.server(world);
-    Catalog.create(refs, new DatabaseInfo(new UUID(0, seed), null), importing).join();
+    Catalog.create(refs, new DatabaseInfo(new UUID(0, seed)), importing).join();
     last = catalog();
     position = last.root().indexed();
     reader = reader("peer");

@@ -2,6 +2,7 @@ package dev.varve.node;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.audit.Notary;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Peer;
@@ -27,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * acknowledgment.
  */
 public final class Embedded {
-  private static final String CLUSTER_FILE = "embedded.json";
+  /** The file that names the database and its one storage node, whose folder is the directory. */
+  public static final String CLUSTER_FILE = "embedded.json";
+
   private static final String CREATED = "created";
 
   private final LocalNetwork network = new LocalNetwork();
@@ -64,6 +67,7 @@ public final class Embedded {
     if (!Files.exists(directory.resolve(CREATED))) {
       Nodes.create(host(node(Role.ADMIN), null), cluster, false);
       try {
+        KeyFiles.create(directory, cluster.database());
         storage.disk().replace(CREATED, new byte[0]);
       } catch (IOException e) {
         throw new VarveException(
@@ -71,7 +75,11 @@ public final class Embedded {
       }
     }
     run(host(node(Role.TRANSACTOR), null), cluster, Role.TRANSACTOR, config);
-    run(host(node(Role.INDEXER), null), cluster, Role.INDEXER, config);
+    Host indexer = host(node(Role.INDEXER), null);
+    run(indexer, cluster, Role.INDEXER, config);
+    if (Files.exists(directory.resolve(KeyFiles.SECRET))) {
+      Notary.start(indexer, cluster, KeyFiles.load(directory.resolve(KeyFiles.SECRET)));
+    }
     Connection connection =
         Peer.start(host(node(Role.PEER), null), cluster, peerConfig, this::close);
     connection.db(Basis.NEWEST.synced().within(peerConfig.connectTimeout()));

@@ -73,7 +73,7 @@ public final class Nodes {
     long deadlineNs = admin.nowNs() + CREATE_TIMEOUT.toNanos();
     while (true) {
       try {
-        admin.await(Catalog.create(refs, new DatabaseInfo(cluster.database(), null), importing));
+        admin.await(Catalog.create(refs, new DatabaseInfo(cluster.database()), importing));
         return;
       } catch (VarveException e) {
         if (e.code() == ErrorCode.INVALID

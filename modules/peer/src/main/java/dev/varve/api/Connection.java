@@ -3,6 +3,7 @@ package dev.varve.api;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import dev.varve.model.merkle.Checkpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,12 @@ public interface Connection extends AutoCloseable {
    * until the subscription is closed or the listener throws. A slow listener holds up nobody else.
    */
   Subscription subscribe(long afterT, Consumer<Transaction> listener);
+
+  /** Returns the signed checkpoint of the log up to a basis. It needs an indexer, active or not. */
+  Checkpoint checkpoint(Basis basis);
+
+  /** Returns evidence about the log up to a basis, under that basis's checkpoint. */
+  Export export(Basis basis, ExportRequest request);
 
   /** Returns how far this peer has got. */
   PeerStatus status();

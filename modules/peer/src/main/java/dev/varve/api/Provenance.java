@@ -1,6 +1,13 @@
 package dev.varve.api;
 
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,4 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param user the end user that the application named
  */
 public record Provenance(
-    Instant instant, String author, @Nullable String user, @Nullable String reason) {}
+    Instant instant, String author, @Nullable String user, @Nullable String reason) {
+  /** Reads what transaction t says of itself among its datoms. */
+  public static Provenance of(long t, List<Datom> datoms) {
+    Map<Integer, Object> values = new HashMap<>();
+    datoms.stream()
+        .filter(datom -> datom.e() == Ids.transaction(t))
+        .forEach(datom -> values.put(datom.a(), datom.v()));
+    return new Provenance(
+        (Instant) Objects.requireNonNull(values.get(BuiltIns.TX_INSTANT)),
+        (String) Objects.requireNonNull(values.get(BuiltIns.TX_AUTHOR)),
+        (String) values.get(BuiltIns.TX_USER),
+        (String) values.get(BuiltIns.TX_REASON));
+  }
+}

@@ -74,15 +74,16 @@ final class Bases {
   /** Converts a date that is asked about, unless it falls between a fork and its restore. */
   long checkedMicros(Instant instant) {
     long micros = Instants.toMicros(instant);
-    DatabaseInfo.Fork fork = database.fork();
-    if (fork != null && micros > fork.settledMicros() && micros <= fork.restoredMicros()) {
-      throw new VarveException(
-          ErrorCode.LOST_HISTORY,
-          Instants.format(instant)
-              + " is lost: this database was restored at "
-              + format(fork.restoredMicros())
-              + " from a backup that ends at transaction "
-              + fork.t());
+    for (DatabaseInfo.Fork fork : database.forks()) {
+      if (micros > fork.settledMicros() && micros <= fork.restoredMicros()) {
+        throw new VarveException(
+            ErrorCode.LOST_HISTORY,
+            Instants.format(instant)
+                + " is lost: this database was restored at "
+                + format(fork.restoredMicros())
+                + " from a backup that ends at transaction "
+                + fork.t());
+      }
     }
     return micros;
   }
@@ -110,8 +111,8 @@ final class Bases {
     if (given == null || given.equals(database.id())) {
       return;
     }
-    DatabaseInfo.Fork fork = database.fork();
-    if (fork == null || !given.equals(fork.parent())) {
+    DatabaseInfo.Fork fork = database.forkFrom(given);
+    if (fork == null) {
       throw VarveException.invalid(
           "the request is for database " + given + ", and this is " + database.id());
     }

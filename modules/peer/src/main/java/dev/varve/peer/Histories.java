@@ -64,7 +64,7 @@ final class Histories {
   }
 
   /** Resolves an entity. A lookup ref that finds nothing now stands for its value's last holder. */
-  private static long subject(Db db, Object entity) {
+  static long subject(Db db, Object entity) {
     long e = db.resolve(entity);
     if (e != Ids.NONE || !(entity instanceof List<?> ref)) {
       return e;

@@ -1,12 +1,12 @@
 package dev.varve.peer;
 
 import dev.varve.api.Basis;
+import dev.varve.api.Provenance;
 import dev.varve.api.Transaction;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
-import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -59,8 +59,7 @@ final class LogIterator implements Iterator<Transaction> {
     List<Datom> datoms = frame.datoms();
     return new Transaction(
         frame.t(),
-        Rows.provenance(
-            datoms.stream().filter(datom -> datom.e() == Ids.transaction(frame.t())).toList()),
+        Provenance.of(frame.t(), datoms),
         datoms.stream().map(datom -> Rows.fact(then, datom)).toList());
   }
 

@@ -3,6 +3,8 @@ package dev.varve.peer;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.api.Export;
+import dev.varve.api.ExportRequest;
 import dev.varve.api.Import;
 import dev.varve.api.PeerStatus;
 import dev.varve.api.Subscription;
@@ -21,6 +23,7 @@ import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.text.Edn;
 import dev.varve.query.Datalog;
 import dev.varve.runtime.Cluster;
@@ -56,7 +59,8 @@ public final class Peer implements Connection {
   private final Cluster cluster;
   private final DatabaseInfo info;
   private final TailClient tail;
-  private final StoredDatabase stored;
+  private final StoredReader stored;
+  private final Exports exports;
   private final LiveDb live;
   private final Follower follower;
   private final WriterClient writer;
@@ -82,6 +86,7 @@ public final class Peer implements Connection {
             config.db());
     this.follower = Follower.start(host, cluster, stored, root, live, config.feed());
     this.writer = new WriterClient(host, cluster);
+    this.exports = new Exports(host, cluster, stored);
     this.bases = new Bases(host, info, follower, writer);
     this.shared =
         new PeerDatabase.Shared(
@@ -185,6 +190,17 @@ public final class Peer implements Connection {
   public Subscription subscribe(long afterT, Consumer<Transaction> listener) {
     requireOpen();
     return new LogSubscription(host, this, follower, Math.max(afterT, 0), listener);
+  }
+
+  @Override
+  public Checkpoint checkpoint(Basis basis) {
+    return exports.checkpoint(db(basis).t());
+  }
+
+  @Override
+  public Export export(Basis basis, ExportRequest request) {
+    long t = db(basis).t();
+    return exports.export(follower.view().db().asOf(t), request);
   }
 
   @Override

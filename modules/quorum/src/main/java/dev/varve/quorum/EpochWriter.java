@@ -2,6 +2,7 @@ package dev.varve.quorum;
 
 import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.Canvass.Electorate;
@@ -131,11 +132,25 @@ final class EpochWriter implements LogWriter {
                     .formatted(batch.afterT(), batch.end(), last.position())));
         return;
       }
-      LogRecord record = LogRecord.of(last, batch);
-      last = record.mark();
-      pending.put(appended++, new Pending(record, host.nowNs(), done));
-      links().forEach(this::send);
+      enqueue(batch, done);
     });
+  }
+
+  /**
+   * Appends a transaction to an empty log whatever its number, as one record that spans the gap.
+   */
+  CompletableFuture<Unit> skipTo(Frame frame) {
+    return submit(done ->
+        enqueue(
+            new Batch(List.of(frame), new Position(frame.t(), frame.instantMicros(), false)),
+            done));
+  }
+
+  private void enqueue(Batch batch, Call done) {
+    LogRecord record = LogRecord.of(last, batch);
+    last = record.mark();
+    pending.put(appended++, new Pending(record, host.nowNs(), done));
+    links().forEach(this::send);
   }
 
   @Override

@@ -4,6 +4,8 @@ import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
+import dev.varve.runtime.Disk;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +49,35 @@ final class JournalFormat {
 
   static String path(long file) {
     return String.format(Locale.ROOT, "%s/%012d", DIRECTORY, file);
+  }
+
+  /** Lists the numbers of the files, in order. */
+  static List<Long> files(Disk disk) throws IOException {
+    return disk.list(DIRECTORY).stream()
+        .filter(name -> name.matches("\\d{12}"))
+        .map(Long::parseLong)
+        .toList();
+  }
+
+  /**
+   * Returns where the first entry starts that is not sound, or -1. The last file may end in part of
+   * one, which a write that is under way or was cut short explains.
+   */
+  static int firstDamage(long file, byte[] bytes, boolean last) {
+    int end = 0;
+    for (Found found : scan(file, 0, bytes)) {
+      if (found.place().offset() != end) {
+        return end;
+      }
+      end = found.place().end();
+    }
+    ByteBuffer view = ByteBuffer.wrap(bytes);
+    int room = bytes.length - end - HEADER;
+    boolean partial =
+        room < 0
+            || (view.getInt(end + 24) == headerCrc(bytes, end, file, end)
+                && view.getInt(end + 4) > room);
+    return end == bytes.length || (last && partial) ? -1 : end;
   }
 
   /**

@@ -58,6 +58,10 @@ public final class LogNode implements AutoCloseable {
   }
 
   private void serve() {
+    host.network()
+        .serve(
+            LogFiles.INSPECT,
+            (_, _) -> host.spawnHeavy("inspect", () -> LogFiles.inspect(host.disk())));
     serveLater(Protocol.PROMISE, Acceptor::promise);
     serveLater(Protocol.APPEND, Acceptor::append);
     serveLater(Protocol.TRIM, Acceptor::trim);

@@ -89,7 +89,7 @@ final class LogReader {
     }
   }
 
-  private static Batch batch(List<LogRecord> records, long afterT, int maxBytes, Position last) {
+  static Batch batch(List<LogRecord> records, long afterT, int maxBytes, Position last) {
     List<Frame> frames = new ArrayList<>();
     long bytes = 0;
     for (LogRecord record : records) {
@@ -149,7 +149,9 @@ final class LogReader {
     List<LogRecord> records = new ArrayList<>();
     for (Span span : spans) {
       try {
-        load(span).stream().filter(record -> record.mark().t() > afterT).forEach(records::add);
+        load(host.disk(), span).stream()
+            .filter(record -> record.mark().t() > afterT)
+            .forEach(records::add);
       } catch (IOException e) {
         String cause = "cannot read " + JournalFormat.path(span.place().file()) + ": " + e;
         loop.execute(() -> {
@@ -164,10 +166,10 @@ final class LogReader {
   }
 
   /** Follows the hashes back from the end of a span, which passes over displaced records. */
-  private List<LogRecord> load(Span span) throws IOException {
+  static List<LogRecord> load(Disk disk, Span span) throws IOException {
     Place place = span.place();
     byte[] bytes;
-    try (Disk.OpenFile file = host.disk().open(JournalFormat.path(place.file()))) {
+    try (Disk.OpenFile file = disk.open(JournalFormat.path(place.file()))) {
       bytes = file.read(place.offset(), place.length());
     }
     List<LogRecord> records = new ArrayList<>();

@@ -1,20 +1,23 @@
 package dev.varve.quorum;
 
+import dev.varve.model.Frame;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
+import dev.varve.storage.LogWriter;
 import dev.varve.storage.Refs;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The log and refs as those who write them see them, and an operator's calls. Thread-safe. */
 public final class QuorumClient {
   private final Host host;
-  private final LogStore log;
+  private final QuorumLog log;
   private final Refs refs;
   private final GroupAdmin admin;
 
@@ -36,6 +39,14 @@ public final class QuorumClient {
   /** Anyone may peek. Indexers and storage nodes may also read and set. */
   public Refs refs() {
     return refs;
+  }
+
+  /**
+   * Becomes the writer of a database that is being restored. An empty log first skips to the last
+   * sealed transaction, if there is one, and must be trimmed up to there before anyone reads it.
+   */
+  public CompletableFuture<LogWriter> restoreLog(@Nullable Frame lastSealed) {
+    return log.restore(lastSealed);
   }
 
   /** Asks every member, and waits about a second for those that are dead or frozen. */

@@ -2,6 +2,7 @@ package dev.varve.quorum;
 
 import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.Canvass.Electorate;
 import dev.varve.quorum.Canvass.Outcome;
@@ -16,6 +17,7 @@ import dev.varve.storage.LogTail;
 import dev.varve.storage.LogWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Elects writers. A candidate asks whether the lease is free, which changes nothing; gets a quorum
@@ -46,7 +48,17 @@ final class QuorumLog implements LogStore {
     return host.spawn(() -> elect(writer, force));
   }
 
-  private LogWriter elect(String name, boolean force) {
+  CompletableFuture<LogWriter> restore(@Nullable Frame lastSealed) {
+    return host.spawn(() -> {
+      EpochWriter writer = elect(host.name(), true);
+      if (lastSealed != null && writer.start().t() == 0) {
+        host.await(writer.skipTo(lastSealed));
+      }
+      return writer;
+    });
+  }
+
+  private EpochWriter elect(String name, boolean force) {
     Claim claim = new Claim(nextEpoch(force), name, host.random().nextLong());
     Outcome<Vote> promises =
         host.await(electorate.ask(Protocol.PROMISE, new Promise(claim, force), Vote::granted));

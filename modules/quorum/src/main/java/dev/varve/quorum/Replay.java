@@ -56,7 +56,8 @@ final class Replay {
   private Mark reached = Mark.ORIGIN;
   private long committedT;
 
-  private Replay(Disk disk, Cluster cluster) {
+  private Replay(Disk disk, Cluster cluster) throws IOException {
+    files.addAll(JournalFormat.files(disk));
     this.disk = disk;
     this.cluster = cluster;
     this.state =
@@ -72,14 +73,17 @@ final class Replay {
   }
 
   static Result of(Disk disk, Cluster cluster, LogConfig config) throws IOException {
-    return new Replay(disk, cluster).run(config);
+    Replay replay = new Replay(disk, cluster);
+    replay.cutTornTail();
+    return replay.run(config);
+  }
+
+  /** Reads a stopped node's journal, and leaves even a torn tail as it is. */
+  static Result untouched(Disk disk, Cluster cluster) throws IOException {
+    return new Replay(disk, cluster).run(LogConfig.defaults());
   }
 
   private Result run(LogConfig config) throws IOException {
-    disk.list(JournalFormat.DIRECTORY).stream()
-        .filter(name -> name.matches("\\d{12}"))
-        .forEach(name -> files.add(Long.parseLong(name)));
-    cutTornTail();
     for (int i = files.size() - 1; i >= 0 && stateNumber == 0; i--) {
       for (Found found : scan(files.get(i))) {
         if (found.entry() instanceof State later) {

@@ -24,8 +24,8 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A real directory, which one host at a time may use. */
-final class DirectoryDisk implements Disk {
+/** A real directory, which one process at a time may write, or any number may read. */
+public final class DirectoryDisk implements Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryDisk.class);
   private static final String LOCK = "lock";
 
@@ -36,19 +36,38 @@ final class DirectoryDisk implements Disk {
   private static final Set<Path> LOCKED_HERE = ConcurrentHashMap.newKeySet();
 
   private final Path root;
+  private final boolean writable;
   private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  DirectoryDisk(Path directory) {
+  /** Makes the directory if need be, and locks it. */
+  public static DirectoryDisk forWriting(Path directory) {
+    return new DirectoryDisk(directory, true);
+  }
+
+  /** Keeps writers out, and changes nothing. A directory that is missing reads as empty. */
+  public static DirectoryDisk forReading(Path directory) {
+    return new DirectoryDisk(directory, false);
+  }
+
+  private DirectoryDisk(Path directory, boolean writable) {
+    this.writable = writable;
     try {
-      makeDirectories(directory.toAbsolutePath());
-      root = directory.toRealPath();
+      if (writable) {
+        makeDirectories(directory.toAbsolutePath());
+      }
+      root = Files.exists(directory) ? directory.toRealPath() : directory.toAbsolutePath();
       if (!LOCKED_HERE.add(root)) {
         throw VarveException.invalid(directory + " is already open in this process");
       }
       boolean locked = false;
       try {
-        locked = track(FileChannel.open(root.resolve(LOCK), CREATE, WRITE)).tryLock() != null;
+        Path lock = root.resolve(LOCK);
+        locked =
+            writable
+                ? track(FileChannel.open(lock, CREATE, WRITE)).tryLock() != null
+                : !Files.exists(lock)
+                    || track(FileChannel.open(lock, READ)).tryLock(0, Long.MAX_VALUE, true) != null;
       } finally {
         if (!locked) {
           close();
@@ -64,12 +83,12 @@ final class DirectoryDisk implements Disk {
 
   @Override
   public OpenFile open(String path) throws IOException {
-    return new Channel(track(FileChannel.open(resolve(path), READ, WRITE)));
+    return new Channel(track(FileChannel.open(resolve(path), READ, writable ? WRITE : READ)));
   }
 
   @Override
   public OpenFile create(String path) throws IOException {
-    Path file = resolve(path);
+    Path file = toChange(path);
     makeDirectories(Objects.requireNonNull(file.getParent()));
     return new Channel(track(FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE)));
   }
@@ -89,12 +108,12 @@ final class DirectoryDisk implements Disk {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(resolve(from), resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(toChange(from), resolve(to), StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
   public void delete(String path) throws IOException {
-    Files.deleteIfExists(resolve(path));
+    Files.deleteIfExists(toChange(path));
   }
 
   @Override
@@ -103,11 +122,19 @@ final class DirectoryDisk implements Disk {
   }
 
   /** Closes every file and gives up the lock. Later calls fail. */
-  void close() {
+  @Override
+  public void close() {
     if (closed.compareAndSet(false, true)) {
       channels.forEach(this::release);
       LOCKED_HERE.remove(root);
     }
+  }
+
+  private Path toChange(String path) throws IOException {
+    if (!writable) {
+      throw new IOException(root + " is open only for reading");
+    }
+    return resolve(path);
   }
 
   private Path resolve(String path) throws IOException {

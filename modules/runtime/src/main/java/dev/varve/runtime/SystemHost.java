@@ -59,7 +59,7 @@ public final class SystemHost implements Host {
 
   SystemHost(String name, @Nullable Path dataDir, Function<SystemHost, Link> connect) {
     this.name = name;
-    this.disk = dataDir == null ? null : new DirectoryDisk(dataDir);
+    this.disk = dataDir == null ? null : DirectoryDisk.forWriting(dataDir);
     this.timers = scheduler("timer");
     this.cheapThreads =
         Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name(name + "-task").factory());

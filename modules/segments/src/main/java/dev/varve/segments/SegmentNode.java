@@ -89,6 +89,12 @@ public final class SegmentNode implements AutoCloseable {
     node.serve(SegmentProtocol.PUT, node::put);
     node.serve(SegmentProtocol.SURVEY, node::survey);
     node.serve(SegmentProtocol.JOBS, _ -> host.spawn(node::jobs));
+    node.serve(
+        SegmentFolder.LIST,
+        _ -> host.spawn(() -> new SegmentFolder.Ids(List.copyOf(node.shelf.segments()))));
+    node.serve(
+        SegmentFolder.INSPECT,
+        request -> host.spawnHeavy("inspect", () -> node.inspect(request.ids())));
     node.serve(SegmentProtocol.DELETE, request -> node.shelf.delete(request.jobs()));
     node.serve(
         SegmentProtocol.STARTED,
@@ -252,6 +258,19 @@ public final class SegmentNode implements AutoCloseable {
       }
     }
     return new Holdings(keepers, holdings);
+  }
+
+  /** A file that has vanished is mended too, since the shelf still lists it. */
+  private SegmentFolder.Copies inspect(List<SegmentId> ids) {
+    List<SegmentFolder.Copy> copies =
+        new SegmentFolder(host.disk(), Shelf.DIRECTORY, cluster.database()).inspect(ids);
+    for (SegmentId id : ids) {
+      if (shelf.has(id)
+          && copies.stream().noneMatch(copy -> copy.id().equals(id) && copy.hash() != null)) {
+        mender.damaged(id, "an inspection found no sound file");
+      }
+    }
+    return new SegmentFolder.Copies(copies);
   }
 
   private Jobs jobs() {

@@ -82,9 +82,11 @@ final class Shelf implements AutoCloseable {
   }
 
   static String path(SegmentId id) {
-    return DIRECTORY
-        + "/"
-        + Long.toHexString(id.job().epoch())
+    return DIRECTORY + "/" + fileName(id);
+  }
+
+  static String fileName(SegmentId id) {
+    return Long.toHexString(id.job().epoch())
         + "-"
         + Long.toHexString(id.job().number())
         + "-"
@@ -114,7 +116,7 @@ final class Shelf implements AutoCloseable {
     });
   }
 
-  private static @Nullable SegmentId parse(String name) {
+  static @Nullable SegmentId parse(String name) {
     Matcher parts = NAME.matcher(name);
     if (!parts.matches()) {
       return null;

@@ -3,17 +3,21 @@ package dev.varve.server;
 import dev.varve.api.Change;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.api.Export;
+import dev.varve.api.ExportRequest;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Transaction;
 import dev.varve.model.Attribute;
 import dev.varve.model.Bytes;
+import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
 import dev.varve.peer.Peer;
 import dev.varve.runtime.Hurry;
 import java.time.Instant;
@@ -60,6 +64,8 @@ final class Api {
             "asOf"),
         read("POST", "/v1/diff", this::diff, "entity", "from", "to"),
         read("GET", "/v1/schema", this::schema, "asOf"),
+        read("GET", "/v1/checkpoint", this::checkpoint, "asOf"),
+        read("POST", "/v1/export", this::export, "entity", "transactions", "since", "asOf"),
         read("GET", "/v1/log", this::log, "from", "to", "limit"));
   }
 
@@ -196,6 +202,34 @@ final class Api {
         .build();
   }
 
+  private Object checkpoint(Request request) {
+    Checkpoint signed = peer.get().checkpoint(request.basis(request.moment("asOf")));
+    return reply(signed.size()).with("checkpoint", signed.toString()).build();
+  }
+
+  private Object export(Request request) {
+    List<Long> transactions = new ArrayList<>();
+    if (request.optional("transactions") != null) {
+      for (Object t : request.list("transactions")) {
+        if (!(t instanceof Long number)) {
+          throw VarveException.invalid("transactions must be numbers, not " + Coercion.describe(t));
+        }
+        transactions.add(number);
+      }
+    }
+    Object entity = request.optional("entity");
+    long since = request.number("since", 0, Long.MAX_VALUE, -1);
+    if (entity == null && transactions.isEmpty() && since < 0) {
+      throw VarveException.invalid("an export needs an entity, transactions or since");
+    }
+    Export export =
+        peer.get()
+            .export(
+                request.basis(request.moment("asOf")),
+                new ExportRequest(entity, transactions, since < 0 ? null : since));
+    return new Route.Document(Format.JSON.mediaType(), export.toJson());
+  }
+
   private Database db(Request request, @Nullable Object moment) {
     return peer.get().db(request.basis(moment));
   }
@@ -216,7 +250,7 @@ final class Api {
   /** A write may hold entity ids, which mean nothing in another database, a parent included. */
   private static void checkIdentity(@Nullable UUID given, DatabaseInfo info) {
     if (given != null && !given.equals(info.id())) {
-      boolean parent = info.fork() != null && info.fork().parent().equals(given);
+      boolean parent = info.forkFrom(given) != null;
       throw new VarveException(
           parent ? ErrorCode.LOST_HISTORY : ErrorCode.INVALID,
           "db: this is database " + info.id() + (parent ? ", restored from " : ", not ") + given);
@@ -229,12 +263,8 @@ final class Api {
   }
 
   private static Reply row(Request request, Database db, Fact fact) {
-    return new Reply()
-        .with("e", fact.e())
-        .with("a", fact.a())
-        .with("v", request.flag("longsAsStrings") ? Longs.inFact(db.schema(), fact) : fact.v())
-        .with("t", fact.t())
-        .with("added", fact.added());
+    return Reply.of(
+        fact, request.flag("longsAsStrings") ? Longs.inFact(db.schema(), fact) : fact.v());
   }
 
   /** Builds each row only as it is written out. */

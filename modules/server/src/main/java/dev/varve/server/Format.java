@@ -1,5 +1,6 @@
 package dev.varve.server;
 
+import dev.varve.api.Change;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
@@ -77,7 +78,8 @@ public enum Format {
     return (weight.lookingAt() ? Double.parseDouble(weight.group(1)) : 1) - at * 1e-9;
   }
 
-  private static String decode(byte[] bytes) {
+  /** Reads UTF-8, or UTF-16 that begins with a byte order mark. */
+  public static String decode(byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     char mark = bytes.length < 2 ? 0 : in.getChar(0);
     Charset charset =
@@ -98,5 +100,12 @@ public enum Format {
       throw VarveException.invalid("the text holds zero bytes: save it as UTF-8");
     }
     return text.startsWith("\uFEFF") ? text.substring(1) : text;
+  }
+
+  /** Returns changes as the rows of a history, ready to be written. */
+  public static List<Object> rows(List<Change> changes) {
+    return changes.stream()
+        .map(change -> Reply.of(change.fact(), change.fact().v()).with(change.provenance()).build())
+        .toList();
   }
 }

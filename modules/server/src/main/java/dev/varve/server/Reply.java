@@ -1,5 +1,6 @@
 package dev.varve.server;
 
+import dev.varve.api.Fact;
 import dev.varve.api.Provenance;
 import dev.varve.model.Keyword;
 import java.util.LinkedHashMap;
@@ -9,6 +10,15 @@ import org.jspecify.annotations.Nullable;
 /** Builds an object of a reply. Its keys are keywords, which JSON writes without their colon. */
 final class Reply {
   private final Map<Keyword, @Nullable Object> fields = new LinkedHashMap<>();
+
+  static Reply of(Fact fact, @Nullable Object value) {
+    return new Reply()
+        .with("e", fact.e())
+        .with("a", fact.a())
+        .with("v", value)
+        .with("t", fact.t())
+        .with("added", fact.added());
+  }
 
   Reply with(String name, @Nullable Object value) {
     fields.put(new Keyword(name), value);

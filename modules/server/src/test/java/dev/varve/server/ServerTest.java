@@ -179,7 +179,7 @@ class ServerTest {
             Connection.class,
             (_, method, _) ->
                 switch (method.getName()) {
-                  case "info" -> new DatabaseInfo(new UUID(0, 0), null);
+                  case "info" -> new DatabaseInfo(new UUID(0, 0));
                   case "db" -> db;
                   default -> work.call();
                 });

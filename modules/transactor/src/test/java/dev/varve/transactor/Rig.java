@@ -106,7 +106,7 @@ final class Rig {
     admin = world.host("admin", Role.ADMIN);
     a = new Node("a");
     run(150);
-    world.await(Catalog.create(refs, new DatabaseInfo(cluster.database(), null), importing));
+    world.await(Catalog.create(refs, new DatabaseInfo(cluster.database()), importing));
     a.awaitWriting();
     b = new Node("b");
     a.commit("schema", SCHEMA);

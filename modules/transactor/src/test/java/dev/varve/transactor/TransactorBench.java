@@ -138,7 +138,7 @@ class TransactorBench {
     MemoryLog log = new MemoryLog();
     MemoryRefs refs = new MemoryRefs();
     MemorySegments segments = new MemorySegments();
-    Catalog.create(refs, new DatabaseInfo(cluster.database(), null), true).join();
+    Catalog.create(refs, new DatabaseInfo(cluster.database()), true).join();
     List<TxProtocol.Submit> submits =
         requests.parallelStream().map(request -> new TxProtocol.Submit(request, null)).toList();
     try (Host host = network.host("transactor", Role.TRANSACTOR, ADDRESS, null);

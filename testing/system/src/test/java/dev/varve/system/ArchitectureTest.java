@@ -49,7 +49,8 @@ class ArchitectureTest {
           Map.entry("api", List.of("model")),
           Map.entry("peer", List.of("api", "tx", "query", "feed")),
           Map.entry("server", List.of("peer")),
-          Map.entry("node", List.of("peer", "quorum", "segments", "indexer", "transactor")),
+          Map.entry("audit", List.of("peer", "quorum", "segments")),
+          Map.entry("node", List.of("audit", "indexer", "transactor")),
           Map.entry("cli", List.of("server", "node")),
           Map.entry("simhost", List.of("runtime")),
           Map.entry("memstore", List.of("storage")),
@@ -70,7 +71,8 @@ class ArchitectureTest {
               "query",
               "feed",
               "transactor",
-              "peer"));
+              "peer",
+              "audit"));
 
   private static final Pattern CLOCKS_THREADS_AND_CHANCE =
       Pattern.compile(

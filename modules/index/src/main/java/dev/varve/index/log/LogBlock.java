@@ -23,14 +23,14 @@ import java.util.List;
  *
  * <p>Storage checksums each block. The tree goes further: it ties each block to the one before.
  */
-record LogBlock(Frontier before, List<Frame> frames) {
+public record LogBlock(Frontier before, List<Frame> frames) {
   private static final int MAGIC = 0x564C4F47;
   private static final int VERSION = 1;
   private static final int ZSTD_LEVEL = 3;
   private static final int MAX_LENGTH = 2 * Network.MAX_MESSAGE;
   private static final Codec<LogBlock> CODEC = Codec.of(LogBlock.class);
 
-  LogBlock {
+  public LogBlock {
     long t = before.size();
     for (Frame frame : frames) {
       if (frame.t() != ++t) {
@@ -47,7 +47,7 @@ record LogBlock(Frontier before, List<Frame> frames) {
     return new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
   }
 
-  long lastT() {
+  public long lastT() {
     return before.size() + frames.size();
   }
 

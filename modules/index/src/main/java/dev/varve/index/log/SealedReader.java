@@ -3,8 +3,6 @@ package dev.varve.index.log;
 import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Frontier;
-import dev.varve.model.merkle.Hash;
-import dev.varve.model.merkle.Subtree;
 import dev.varve.runtime.Host;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
@@ -12,7 +10,6 @@ import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -83,21 +80,8 @@ public final class SealedReader {
     return tree;
   }
 
-  /** Returns the hashes of subtrees, fetching one block for each, all at once. */
-  public List<Hash> hashes(SealedLog log, List<Subtree> subtrees) {
-    List<CompletableFuture<Hash>> hashes =
-        subtrees.stream().map(subtree -> host.spawn(() -> hash(log, subtree))).toList();
-    return hashes.stream().map(host::await).toList();
-  }
-
-  private Hash hash(SealedLog log, Subtree subtree) {
-    long t = subtree.to();
-    LogBlock block = decode(fetch(log.holding(t), t, 1).getFirst(), t);
-    int last = Math.toIntExact(t - 1 - block.before().size());
-    return block
-        .before()
-        .plus(block.frames().subList(0, last))
-        .hash(subtree, Hash.leaf(block.frames().get(last).bytes()));
+  public LogBlock blockHolding(SealedLog log, long t) {
+    return decode(fetch(log.holding(t), t, 1).getFirst(), t);
   }
 
   /** Returns the block that holds t, and perhaps some that follow it. */

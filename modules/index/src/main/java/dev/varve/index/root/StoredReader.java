@@ -7,8 +7,6 @@ import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
-import dev.varve.model.merkle.Hash;
-import dev.varve.model.merkle.Subtree;
 import dev.varve.runtime.Host;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.RefReader;
@@ -17,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +32,8 @@ public final class StoredReader implements StoredDatabase {
   private static final int PATIENCE = 50;
 
   private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private static final int REPLAY_BYTES = 2 << 20;
 
   private final Host host;
   private final LogTail tail;
@@ -67,14 +68,31 @@ public final class StoredReader implements StoredDatabase {
   }
 
   /**
-   * Returns hashes from the Merkle tree, such as those of a path from {@link Proofs}, or the root
-   * of the first n transactions, which is {@code new Subtree(0, n)}. Fails with {@code NOT_READY}
-   * if a leaf has not been sealed yet.
+   * Hands over the transactions in ({@code afterT}, {@code lastT}], sealed or not. Blocks. Storage
+   * may learn of a commit a moment after a peer does, so it waits a while for one that is missing.
    */
-  public CompletableFuture<List<Hash>> hashes(List<Subtree> subtrees) {
-    return host.spawn(() ->
-        outlastCollection(
-            host.await(catalog()), catalog -> sealed.hashes(catalog.log(), subtrees)));
+  public void replay(long afterT, long lastT, Consumer<Frame> each) {
+    int waits = 0;
+    for (long t = afterT; t < lastT; ) {
+      List<Frame> frames = host.await(log(t, REPLAY_BYTES)).frames();
+      if (frames.isEmpty()) {
+        if (waits++ == PATIENCE) {
+          throw new VarveException(
+              ErrorCode.NOT_READY, "no storage node that answers has transaction " + (t + 1));
+        }
+        host.await(host.delay(PAUSE));
+      }
+      for (Frame frame : frames.subList(0, (int) Math.min(frames.size(), lastT - t))) {
+        if (frame.t() != ++t) {
+          throw VarveException.corrupt("transaction " + frame.t() + " stands in the place of " + t);
+        }
+        each.accept(frame);
+      }
+    }
+  }
+
+  SealedReader sealed() {
+    return sealed;
   }
 
   private Opened open(Catalog catalog) {
@@ -102,7 +120,7 @@ public final class StoredReader implements StoredDatabase {
     return new Batch(batch.frames(), catalog.root().indexed().max(batch.end()));
   }
 
-  private <T> T outlastCollection(Catalog first, Function<Catalog, T> read) {
+  <T> T outlastCollection(Catalog first, Function<Catalog, T> read) {
     Catalog catalog = first;
     int stale = 0;
     while (true) {

@@ -12,14 +12,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** Runs computations side by side. */
-final class Workers {
+public final class Workers {
   private Workers() {}
 
   /**
    * Returns the tasks' results, in order. After a failure no more are started, and it is thrown
    * only once those under way have ended.
    */
-  static <T> List<T> run(Host host, int workers, List<Supplier<T>> tasks) {
+  public static <T> List<T> run(Host host, int workers, List<Supplier<T>> tasks) {
     Map<Integer, T> results = new ConcurrentSkipListMap<>();
     AtomicInteger next = new AtomicInteger();
     Callable<Unit> worker =

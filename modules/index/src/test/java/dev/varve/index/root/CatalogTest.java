@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest {
-  private static final DatabaseInfo DATABASE = new DatabaseInfo(new UUID(1, 2), null);
+  private static final DatabaseInfo DATABASE = new DatabaseInfo(new UUID(1, 2));
 
   private final MemoryRefs refs = new MemoryRefs();
   private final Catalog empty;
@@ -49,8 +49,7 @@ class CatalogTest {
     Catalog.create(refs, DATABASE, true).join();
     assertThat(Catalog.decode(refs.read(Catalog.REF).join()).root())
         .isEqualTo(new Root(DATABASE, 1, Position.start(true), List.of()));
-    assertThatThrownBy(
-            () -> Catalog.create(refs, new DatabaseInfo(new UUID(3, 4), null), true).join())
+    assertThatThrownBy(() -> Catalog.create(refs, new DatabaseInfo(new UUID(3, 4)), true).join())
         .hasMessageContaining("already holds the database");
   }
 

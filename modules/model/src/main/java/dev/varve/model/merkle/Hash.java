@@ -20,6 +20,11 @@ public record Hash(byte[] bytes) {
     }
   }
 
+  /** Returns the plain SHA-256 of some bytes, which is no node of a tree. */
+  public static Hash of(byte[] content) {
+    return new Hash(sha256().digest(content));
+  }
+
   public static Hash leaf(byte[] content) {
     MessageDigest digest = sha256();
     digest.update((byte) 0);

@@ -1,0 +1,195 @@
+package dev.varve.audit;
+
+import dev.varve.index.log.SealedLog;
+import dev.varve.index.log.StretchWriter;
+import dev.varve.index.root.Catalog;
+import dev.varve.index.run.RunWriter;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
+import dev.varve.model.merkle.Frontier;
+import dev.varve.runtime.Disk;
+import dev.varve.runtime.Host;
+import dev.varve.segments.SegmentFolder;
+import dev.varve.storage.Block;
+import dev.varve.storage.SegmentId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a backup up to date. It adds files, checks them, replaces the manifest, and only then
+ * deletes what the old one alone needed, so a crash at any point leaves a whole backup.
+ */
+public final class Backup {
+  private static final int COPIES_AT_ONCE = 8;
+  private static final Set<String> OWN_FILES =
+      Set.of(
+          BackupManifest.FILE, BackupManifest.FILE + ".tmp", BackupManifest.PIECES, "lost+found");
+
+  /**
+   * What a backup holds, and what it cost.
+   *
+   * @param segments those of the catalog
+   * @param copied those among them that it did not have yet
+   * @param replaced the damage that it found in earlier copies, which it has made again
+   */
+  public record Result(
+      UUID database,
+      Position end,
+      int segments,
+      int copied,
+      long copiedBytes,
+      List<String> replaced) {}
+
+  private final Source source;
+  private final SegmentFolder folder;
+  private final Findings findings;
+  private final Set<SegmentId> sound = ConcurrentHashMap.newKeySet();
+  private final Set<SegmentId> copied = ConcurrentHashMap.newKeySet();
+  private final AtomicLong copiedBytes = new AtomicLong();
+
+  private Backup(Source source, SegmentFolder folder, Findings findings) {
+    this.source = source;
+    this.folder = folder;
+    this.findings = findings;
+  }
+
+  /**
+   * Copies everything that was acknowledged before this call.
+   *
+   * @param target empty, or an earlier backup of the same database. Nobody else may write to it
+   */
+  public static Result run(Source source, Disk target, Consumer<String> progress)
+      throws IOException {
+    UUID database = source.catalog().root().database().id();
+    BackupManifest previous = previous(target, database);
+    Position goal = source.acknowledged();
+    Host host = source.host;
+    SegmentFolder folder = new SegmentFolder(target, BackupManifest.PIECES, database);
+    Backup backup = new Backup(source, folder, new Findings(host, progress));
+    Catalog catalog = source.outlastCollection(backup::copy);
+    BackupManifest manifest =
+        backup.sealTail(catalog, goal, previous == null ? 1 : previous.generation() + 1);
+    BackupSource made = new BackupSource(host, manifest, folder);
+    backup.check(made, previous, progress);
+    manifest.write(target);
+    Set<SegmentId.Job> needed = BackupSource.jobs(manifest);
+    host.await(
+        folder.delete(
+            host.await(folder.jobs()).stream().filter(job -> !needed.contains(job)).toList()));
+    List<SegmentId> all = made.segmentsOf(catalog);
+    return new Result(
+        database,
+        manifest.end(),
+        all.size(),
+        (int) all.stream().filter(backup.copied::contains).count(),
+        backup.copiedBytes.get(),
+        backup.findings.problems());
+  }
+
+  private static @Nullable BackupManifest previous(Disk target, UUID database) throws IOException {
+    BackupManifest previous = BackupManifest.read(target);
+    List<String> others =
+        target.list("").stream().filter(name -> !OWN_FILES.contains(name)).toList();
+    if (previous == null && !others.isEmpty()) {
+      throw VarveException.invalid(
+          "the directory is neither empty nor a backup: it holds " + others.getFirst());
+    }
+    if (previous != null && !previous.database().equals(database)) {
+      throw VarveException.invalid(
+          "the directory holds a backup of database "
+              + previous.database()
+              + ", and this is "
+              + database
+              + ": use another");
+    }
+    return previous;
+  }
+
+  private Catalog copy(Catalog catalog) {
+    List<SegmentId> left =
+        source.segmentsOf(catalog).stream().filter(id -> !sound.contains(id)).toList();
+    LongConsumer done = findings.stage("Copying or rereading", left.size(), "segments");
+    source.forEach(
+        left,
+        COPIES_AT_ONCE,
+        id -> {
+          List<SegmentFolder.Copy> had = folder.inspect(List.of(id));
+          if (had.isEmpty() || had.getFirst().hash() == null) {
+            had.forEach(damaged -> findings.add(damaged.damage()));
+            List<Block> blocks = source.reading(id.job(), () -> source.readAll(id));
+            source.host.await(folder.put(id, blocks));
+            copied.add(id);
+            copiedBytes.addAndGet(blocks.stream().mapToLong(block -> block.payload().length).sum());
+          }
+          sound.add(id);
+          done.accept(1);
+        });
+    return catalog;
+  }
+
+  /** Seals what the catalog lacks into the backup, so that it need not wait for an indexer. */
+  private BackupManifest sealTail(Catalog catalog, Position goal, long generation) {
+    SealedLog log = catalog.log();
+    if (goal.t() > log.lastT()) {
+      StretchWriter out =
+          new StretchWriter(
+              source.host,
+              folder,
+              StretchWriter.Sizes.defaults(),
+              RunWriter.Throttle.NONE,
+              new SegmentId.Job(0, generation),
+              log.tree());
+      Frontier[] tree = {log.tree()};
+      source.stored.replay(
+          log.lastT(),
+          goal.t(),
+          frame -> {
+            out.add(frame);
+            tree[0] = tree[0].plus(List.of(frame));
+          });
+      log =
+          new SealedLog(
+              Stream.concat(log.stretches().stream(), Stream.of(out.finish())).toList(), tree[0]);
+    }
+    return new BackupManifest(
+        generation, catalog.encode(), log, catalog.root().indexed().max(goal));
+  }
+
+  /** The new backup must be sound, and must start with the history of the one that it replaces. */
+  private void check(
+      BackupSource made, @Nullable BackupManifest previous, Consumer<String> progress) {
+    List<Checkpoint> kept = new ArrayList<>();
+    Set<SegmentId.Job> trusted = new HashSet<>();
+    if (previous != null) {
+      Frontier tree = previous.log().tree();
+      kept.add(
+          new Checkpoint(
+              Checkpoint.origin(previous.database()), tree.size(), tree.root(), List.of()));
+      trusted.addAll(BackupSource.jobs(previous));
+      copied.forEach(id -> trusted.remove(id.job()));
+    }
+    List<String> problems = Verifier.verifyNew(made, kept, trusted, progress).problems();
+    if (!problems.isEmpty()) {
+      throw VarveException.corrupt(
+          "what was copied is not sound%s:%n  %s"
+              .formatted(
+                  previous == null
+                      ? ""
+                      : ", or contradicts the earlier backup at t = "
+                          + previous.end().t()
+                          + ", which stays",
+                  String.join("\n  ", problems)));
+    }
+  }
+}

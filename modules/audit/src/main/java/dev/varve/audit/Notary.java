@@ -1,0 +1,90 @@
+package dev.varve.audit;
+
+import dev.varve.index.root.StoredReader;
+import dev.varve.index.root.TreeReader;
+import dev.varve.index.run.RunConfig;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
+import dev.varve.model.merkle.Hash;
+import dev.varve.model.merkle.Proofs;
+import dev.varve.model.merkle.SigningKey;
+import dev.varve.peer.NotaryProtocol;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.tail.TailClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Signs checkpoints, on a node that holds the key. It reads each root from storage itself, and for
+ * as long as it runs it signs no tree that disagrees with the largest that it has signed.
+ */
+public final class Notary {
+  private static final Logger LOG = LoggerFactory.getLogger(Notary.class);
+  private static final int MAX_WAITING = 64;
+
+  private final Host host;
+  private final SigningKey key;
+  private final TreeReader tree;
+  private final AtomicInteger waiting = new AtomicInteger();
+  private CompletableFuture<?> last = Unit.done();
+
+  /** Only the request whose turn it is uses this. */
+  private Checkpoint largest;
+
+  private Notary(Host host, SigningKey key, TreeReader tree) {
+    this.host = host;
+    this.key = key;
+    this.tree = tree;
+    this.largest = key.sign(0, Hash.EMPTY);
+  }
+
+  /** Answers for as long as the host runs. */
+  public static void start(Host host, Cluster cluster, SigningKey key) {
+    if (!key.publicKey().name().equals(Checkpoint.origin(cluster.database()))) {
+      throw VarveException.invalid(
+          "the signing key is for "
+              + key.publicKey().name()
+              + ", not database "
+              + cluster.database());
+    }
+    TailClient tail = new TailClient(host, cluster);
+    StoredReader stored =
+        new StoredReader(
+            host, tail, tail, new SegmentClient(host, cluster, tail), RunConfig.defaults());
+    Notary notary = new Notary(host, key, new TreeReader(host, stored));
+    host.network().serve(NotaryProtocol.SIGN, (_, t) -> notary.queue(t));
+  }
+
+  private synchronized CompletableFuture<Checkpoint> queue(long t) {
+    if (waiting.get() >= MAX_WAITING) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, host.name() + " has too many checkpoints to sign");
+    }
+    waiting.incrementAndGet();
+    CompletableFuture<Checkpoint> signed = last.thenCompose(_ -> host.spawn(() -> sign(t)));
+    last = signed.handle((_, _) -> waiting.decrementAndGet());
+    return signed;
+  }
+
+  private Checkpoint sign(long t) {
+    Checkpoint next = key.sign(t, tree.root(t));
+    Checkpoint older = t < largest.size() ? next : largest;
+    Checkpoint newer = t < largest.size() ? largest : next;
+    List<Hash> proof = tree.consistency(older.size(), newer.size());
+    if (!Proofs.consistent(older.root(), older.size(), newer.root(), newer.size(), proof)) {
+      LOG.error("The log no longer agrees with this checkpoint:\n{}", largest);
+      throw VarveException.corrupt(
+          "the log no longer agrees with the checkpoint that %s signed at t = %d: run varve verify"
+              .formatted(host.name(), largest.size()));
+    }
+    largest = newer;
+    return next;
+  }
+}

@@ -1,0 +1,167 @@
+package dev.varve.audit;
+
+import dev.varve.index.root.Catalog;
+import dev.varve.index.root.Root;
+import dev.varve.model.Batch;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.Block;
+import dev.varve.storage.LogWriter;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentStore;
+import dev.varve.storage.segment.SegmentClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Fills a new cluster's storage from a backup: the segments, the log, and last the catalog. Until
+ * that exists no other node starts work, so an interrupted restore shows nothing and can be run
+ * again.
+ */
+public final class Restore {
+  private static final int PUTS_AT_ONCE = 8;
+  private static final int APPEND_BYTES = 1 << 20;
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private final BackupSource backup;
+  private final Catalog catalog;
+
+  private Restore(BackupSource backup) {
+    this.backup = backup;
+    this.catalog = backup.catalog();
+  }
+
+  /**
+   * Checks a whole backup, which is the only way to get to restore it.
+   *
+   * @throws VarveException corrupt, naming all the damage
+   */
+  public static Restore checked(BackupSource backup, Consumer<String> progress) {
+    List<String> problems = Verifier.verify(backup, List.of(), progress).problems();
+    if (!problems.isEmpty()) {
+      throw VarveException.corrupt(
+          "the backup is damaged, and nothing was restored:\n  " + String.join("\n  ", problems));
+    }
+    return new Restore(backup);
+  }
+
+  /** Takes a host with an operator's credentials, and returns the new database's identity. */
+  public DatabaseInfo into(Host admin, Cluster cluster, Consumer<String> progress) {
+    DatabaseInfo parent = catalog.root().database();
+    if (parent.id().equals(cluster.database()) || parent.forkFrom(cluster.database()) != null) {
+      throw VarveException.invalid("a restore needs a cluster with a new identity");
+    }
+    QuorumClient quorum = new QuorumClient(admin, cluster, LogConfig.defaults());
+    RefReader.Ref existing = patiently(admin, () -> admin.await(quorum.refs().read(Catalog.REF)));
+    if (existing.version() > 0) {
+      return finishedEarlier(Catalog.decode(existing).root().database());
+    }
+    putSegments(admin, new SegmentClient(admin, cluster, quorum.refs()), progress);
+    long restoredMicros = patiently(admin, () -> fillLog(admin, quorum));
+    DatabaseInfo database =
+        parent.restoredAs(cluster.database(), backup.acknowledged(), restoredMicros);
+    Root root = catalog.root();
+    // The epoch carries on, so that no new job takes the name of a restored one.
+    Catalog restored =
+        new Catalog(
+            new Root(database, root.version(), root.indexed(), root.runs()),
+            catalog.log(),
+            catalog.liveT(),
+            catalog.lease(),
+            catalog.tombstones());
+    patiently(admin, () -> admin.await(restored.create(quorum.refs())));
+    return database;
+  }
+
+  private DatabaseInfo finishedEarlier(DatabaseInfo found) {
+    DatabaseInfo.Fork fork = found.forkFrom(catalog.root().database().id());
+    if (fork == null || fork.t() != backup.lastT()) {
+      throw VarveException.invalid("storage already holds the database " + found.id());
+    }
+    return found;
+  }
+
+  private void putSegments(Host admin, SegmentStore store, Consumer<String> progress) {
+    List<SegmentId> ids = backup.segmentsOf(catalog);
+    LongConsumer done = new Findings(admin, progress).stage("Restoring", ids.size(), "segments");
+    backup.forEach(
+        ids,
+        PUTS_AT_ONCE,
+        id -> {
+          List<Block> blocks = backup.readAll(id);
+          patiently(admin, () -> admin.await(store.put(id, blocks)));
+          done.accept(1);
+        });
+    patiently(
+        admin,
+        () -> {
+          if (!admin.await(store.fullyCopied(ids))) {
+            throw new VarveException(
+                ErrorCode.UNAVAILABLE, "some segments lack a copy: is every storage node up?");
+          }
+          return Unit.UNIT;
+        });
+  }
+
+  /**
+   * Starts the log where the sealed one ends, and appends the rest. A last watermark at the present
+   * keeps later transactions out of the dates that were lost. An import has no such dates.
+   *
+   * @return that watermark's instant
+   */
+  private long fillLog(Host admin, QuorumClient quorum) {
+    Position end = backup.acknowledged();
+    long sealedT = catalog.log().lastT();
+    Frame lastSealed = sealedT == 0 ? null : read(sealedT - 1, 1).frames().getFirst();
+    try (LogWriter writer = admin.await(quorum.restoreLog(lastSealed))) {
+      Position reached = writer.start();
+      for (long t = Math.max(reached.t(), sealedT); t < end.t(); ) {
+        Batch batch = read(t, APPEND_BYTES);
+        admin.await(writer.append(batch));
+        t = batch.end().t();
+      }
+      Position last =
+          reached.max(end).max(end.live() ? new Position(0, admin.wallMicros(), true) : end);
+      admin.await(writer.append(Batch.watermark(last)));
+      admin.await(writer.confirm());
+      admin.await(quorum.log().trim(sealedT));
+      return last.settledMicros();
+    }
+  }
+
+  private Batch read(long afterT, int maxBytes) {
+    return backup.host.await(backup.stored.log(afterT, maxBytes));
+  }
+
+  /** Storage may still be starting. Every step can be repeated. */
+  private static <T> T patiently(Host host, Supplier<T> step) {
+    long deadlineNs = host.nowNs() + PATIENCE.toNanos();
+    while (true) {
+      try {
+        return step.get();
+      } catch (VarveException e) {
+        boolean passing =
+            e.code() == ErrorCode.UNAVAILABLE
+                || e.code() == ErrorCode.UNKNOWN_OUTCOME
+                || e.code() == ErrorCode.OVERLOADED;
+        if (!passing || host.nowNs() - deadlineNs > 0) {
+          throw e;
+        }
+        host.await(host.delay(PAUSE));
+      }
+    }
+  }
+}

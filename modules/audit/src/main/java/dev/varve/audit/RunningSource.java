@@ -1,0 +1,159 @@
+package dev.varve.audit;
+
+import dev.varve.model.Batch;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.peer.WriterClient;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.LogFiles;
+import dev.varve.quorum.LogStatus;
+import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.segments.SegmentFolder;
+import dev.varve.storage.Block;
+import dev.varve.storage.LogTail;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.segment.Keepers;
+import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.tail.GroupView;
+import dev.varve.storage.tail.TailProtocol;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster whose storage nodes are running. Each checks its own files. */
+public final class RunningSource extends Source {
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration INSPECT_TIMEOUT = Duration.ofMinutes(5);
+
+  private final Cluster cluster;
+  private final QuorumClient quorum;
+  private final SegmentClient client;
+
+  /** Takes a host with an operator's credentials. */
+  public static RunningSource of(Host admin, Cluster cluster) {
+    QuorumClient quorum = new QuorumClient(admin, cluster, LogConfig.defaults());
+    return new RunningSource(
+        admin, cluster, quorum, new SegmentClient(admin, cluster, quorum.refs()));
+  }
+
+  private RunningSource(Host host, Cluster cluster, QuorumClient quorum, SegmentClient client) {
+    super(host, quorum.log(), quorum.refs(), client);
+    this.cluster = cluster;
+    this.quorum = quorum;
+    this.client = client;
+  }
+
+  @Override
+  long lastT() {
+    return host.await(quorum.status()).committedT();
+  }
+
+  @Override
+  Position acknowledged() {
+    return host.await(new WriterClient(host, cluster).sync(SYNC_TIMEOUT));
+  }
+
+  @Override
+  List<Holder> holders() {
+    LogStatus status = host.await(quorum.status());
+    GroupView view = new GroupView(cluster);
+    Map<String, Address> addresses = new TreeMap<>();
+    status.group().everyone().forEach(member -> addresses.put(member.name(), view.address(member)));
+    keepers().all().forEach(keeper -> addresses.put(keeper.name(), keeper.address()));
+    List<Holder> holders = new ArrayList<>();
+    addresses.forEach((name, address) -> holders.add(new Node(name, address, status)));
+    return holders;
+  }
+
+  @Override
+  int copies() {
+    return keepers().copies();
+  }
+
+  @Override
+  List<Block> readAll(SegmentId id) {
+    return host.await(client.readAll(id));
+  }
+
+  @Override
+  boolean isRunning() {
+    return true;
+  }
+
+  private Keepers keepers() {
+    return Keepers.of(cluster, host.await(quorum.refs().peek(Keepers.REF)));
+  }
+
+  private final class Node implements Holder {
+    private final String name;
+    private final Address address;
+    private final LogStatus status;
+
+    Node(String name, Address address, LogStatus status) {
+      this.name = name;
+      this.address = address;
+      this.status = status;
+    }
+
+    @Override
+    public String name() {
+      return name;
+    }
+
+    @Override
+    public List<String> logDamage() {
+      List<String> damage =
+          new ArrayList<>(call(LogFiles.INSPECT, Unit.UNIT, INSPECT_TIMEOUT).files());
+      for (LogStatus.Node node : status.nodes()) {
+        if (node.name().equals(name)
+            && (node.state() == LogStatus.State.DAMAGED
+                || node.state() == LogStatus.State.DISK_FAILED)) {
+          damage.add("its log is out of service: " + node.detail());
+        }
+      }
+      return damage;
+    }
+
+    @Override
+    public @Nullable LogTail tail() {
+      return status.group().includes(name) ? this::read : null;
+    }
+
+    private CompletableFuture<Batch> read(long afterT, int maxBytes) {
+      return host.network()
+          .call(address, TailProtocol.READ, new TailProtocol.Read(afterT, maxBytes), ANSWER_TIMEOUT)
+          .thenApply(frames -> {
+            Batch batch = frames.batch();
+            if (batch == null) {
+              throw new VarveException(ErrorCode.GONE, "it has been trimmed");
+            }
+            return batch;
+          });
+    }
+
+    @Override
+    public List<SegmentId> segments() {
+      return call(SegmentFolder.LIST, Unit.UNIT, ANSWER_TIMEOUT).ids();
+    }
+
+    @Override
+    public List<SegmentFolder.Copy> inspect(List<SegmentId> ids) {
+      return call(SegmentFolder.INSPECT, new SegmentFolder.Ids(ids), INSPECT_TIMEOUT).copies();
+    }
+
+    private <Q, R> R call(Rpc<Q, R> rpc, Q request, Duration timeout) {
+      return host.await(host.network().call(address, rpc, request, timeout));
+    }
+  }
+}

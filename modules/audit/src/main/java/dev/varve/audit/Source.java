@@ -1,0 +1,153 @@
+package dev.varve.audit;
+
+import dev.varve.index.root.Catalog;
+import dev.varve.index.root.StoredReader;
+import dev.varve.index.run.RunConfig;
+import dev.varve.index.run.RunOpener;
+import dev.varve.index.run.RunRef;
+import dev.varve.index.run.Workers;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Frontier;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.segments.SegmentFolder;
+import dev.varve.storage.Block;
+import dev.varve.storage.LogTail;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Somewhere that a whole database is stored. Thread-safe. Its methods block. */
+public abstract sealed class Source permits RunningSource, StoppedSource, BackupSource {
+  /** One place that has files. A method throws if the place cannot be reached. */
+  interface Holder {
+    String name();
+
+    /** Returns a sentence for each thing that is wrong with its log. */
+    List<String> logDamage();
+
+    /** Returns its own copy of the committed tail, or null if it keeps none. */
+    @Nullable LogTail tail();
+
+    List<SegmentId> segments();
+
+    List<SegmentFolder.Copy> inspect(List<SegmentId> ids);
+  }
+
+  /** How often a long job starts again on a newer catalog, keeping what it has done. */
+  private static final int MAX_ROUNDS = 50;
+
+  final Host host;
+  final SegmentReader segments;
+  final StoredReader stored;
+  final RunOpener runs;
+
+  Source(Host host, LogTail tail, RefReader refs, SegmentReader segments) {
+    this.host = host;
+    this.segments = segments;
+    this.stored = new StoredReader(host, tail, refs, segments, RunConfig.defaults());
+    this.runs = new RunOpener(host, segments, RunConfig.defaults());
+  }
+
+  /** Returns the last transaction that it holds. */
+  abstract long lastT();
+
+  /** Returns a committed position that covers everything acknowledged before this call. */
+  abstract Position acknowledged();
+
+  abstract List<Holder> holders();
+
+  /** Returns how many copies a segment should have. */
+  abstract int copies();
+
+  abstract List<Block> readAll(SegmentId id);
+
+  /** Tells whether nodes are at work on it, so that a missing copy may be on its way. */
+  boolean isRunning() {
+    return false;
+  }
+
+  /** Returns the tree of all its transactions, unsealed ones included, if it has that on record. */
+  @Nullable Frontier recordedTree() {
+    return null;
+  }
+
+  Catalog catalog() {
+    return host.await(stored.catalog());
+  }
+
+  /**
+   * Does some work on the newest catalog until it gets through without losing a segment to
+   * collection. The work should remember what it has done, and start with the newest pieces: those
+   * are merged soonest, and the large old ones never.
+   */
+  <T> T outlastCollection(Function<Catalog, T> work) {
+    for (int round = 1; ; round++) {
+      try {
+        return work.apply(catalog());
+      } catch (VarveException e) {
+        if (e.code() != ErrorCode.GONE || round == MAX_ROUNDS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Does some work on a job's segments. They may be gone only if the catalog has dropped the job.
+   */
+  <T> T reading(SegmentId.Job job, Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.GONE && jobs(catalog()).contains(job)) {
+        throw new VarveException(ErrorCode.CORRUPT, "no node has it: " + e.getMessage(), e);
+      }
+      throw e;
+    }
+  }
+
+  List<SegmentId> segmentsOf(RunRef run) {
+    return reading(run.job(), () -> host.await(runs.segments(run)));
+  }
+
+  /** Lists a catalog's segments, newest first. */
+  List<SegmentId> segmentsOf(Catalog catalog) {
+    TreeMap<Long, List<SegmentId>> byAge = new TreeMap<>();
+    catalog.log().stretches().forEach(s -> byAge.put(s.afterT(), new ArrayList<>(s.segments())));
+    for (RunRef run : catalog.root().runs().reversed()) {
+      byAge.computeIfAbsent(run.afterT(), _ -> new ArrayList<>()).addAll(segmentsOf(run));
+    }
+    return byAge.descendingMap().values().stream().flatMap(List::stream).toList();
+  }
+
+  static Set<SegmentId.Job> jobs(Catalog catalog) {
+    Set<SegmentId.Job> jobs = new HashSet<>();
+    catalog.root().runs().forEach(run -> jobs.add(run.job()));
+    catalog.log().stretches().forEach(stretch -> jobs.add(stretch.job()));
+    return jobs;
+  }
+
+  /** Works through some items, so many at a time. */
+  <T> void forEach(List<T> items, int atOnce, Consumer<T> work) {
+    List<Supplier<Unit>> tasks = new ArrayList<>();
+    for (T item : items) {
+      tasks.add(() -> {
+        work.accept(item);
+        return Unit.UNIT;
+      });
+    }
+    Workers.run(host, atOnce, tasks);
+  }
+}

@@ -1,0 +1,139 @@
+package dev.varve.audit;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.LogFiles;
+import dev.varve.quorum.StoppedLog;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
+import dev.varve.runtime.Host;
+import dev.varve.segments.SegmentFolder;
+import dev.varve.storage.Block;
+import dev.varve.storage.LogTail;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.segment.Keepers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The folders of a cluster's storage nodes, none of which is running. They are only read. */
+public final class StoppedSource extends Source {
+  private record Folder(String name, Disk disk, SegmentFolder folder, StoppedLog log)
+      implements Holder {
+    @Override
+    public List<String> logDamage() {
+      try {
+        List<String> damage = new ArrayList<>(LogFiles.inspect(disk).files());
+        if (log.group().includes(name)) {
+          log.lost(name).forEach(part -> damage.add("it has lost some of " + part));
+        }
+        return damage;
+      } catch (IOException e) {
+        throw new VarveException(ErrorCode.UNAVAILABLE, e.toString(), e);
+      }
+    }
+
+    @Override
+    public @Nullable LogTail tail() {
+      return log.group().includes(name) && log.lost(name).isEmpty() ? log.committedOn(name) : null;
+    }
+
+    @Override
+    public List<SegmentId> segments() {
+      return folder.list();
+    }
+
+    @Override
+    public List<SegmentFolder.Copy> inspect(List<SegmentId> ids) {
+      return folder.inspect(ids);
+    }
+  }
+
+  private final StoppedLog log;
+  private final List<Folder> folders;
+  private final int copies;
+
+  /** Takes the disks of the storage nodes, by name. */
+  public static StoppedSource of(Host host, Cluster cluster, Map<String, ? extends Disk> disks)
+      throws IOException {
+    StoppedLog log = new StoppedLog(cluster, disks);
+    List<Folder> folders = new ArrayList<>();
+    disks.forEach((name, disk) ->
+        folders.add(
+            new Folder(
+                name,
+                disk,
+                new SegmentFolder(disk, SegmentFolder.OF_NODE, cluster.database()),
+                log)));
+    return new StoppedSource(
+        host, log, folders, Keepers.of(cluster, host.await(log.peek(Keepers.REF))).copies());
+  }
+
+  private StoppedSource(Host host, StoppedLog log, List<Folder> folders, int copies) {
+    super(
+        host,
+        log,
+        log,
+        (requests, priority) ->
+            host.spawn(() ->
+                requests.stream()
+                    .map(one ->
+                        anyCopy(
+                            folders,
+                            folder -> host.await(folder.read(List.of(one), priority)).getFirst()))
+                    .toList()));
+    this.log = log;
+    this.folders = folders;
+    this.copies = copies;
+  }
+
+  private static <T> T anyCopy(List<Folder> folders, Function<SegmentFolder, T> read) {
+    Set<String> causes = new LinkedHashSet<>();
+    for (Folder folder : folders) {
+      try {
+        return read.apply(folder.folder);
+      } catch (VarveException e) {
+        causes.add(e.getMessage());
+      }
+    }
+    throw VarveException.corrupt("no copy is sound: " + String.join("; ", causes));
+  }
+
+  @Override
+  long lastT() {
+    return log.lastT();
+  }
+
+  @Override
+  Position acknowledged() {
+    if (log.certain().t() < log.lastT()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "the cluster stopped while transaction "
+              + log.lastT()
+              + " was being saved: start it, so that it can settle that");
+    }
+    return log.certain();
+  }
+
+  @Override
+  List<Holder> holders() {
+    return List.copyOf(folders);
+  }
+
+  @Override
+  int copies() {
+    return copies;
+  }
+
+  @Override
+  List<Block> readAll(SegmentId id) {
+    return anyCopy(folders, folder -> folder.readAll(id));
+  }
+}

@@ -1,0 +1,180 @@
+package dev.varve.audit;
+
+import dev.varve.index.root.Catalog;
+import dev.varve.index.root.TreeReader;
+import dev.varve.index.run.DatomDigest;
+import dev.varve.index.run.RunRef;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Frame;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
+import dev.varve.model.merkle.Frontier;
+import dev.varve.storage.LogTail;
+import dev.varve.storage.SegmentId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Checks a whole database. It only reads, and goes on past each problem to find the rest. */
+public final class Verifier {
+  private static final int READ_BYTES = 2 << 20;
+
+  /**
+   * What was checked. All is sound only if there are no problems.
+   *
+   * @param t the last transaction
+   * @param facts those in the runs
+   * @param files the copies of segments that were read
+   */
+  public record Report(
+      DatabaseInfo database,
+      long t,
+      long indexedT,
+      long facts,
+      int runs,
+      long files,
+      List<String> problems) {}
+
+  private final Source source;
+  private final Findings findings;
+  private final TreeReader tree;
+
+  private Verifier(Source source, Consumer<String> progress) {
+    this.source = source;
+    this.findings = new Findings(source.host, progress);
+    this.tree = new TreeReader(source.host, source.stored);
+  }
+
+  /**
+   * Checks every copy of every file, the log against its tree, and the runs against the log.
+   *
+   * @param kept checkpoints that the log must start with. Their signatures are the caller's affair
+   */
+  public static Report verify(Source source, List<Checkpoint> kept, Consumer<String> progress) {
+    Verifier verifier = new Verifier(source, progress);
+    CopyCheck copies = new CopyCheck(source, verifier.findings);
+    long lastT = source.lastT();
+    Catalog first;
+    try {
+      first = source.catalog();
+    } catch (VarveException e) {
+      List<String> problems = verifier.findings.problems();
+      throw new VarveException(
+          e.code(),
+          "the catalog cannot be read: "
+              + e.getMessage()
+              + (problems.isEmpty() ? "" : " " + problems),
+          e);
+    }
+    // Copies come first: a running node mends one as soon as a read meets damage in it.
+    copies.run(source.outlastCollection(verifier::needed));
+    copies.reachable().forEach(holder -> verifier.tailOf(holder, lastT));
+    return verifier.content(Math.max(lastT, first.log().lastT()), kept, Set.of(), copies.files());
+  }
+
+  /** Checks what a backup has added to some jobs that an earlier one checked. */
+  static Report verifyNew(
+      Source source, List<Checkpoint> kept, Set<SegmentId.Job> trusted, Consumer<String> progress) {
+    return new Verifier(source, progress).content(source.lastT(), kept, trusted, 0);
+  }
+
+  private List<SegmentId> needed(Catalog catalog) {
+    List<SegmentId> ids = new ArrayList<>();
+    catalog.log().stretches().forEach(stretch -> ids.addAll(stretch.segments()));
+    for (RunRef run : catalog.root().runs()) {
+      findings.check(ContentCheck.name(run), () -> ids.addAll(source.segmentsOf(run)));
+    }
+    return ids;
+  }
+
+  private Report content(
+      long lastT, List<Checkpoint> kept, Set<SegmentId.Job> trusted, long files) {
+    ContentCheck content = new ContentCheck(source, findings, trusted);
+    Catalog catalog =
+        source.outlastCollection(newest -> {
+          content.run(newest);
+          return newest;
+        });
+    long t = Math.max(lastT, catalog.log().lastT());
+    findings.check("the log after transaction " + catalog.log().lastT(), () -> tail(catalog, t));
+    for (Checkpoint checkpoint : kept) {
+      findings.check(
+          "the checkpoint at t = " + checkpoint.size(),
+          () -> compare(checkpoint, catalog.root().database(), t));
+    }
+    List<RunRef> runs = catalog.root().runs();
+    return new Report(
+        catalog.root().database(),
+        t,
+        catalog.log().lastT(),
+        runs.stream().mapToLong(RunRef::datoms).sum(),
+        runs.size(),
+        files,
+        findings.problems());
+  }
+
+  /** The unsealed transactions must follow on without a gap, and parse. */
+  private void tail(Catalog catalog, long lastT) {
+    Frontier[] grown = {catalog.log().tree()};
+    source.stored.replay(
+        catalog.log().lastT(),
+        lastT,
+        frame -> {
+          DatomDigest.of(frame);
+          grown[0] = grown[0].plus(List.of(frame));
+        });
+    Frontier recorded = source.recordedTree();
+    if (recorded != null && !recorded.equals(grown[0])) {
+      throw VarveException.corrupt(
+          "its transactions do not match the Merkle tree that follows them");
+    }
+  }
+
+  /** One member's committed tail must lead to the same tree as anyone else's. */
+  private void tailOf(Source.Holder holder, long lastT) {
+    LogTail tail = holder.tail();
+    if (tail == null) {
+      return;
+    }
+    source.outlastCollection(catalog ->
+        findings.check(
+            "the log on " + holder.name(),
+            () -> {
+              Frontier own = catalog.log().tree();
+              while (own.size() < lastT) {
+                List<Frame> frames = source.host.await(tail.read(own.size(), READ_BYTES)).frames();
+                if (frames.isEmpty()) {
+                  break;
+                }
+                own = own.plus(frames);
+              }
+              if (!own.root().equals(tree.root(own.size()))) {
+                throw VarveException.corrupt(
+                    "up to transaction " + own.size() + " it differs from another node's");
+              }
+            }));
+  }
+
+  private void compare(Checkpoint checkpoint, DatabaseInfo database, long lastT) {
+    long shared =
+        checkpoint.origin().equals(Checkpoint.origin(database.id())) ? Long.MAX_VALUE : -1;
+    for (DatabaseInfo.Fork fork : database.forks()) {
+      shared = checkpoint.origin().equals(Checkpoint.origin(fork.parent())) ? fork.t() : shared;
+    }
+    if (shared < 0) {
+      throw VarveException.corrupt(
+          "it is of " + checkpoint.origin() + ", and this is database " + database.id());
+    }
+    if (checkpoint.size() > shared) {
+      throw VarveException.corrupt(
+          "a restore has lost that database's transactions after " + shared);
+    }
+    if (checkpoint.size() > lastT) {
+      throw VarveException.corrupt("the log ends at " + lastT + ", so transactions are missing");
+    }
+    if (!tree.root(checkpoint.size()).equals(checkpoint.root())) {
+      throw VarveException.corrupt("the log has another hash there, so history has been rewritten");
+    }
+  }
+}

@@ -1,0 +1,283 @@
+package dev.varve.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Connection;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.Instants;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
+import dev.varve.runtime.Disk;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimDisk;
+import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimWorld;
+import dev.varve.storage.SegmentId;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+class BackupTest {
+  private final Rig rig = Rig.withClaims(3, 40);
+  private final SimWorld world = rig.world;
+
+  @Test
+  void aRestoreGivesTheSamePastAnswersAndCarriesOn() throws IOException {
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    TxResult last = rig.write(5);
+    assertThat(backUp(rig, "b").end().t())
+        .isEqualTo(last.t())
+        .isGreaterThan(rig.catalog().log().lastT());
+    TxResult lost = rig.write(1);
+
+    Rig child = restore("b", "child-");
+    Connection peer = child.peer();
+    assertSamePast(rig, child, last.t());
+    assertThat(peer.db(Basis.NEWEST.asOf(last.instant())).t()).isEqualTo(last.t());
+    assertThat(peer.transact(Rig.note(last.t()))).isEqualTo(last);
+    assertThat(peer.transact(Rig.note(5)).t()).isEqualTo(5);
+
+    UUID parent = rig.cluster.database();
+    DatabaseInfo.Fork fork = Objects.requireNonNull(peer.info().forkFrom(parent));
+    TxResult again = peer.transact(Rig.note(lost.t()));
+    assertThat(again.t()).isEqualTo(lost.t());
+    assertThat(again.instant()).isAfter(Instants.ofMicros(fork.restoredMicros()));
+    assertThat(peer.db(Basis.NEWEST.of(parent).asOf(last.t())).t()).isEqualTo(last.t());
+    assertLost(
+        peer,
+        Basis.NEWEST.of(parent).asOf(lost.t()),
+        Basis.NEWEST.of(parent).atLeast(lost.t()),
+        Basis.NEWEST.of(parent),
+        Basis.NEWEST.asOf(lost.instant()));
+    assertThatThrownBy(() -> peer.db().asOf(lost.instant())).hasMessageContaining("is lost");
+
+    child.write(30);
+    child.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    child.start(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    child.settle();
+    assertThat(child.write(1).t()).isEqualTo(lost.t() + 31);
+    rig.start(Role.INDEXER);
+    assertThat(Rig.problems(child.running(), rig.peer().checkpoint(Basis.NEWEST.asOf(last.t()))))
+        .isEmpty();
+    assertThat(Rig.problems(child.running(), rig.peer().checkpoint(Basis.NEWEST)))
+        .singleElement()
+        .asString()
+        .endsWith("a restore has lost that database's transactions after " + last.t());
+  }
+
+  @Test
+  void aRestoreOfARestoreRemembersBothForks() throws IOException {
+    long firstT = backUp(rig, "b").end().t();
+    Instant lostFirst = rig.write(1).instant();
+    Rig child = restore("b", "child-");
+    child.write(3);
+    assertThatThrownBy(() -> backUp(child, "b"))
+        .hasMessageContaining("holds a backup of database " + rig.cluster.database());
+    backUp(child, "b2");
+    Instant lostSecond = child.write(1).instant();
+    Rig grandchild = restore("b2", "grandchild-");
+    grandchild.write(3);
+
+    assertSamePast(child, grandchild, firstT + 3);
+    Basis first = Basis.NEWEST.of(rig.cluster.database());
+    Basis second = Basis.NEWEST.of(child.cluster.database());
+    Connection peer = grandchild.peer();
+    assertThat(peer.db(first.asOf(firstT)).t()).isEqualTo(firstT);
+    assertThat(peer.db(second.asOf(firstT + 3)).t()).isEqualTo(firstT + 3);
+    assertLost(
+        peer,
+        first.asOf(firstT + 1),
+        second.asOf(firstT + 4),
+        Basis.NEWEST.asOf(lostFirst),
+        Basis.NEWEST.asOf(lostSecond));
+  }
+
+  @Test
+  void anEmptyOrImportingDatabaseComesBackAsItWas() throws IOException {
+    Rig empty = Rig.created(4, true);
+    Disk disk = empty.admin.disk();
+    assertThat(Backup.run(empty.running(), disk, _ -> {}).end().t()).isZero();
+    Rig child = new Rig(empty.world, "child-");
+    Restore.checked(BackupSource.of(empty.admin, disk), _ -> {})
+        .into(child.admin, child.cluster, _ -> {});
+    child.start(Role.TRANSACTOR, Role.INDEXER);
+    assertThat(
+            child
+                .peer()
+                .transact("[[:db/add \"db/tx\" :db/txInstant #inst \"2001-01-01T00:00:00Z\"]]")
+                .instant())
+        .isEqualTo("2001-01-01T00:00:00Z");
+  }
+
+  @Test
+  void aLaterBackupCopiesOnlyWhatIsNewOrDamagedAndDropsWhatWasMerged() throws IOException {
+    rig.settle();
+    Backup.Result first = backUp(rig, "b");
+    assertThat(first.copied()).isEqualTo(first.segments());
+    assertThat(backUp(rig, "b").copied()).isZero();
+    String path = List.copyOf(world.disk("b").files().keySet()).getLast();
+    world.disk("b").flipByte(path, 70);
+    Backup.Result mended = backUp(rig, "b");
+    assertThat(mended.copied()).isOne();
+    assertThat(mended.replaced()).singleElement().asString().startsWith(path);
+    rig.write(60);
+    rig.settle();
+    Backup.Result later = backUp(rig, "b");
+    assertThat(world.disk("b").files()).hasSize(later.segments() + 1);
+    assertThat(Rig.problems(open("b"))).isEmpty();
+  }
+
+  @Test
+  void aBackupOutlastsCollection() throws IOException {
+    CompletableFuture<?> writing = world.spawn(() -> rig.write(400));
+    world.disk("b").slow(3000);
+    long collectedBefore = rig.catalog().root().version();
+    Set<SegmentId.Job> atStart = Source.jobs(rig.catalog());
+    long acknowledged = rig.peer().db().t();
+    assertThat(backUp(rig, "b").end().t()).isGreaterThanOrEqualTo(acknowledged);
+    world.await(writing);
+    world.disk("b").slow(1);
+    assertThat(open("b").catalog().root().version())
+        .as("it had to start again")
+        .isGreaterThan(collectedBefore + 10);
+    assertThat(Source.jobs(open("b").catalog())).doesNotContainAnyElementsOf(atStart);
+    assertThat(Rig.problems(open("b"))).isEmpty();
+  }
+
+  @Test
+  void aPowerLossAtAnyMomentLeavesTheOldBackupOrTheNew() throws IOException {
+    long oldT = backUp(rig, "b").end().t();
+    SimDisk.Image old = world.disk("b").copy();
+    rig.write(25);
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    long newT = rig.write(2).t();
+    Set<Long> outcomes = new TreeSet<>();
+    for (long micros = 0; !outcomes.contains(newT); micros += 1500) {
+      SimHost host = world.host("b", Role.ADMIN);
+      world.disk("b").restore(old);
+      host.spawn(() -> Backup.run(RunningSource.of(host, rig.cluster), host.disk(), _ -> {}));
+      world.runFor(Duration.ofNanos(micros * 1000));
+      host.powerLoss();
+      assertThat(Rig.problems(open("b"))).as("after %d us", micros).isEmpty();
+      outcomes.add(open("b").lastT());
+      assertThat(backUp(rig, "b").end().t()).isEqualTo(newT);
+    }
+    assertThat(outcomes).containsExactly(oldT, newT);
+  }
+
+  @Test
+  void anInterruptedRestoreShowsNothingAndCanBeRunAgain() throws IOException {
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    long t = rig.write(3).t();
+    backUp(rig, "b");
+    Rig child = new Rig(world, "child-");
+    child.start(Role.TRANSACTOR, Role.INDEXER);
+    world.runFor(Duration.ofSeconds(2));
+    int attempts = 0;
+    for (boolean done = false; !done; attempts++) {
+      SimHost host = world.host("b", Role.ADMIN);
+      Restore attempt = Restore.checked(BackupSource.of(host, host.disk()), _ -> {});
+      CompletableFuture<?> running = host.spawn(() -> attempt.into(host, child.cluster, _ -> {}));
+      world.runFor(Duration.ofMillis(3L * attempts));
+      done = running.state() == Future.State.SUCCESS;
+    }
+    assertThat(attempts).isGreaterThan(5);
+    assertSamePast(rig, child, t);
+    assertThat(child.write(1).t()).isEqualTo(t + 1);
+    assertThat(Rig.problems(child.running())).isEmpty();
+  }
+
+  @Test
+  void everyDamagedOrMissingFileIsNamed() throws IOException {
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    rig.write(2);
+    backUp(rig, "b");
+    SimDisk.Image sound = world.disk("b").copy();
+    for (Map.Entry<String, byte[]> file : sound.files().entrySet()) {
+      String name = file.getKey().substring(file.getKey().indexOf('/') + 1);
+      world.disk("b").restore(sound);
+      world.disk("b").flipByte(file.getKey(), world.random().nextInt(file.getValue().length));
+      assertThatThrownBy(() -> Restore.checked(open("b"), _ -> {})).hasMessageContaining(name);
+      world.host("b", Role.ADMIN).disk().delete(file.getKey());
+      assertThatThrownBy(() -> Restore.checked(open("b"), _ -> {})).hasMessageContaining(name);
+    }
+  }
+
+  @Test
+  void aRewrittenHistoryDoesNotReplaceTheBackup() throws IOException {
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    Checkpoint real = rig.key.sign(41, rig.catalog().log().tree().root());
+    backUp(rig, "b");
+    List<Frame> forged = Rig.withAnotherReserve(rig.frames(), 40);
+    rig.forge(forged, forged, forged);
+    assertThatThrownBy(() -> backUp(rig, "b")).hasMessageContaining("history has been rewritten");
+    assertThat(Rig.problems(open("b"), real)).isEmpty();
+  }
+
+  @Test
+  void aStoppedClusterIsBackedUpFromItsFolders() throws IOException {
+    long t = rig.write(1).t();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    assertThat(
+            Backup.run(rig.stopped(_ -> {}), world.host("b", Role.ADMIN).disk(), _ -> {}).end().t())
+        .isEqualTo(t);
+    rig.start(Role.STORAGE, Role.TRANSACTOR);
+    assertSamePast(rig, restore("b", "child-"), t);
+  }
+
+  private Backup.Result backUp(Rig from, String disk) throws IOException {
+    return Backup.run(from.running(), world.host(disk, Role.ADMIN).disk(), _ -> {});
+  }
+
+  private BackupSource open(String disk) throws IOException {
+    SimHost host = world.host(disk, Role.ADMIN);
+    return BackupSource.of(host, host.disk());
+  }
+
+  private Rig restore(String disk, String name) throws IOException {
+    Rig child = new Rig(world, name);
+    Restore.checked(open(disk), _ -> {}).into(child.admin, child.cluster, _ -> {});
+    child.start(Role.TRANSACTOR, Role.INDEXER);
+    return child;
+  }
+
+  private static void assertSamePast(Rig parent, Rig child, long lastT) {
+    for (long t = 1; t <= lastT; t++) {
+      Basis basis = Basis.NEWEST.asOf(t);
+      List<Object> claim = Rig.claim((int) t % Rig.CLAIMS);
+      assertThat(child.peer().db(basis).pull("[*]", claim))
+          .isEqualTo(parent.peer().db(basis).pull("[*]", claim));
+    }
+    assertThat(child.peer().log(1, lastT))
+        .hasSize((int) lastT)
+        .containsExactlyElementsOf(parent.peer().log(1, lastT));
+  }
+
+  private static void assertLost(Connection peer, Basis... bases) {
+    for (Basis basis : bases) {
+      assertThatThrownBy(() -> peer.db(basis))
+          .as("%s", basis)
+          .isInstanceOfSatisfying(
+              VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST_HISTORY));
+    }
+  }
+}

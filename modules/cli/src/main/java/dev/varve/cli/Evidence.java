@@ -1,0 +1,160 @@
+package dev.varve.cli;
+
+import dev.varve.api.Export;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
+import dev.varve.model.merkle.PublicKey;
+import dev.varve.server.Format;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that fetch checkpoints and exports, and the one that checks them offline. */
+final class Evidence {
+  private Evidence() {}
+
+  static Checkpoint checkpoint(Path file) throws IOException {
+    return read(file, Checkpoint::parse);
+  }
+
+  static PublicKey key(Path file) throws IOException {
+    return read(file, PublicKey::parse);
+  }
+
+  private static <T> T read(Path file, Function<String, T> parse) throws IOException {
+    try {
+      return parse.apply(Format.decode(Files.readAllBytes(file)));
+    } catch (VarveException e) {
+      throw new VarveException(e.code(), file + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Command(
+      name = "checkpoint",
+      description = "Print a signed checkpoint of the log, to keep outside.")
+  static final class Sign implements Callable<Integer> {
+    @Mixin private final DirOption dir = new DirOption();
+
+    @Option(
+        names = "--as-of",
+        paramLabel = "T",
+        description = "Default: everything acknowledged before now.")
+    private @Nullable Long asOf;
+
+    @Override
+    public Integer call() {
+      String path =
+          "/v1/checkpoint?timeoutMs=30000&" + (asOf == null ? "sync=true" : "asOf=" + asOf);
+      Client.Answer answer =
+          new Client(dir.get()).call(path, null, Format.JSON, Duration.ofSeconds(30));
+      Console.print(String.valueOf(answer.field("checkpoint")).strip());
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = "Print an entity's history, or other transactions, with proofs.")
+  static final class Fetch extends Reads.Read {
+    @Parameters(
+        arity = "0..1",
+        paramLabel = "ENTITY",
+        description = "As for \"varve history\". Its components are included.")
+    private @Nullable String entity;
+
+    @Option(
+        names = "--transaction",
+        split = ",",
+        paramLabel = "T",
+        description = "Prove that this transaction is in the log.")
+    private List<Long> transactions = new ArrayList<>();
+
+    @Option(
+        names = "--since",
+        paramLabel = "FILE",
+        description = "Prove that the log extends this checkpoint.")
+    private @Nullable Path since;
+
+    @Option(names = "--as-of", paramLabel = "WHEN", description = "Default: now.")
+    private @Nullable String asOf;
+
+    @Override
+    Client.Answer ask(Client client) throws IOException {
+      if (entity != null) {
+        subject(entity);
+      }
+      put("transactions", transactions.isEmpty() ? null : transactions);
+      put("since", since == null ? null : checkpoint(since).size());
+      putMoment("asOf", asOf);
+      put("sync", !fields.containsKey("asOf"));
+      return post(client, "/v1/export");
+    }
+  }
+
+  @Command(name = "check", description = "Check an export offline, and print what it proves.")
+  static final class Check implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "What \"varve export\" printed.")
+    private Path file = Path.of("");
+
+    @Option(
+        names = "--key",
+        required = true,
+        paramLabel = "FILE",
+        description = "The database's checkpoint.pub, from a source that you trust.")
+    private Path key = Path.of("");
+
+    @Option(
+        names = "--checkpoint",
+        paramLabel = "FILE",
+        description = "A checkpoint that you kept, which the export must extend.")
+    private @Nullable Path kept;
+
+    @Override
+    public Integer call() throws IOException {
+      PublicKey trusted = key(key);
+      Export export = read(file, text -> Export.fromJson(text.getBytes(StandardCharsets.UTF_8)));
+      Export.Proven proven = export.check(trusted);
+      Checkpoint earlier = kept == null ? null : checkpoint(kept);
+      if (earlier != null) {
+        // An ancestor's checkpoint has another key. Whoever kept it vouches for it.
+        if (earlier.origin().equals(trusted.name())) {
+          trusted.check(earlier);
+        }
+        export.checkExtends(earlier);
+      }
+      Map<String, @Nullable Object> shown = new LinkedHashMap<>();
+      shown.put("t", export.checkpoint().size());
+      shown.put("entity", export.entity());
+      shown.put("result", Format.rows(proven.changes()));
+      Console.print(Format.JSON, Console.encode(Format.JSON, shown));
+      Console.note(
+          "Sound: the log that %s signed at t = %d holds these %d transactions%s."
+              .formatted(
+                  trusted.name(),
+                  export.checkpoint().size(),
+                  export.transactions().size(),
+                  earlier == null
+                      ? ""
+                      : ", and starts with the one that you kept at t = " + earlier.size()));
+      if (export.entity() != null) {
+        Console.note(
+            "That does not show that none was left out. They also reveal %d facts about other entities."
+                .formatted(proven.otherFacts()));
+      }
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.varve.api;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
+import dev.varve.model.merkle.Hash;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The file of an {@link Export}: the record below as JSON, with bytes in base64. Whatever a person
+ * could read in it must agree with the evidence, so unknown and repeated fields are refused.
+ */
+final class ExportJson {
+  private static final String FORMAT = "varve-export/1";
+  private static final JsonMapper JSON =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .build())
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  private record File(
+      @Nullable String format,
+      @Nullable UUID db,
+      long t,
+      @Nullable String checkpoint,
+      @Nullable Long entity,
+      @Nullable List<@Nullable Leaf> transactions,
+      @Nullable Growth consistency) {}
+
+  private record Leaf(long t, byte @Nullable [] frame, @Nullable List<@Nullable String> proof) {}
+
+  private record Growth(long since, @Nullable List<@Nullable String> proof) {}
+
+  private ExportJson() {}
+
+  static byte[] write(Export export) {
+    Checkpoint checkpoint = export.checkpoint();
+    Export.Consistency growth = export.consistency();
+    List<@Nullable Leaf> leaves = new ArrayList<>();
+    for (Export.Inclusion one : export.transactions()) {
+      leaves.add(new Leaf(one.frame().t(), one.frame().bytes(), spell(one.proof())));
+    }
+    return JSON.writeValueAsBytes(
+        new File(
+            FORMAT,
+            UUID.fromString(checkpoint.origin().substring(checkpoint.origin().indexOf('/') + 1)),
+            checkpoint.size(),
+            checkpoint.toString(),
+            export.entity(),
+            leaves,
+            growth == null ? null : new Growth(growth.since(), spell(growth.proof()))));
+  }
+
+  static Export read(byte[] json) {
+    try {
+      File file = required(JSON.readValue(json, File.class), "the content");
+      if (!FORMAT.equals(file.format)) {
+        throw VarveException.invalid(
+            "its format is " + file.format + ", and this release reads " + FORMAT);
+      }
+      Checkpoint checkpoint = Checkpoint.parse(required(file.checkpoint, "checkpoint"));
+      if (file.t != checkpoint.size()
+          || !Checkpoint.origin(required(file.db, "db")).equals(checkpoint.origin())) {
+        throw VarveException.invalid("its t or db is not that of its checkpoint");
+      }
+      List<Export.Inclusion> transactions = new ArrayList<>();
+      for (Leaf given : required(file.transactions, "transactions")) {
+        Leaf leaf = required(given, "a transaction");
+        Frame frame = new Frame(required(leaf.frame, "a frame"));
+        if (frame.t() != leaf.t) {
+          throw VarveException.invalid("transaction " + leaf.t + " has the frame of " + frame.t());
+        }
+        transactions.add(new Export.Inclusion(frame, hashes(leaf.proof)));
+      }
+      Growth growth = file.consistency;
+      return new Export(
+          checkpoint,
+          file.entity,
+          transactions,
+          growth == null ? null : new Export.Consistency(growth.since, hashes(growth.proof)));
+    } catch (JacksonException e) {
+      throw new VarveException(
+          ErrorCode.INVALID, "this is not an export: " + e.getOriginalMessage(), e);
+    } catch (VarveException | IllegalArgumentException e) {
+      throw new VarveException(
+          ErrorCode.INVALID, "this is not a sound export: " + e.getMessage(), e);
+    }
+  }
+
+  private static List<@Nullable String> spell(List<Hash> proof) {
+    List<@Nullable String> texts = new ArrayList<>();
+    proof.forEach(hash -> texts.add(Base64.getEncoder().encodeToString(hash.bytes())));
+    return texts;
+  }
+
+  private static List<Hash> hashes(@Nullable List<@Nullable String> proof) {
+    List<Hash> hashes = new ArrayList<>();
+    for (String text : required(proof, "a proof")) {
+      hashes.add(new Hash(Base64.getDecoder().decode(required(text, "a hash"))));
+    }
+    return hashes;
+  }
+
+  private static <T> T required(@Nullable T value, String what) {
+    if (value == null) {
+      throw VarveException.invalid(what + " is missing");
+    }
+    return value;
+  }
+}

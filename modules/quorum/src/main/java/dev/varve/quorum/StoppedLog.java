@@ -1,0 +1,133 @@
+package dev.varve.quorum;
+
+import dev.varve.model.Batch;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.Registers.Value;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
+import dev.varve.storage.LogTail;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.tail.Group;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The log tail and refs of a group whose members have all stopped, read from their disks, which it
+ * never changes. With every member in view there is nothing to vote on. Its calls block.
+ */
+public final class StoppedLog implements LogTail, RefReader {
+  private record Member(Disk disk, Replay.Result held) {
+    Chain chain() {
+      return held.chain();
+    }
+
+    CompletableFuture<Batch> read(long afterT, int maxBytes, Position end) {
+      if (afterT < chain().base().t()) {
+        return CompletableFuture.failedFuture(
+            new VarveException(
+                ErrorCode.GONE, "transaction " + (afterT + 1) + " has been trimmed"));
+      }
+      try {
+        List<LogRecord> records = new ArrayList<>();
+        for (Chain.Span span : chain().spans(afterT, end.t(), maxBytes)) {
+          records.addAll(LogReader.load(disk, span));
+        }
+        return CompletableFuture.completedFuture(
+            records.isEmpty()
+                ? Batch.watermark(end)
+                : LogReader.batch(records, afterT, maxBytes, end));
+      } catch (IOException e) {
+        return CompletableFuture.failedFuture(
+            new VarveException(ErrorCode.CORRUPT, e.toString(), e));
+      }
+    }
+  }
+
+  private final Map<String, Member> members = new TreeMap<>();
+  private final Group group;
+  private final Member longest;
+
+  /** Takes the disks of the storage nodes, by name. */
+  public StoppedLog(Cluster cluster, Map<String, ? extends Disk> disks) throws IOException {
+    Group newest = Group.founding(cluster);
+    for (Map.Entry<String, ? extends Disk> node : disks.entrySet()) {
+      Replay.Result held = Replay.untouched(node.getValue(), cluster);
+      members.put(node.getKey(), new Member(node.getValue(), held));
+      newest =
+          held.state().group().generation() > newest.generation() ? held.state().group() : newest;
+    }
+    group = newest;
+    members
+        .entrySet()
+        .removeIf(m -> !group.includes(m.getKey()) || m.getValue().held.files().isEmpty());
+    longest =
+        members.values().stream()
+            .max(Comparator.comparing(member -> member.chain().mark(), Mark.ORDER))
+            .orElseThrow(() -> VarveException.corrupt("no storage node's folder holds a log"));
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  /** Says what a member is known to have lost. */
+  public List<String> lost(String name) {
+    Member member = members.get(name);
+    return member == null
+        ? List.of("its whole log")
+        : member.held.damage().missing(member.chain().mark());
+  }
+
+  /** Returns what one member knows to be committed. */
+  public LogTail committedOn(String name) {
+    Member member = Objects.requireNonNull(members.get(name));
+    return (afterT, maxBytes) ->
+        member.read(afterT, maxBytes, member.chain().committed().position());
+  }
+
+  /** Returns the end of the greatest log, which holds everything that was acknowledged. */
+  public long lastT() {
+    return longest.chain().mark().t();
+  }
+
+  /** Returns what any restart will keep: what is known to be committed, or is on every member. */
+  public Position certain() {
+    Mark last = longest.chain().mark();
+    Position certain = Position.start(false);
+    Mark least = last;
+    boolean everywhere = members.size() == group.everyone().size();
+    for (Member member : members.values()) {
+      Mark mark = member.chain().mark();
+      certain = certain.max(member.chain().committed().position());
+      everywhere &= mark.epoch() == last.epoch();
+      least = least.isAfter(mark) ? mark : least;
+    }
+    return everywhere ? certain.max(least.position()) : certain;
+  }
+
+  /** Reads the greatest log to its end, committed or not. */
+  @Override
+  public CompletableFuture<Batch> read(long afterT, int maxBytes) {
+    return longest.read(afterT, maxBytes, longest.chain().mark().position());
+  }
+
+  @Override
+  public CompletableFuture<Ref> peek(String name) {
+    Value newest = Value.ABSENT;
+    for (Member member : members.values()) {
+      Registers refs = member.held.refs();
+      for (long id : new long[] {refs.get(name).chosenId(), refs.get(name).acceptedId()}) {
+        newest = refs.value(id).version() > newest.version() ? refs.value(id) : newest;
+      }
+    }
+    return CompletableFuture.completedFuture(newest.toRef());
+  }
+}
