@@ -68,6 +68,10 @@ final class Audit {
                       statement -> {
                         ledger.check(statement);
                         (statement.committed() ? commits : answers).increment();
+                      },
+                      listing -> {
+                        ledger.check(listing);
+                        answers.increment();
                       }));
           ledger.claims().parallelStream()
               .forEach(claim -> {

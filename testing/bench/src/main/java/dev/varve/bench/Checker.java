@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks an answer in two steps: that it is exactly the claim's story at the version that it shows,
@@ -45,8 +46,7 @@ final class Checker {
     Map<?, ?> pulled = answer.claim();
     int version = 0;
     if (pulled != null) {
-      Object shown = Comparison.get(pulled, ClaimsSchema.VERSION);
-      version = possible(claim, shown instanceof Number number ? number.longValue() : -1);
+      version = possible(claim, Comparison.get(pulled, ClaimsSchema.VERSION));
       String difference = Comparison.difference(load.stories().view(claim, version), pulled);
       if (difference != null) {
         throw new WrongAnswer(
@@ -127,7 +127,7 @@ final class Checker {
     }
   }
 
-  private void checkBasis(Claim claim, int version, Basis asked, long t) {
+  void checkBasis(Claim claim, int version, Basis asked, long t) {
     Long asOfT = asked.asOfT();
     Instant date = asked.asOfInstant();
     boolean right;
@@ -153,7 +153,9 @@ final class Checker {
     }
   }
 
-  private int possible(Claim claim, long version) {
+  /** Returns the version that an answer shows, if the claim ever has it. */
+  int possible(Claim claim, @Nullable Object shown) {
+    long version = shown instanceof Number number ? number.longValue() : -1;
     if (version < 0 || version > load.schedule().lastVersion(claim)) {
       throw new WrongAnswer("%s never has version %d", claim, version);
     }

@@ -10,6 +10,8 @@ import dev.varve.model.TxResult;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.ClaimsSchema;
 import dev.varve.oracle.load.Tx;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** A peer in the driver's own process. */
@@ -32,6 +34,12 @@ record EmbeddedTarget(Connection connection) implements Target {
   @Override
   public HistoryRequest.Page history(Claim claim, Basis basis) {
     return connection.db(basis).history(HistoryRequest.of(claim.lookupRef()).withComponents());
+  }
+
+  @Override
+  public Found query(String edn, String argument, Basis basis) {
+    Database db = connection.db(basis);
+    return new Found(db.t(), (List<?>) Objects.requireNonNull(db.query(edn, argument)));
   }
 
   @Override

@@ -13,12 +13,12 @@ import java.util.function.Consumer;
 
 /**
  * What a driver was told and cannot prove alone, kept for the {@link Audit}. The file is a row of
- * fixed-size {@link Statement}s that only the same build reads. Thread-safe.
+ * {@link Statement}s and {@link Listing}s that only the same build reads. Thread-safe.
  */
 final class Evidence implements AutoCloseable {
   static final String SUFFIX = ".evidence";
   static final long NO_DATE = Long.MIN_VALUE;
-  private static final int STATEMENT_BYTES = 29;
+  private static final int LISTING = 2;
 
   /**
    * That a claim had a version at t.
@@ -27,6 +27,9 @@ final class Evidence implements AutoCloseable {
    * @param micros the instant of t if it is, otherwise the date that led to t, or {@link #NO_DATE}
    */
   record Statement(boolean committed, Claim claim, int version, long t, long micros) {}
+
+  /** That the claims listed for an adjuster or a party at t had a digest. */
+  record Listing(Question question, int person, long t, long digest) {}
 
   private final DataOutputStream out;
 
@@ -47,13 +50,31 @@ final class Evidence implements AutoCloseable {
     }
   }
 
-  static void read(Path file, Consumer<Statement> reader) {
+  synchronized void add(Listing listing) {
+    try {
+      out.writeByte(LISTING);
+      out.writeUTF(listing.question().name());
+      out.writeInt(listing.person());
+      out.writeLong(listing.t());
+      out.writeLong(listing.digest());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void read(Path file, Consumer<Statement> reader, Consumer<Listing> listings) {
     try (var in =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16))) {
-      for (long left = Files.size(file) / STATEMENT_BYTES; left > 0; left--) {
+      for (int kind = in.read(); kind >= 0; kind = in.read()) {
+        if (kind == LISTING) {
+          listings.accept(
+              new Listing(
+                  Question.valueOf(in.readUTF()), in.readInt(), in.readLong(), in.readLong()));
+          continue;
+        }
         reader.accept(
             new Statement(
-                in.readBoolean(),
+                kind == 1,
                 new Claim(in.readInt(), in.readInt()),
                 in.readInt(),
                 in.readLong(),

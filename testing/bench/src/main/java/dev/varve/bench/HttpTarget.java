@@ -82,6 +82,15 @@ final class HttpTarget implements Target {
   }
 
   @Override
+  public Found query(String edn, String argument, Basis basis) {
+    Map<String, Object> body = at(basis);
+    body.put("query", edn);
+    body.put("args", List.of(argument));
+    Map<?, ?> reply = post("query", body);
+    return new Found(number(reply, "t"), (List<?>) field(reply, "result"));
+  }
+
+  @Override
   public long knownT() {
     return knownT.get();
   }
@@ -123,8 +132,13 @@ final class HttpTarget implements Target {
   }
 
   private static Map<String, Object> about(Claim claim, Basis basis) {
-    Map<String, Object> body = new HashMap<>();
+    Map<String, Object> body = at(basis);
     body.put("entity", claim.lookupRef());
+    return body;
+  }
+
+  private static Map<String, Object> at(Basis basis) {
+    Map<String, Object> body = new HashMap<>();
     body.put("minT", basis.minT());
     Object asOf = basis.asOfT() != null ? basis.asOfT() : basis.asOfInstant();
     if (asOf != null) {

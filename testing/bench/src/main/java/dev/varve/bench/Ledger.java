@@ -8,6 +8,7 @@ import dev.varve.model.Keyword;
 import dev.varve.oracle.Dice;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.ClaimsSchema;
+import dev.varve.oracle.load.Reports;
 import dev.varve.oracle.load.Row;
 import dev.varve.oracle.load.StandardLoad;
 import dev.varve.oracle.load.Write;
@@ -30,6 +31,7 @@ final class Ledger {
   private final long[] micros;
   private final long[] digests;
   private final Map<Claim, Account> accounts = new HashMap<>();
+  private long lastOpeningTick;
 
   /** The transactions that made a claim's versions after the imported ones. */
   private record Account(int importedVersion, List<Long> ts) {
@@ -112,6 +114,20 @@ final class Ledger {
     }
   }
 
+  void check(Evidence.Listing listing) {
+    if (listing.t() >= firstT + size()) {
+      throw new WrongAnswer("the log has lost the basis of %s", listing);
+    }
+    long pastTicks = load.scale().pastTicks();
+    QueryChecker.check(
+        load.reports(),
+        listing,
+        new Reports.Versions(
+            pastTicks,
+            Math.max(pastTicks, lastOpeningTick + 1),
+            claim -> versionAt(claim, listing.t())));
+  }
+
   private void add(Transaction transaction) {
     long t = transaction.t();
     int at = (int) (t - firstT);
@@ -139,6 +155,9 @@ final class Ledger {
       throw new WrongAnswer("transaction %d is %s, after version %d", t, write, account.version());
     }
     account.ts().add(t);
+    if (write.version() == 1) {
+      lastOpeningTick = Math.max(lastOpeningTick, load.schedule().tickOf(write));
+    }
   }
 
   private long microsOf(long t) {

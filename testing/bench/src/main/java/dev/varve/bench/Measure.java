@@ -9,6 +9,10 @@ enum Measure {
   BY_NUMBER("  past, by number"),
   FIRST_READ("  new to this peer"),
   READ_BEFORE("  read here before"),
+  DATALOG("Datalog"),
+  WORKLIST("  worklist"),
+  TOTALS("  totals for a claim"),
+  PARTY("  search by party"),
   HISTORY("history"),
   COMMIT("commit"),
   /** How old the peer's settled date is, at random moments. Needs clocks that agree. */

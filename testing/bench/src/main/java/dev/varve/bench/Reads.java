@@ -1,19 +1,22 @@
 package dev.varve.bench;
 
 import dev.varve.api.Basis;
-import dev.varve.api.HistoryRequest;
 import dev.varve.model.VarveException;
 import dev.varve.oracle.Dice;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.Past;
 import dev.varve.oracle.load.Write;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One driver's reads: a Poisson stream of its own, and own-write reads for its neighbours. */
 final class Reads {
   static final double OWN_WRITE_SHARE = 0.10;
   private static final double HISTORY_SHARE = 0.05;
+  private static final double DATALOG_SHARE = 0.10;
   private static final double PAST_SHARE = 0.40;
 
   /** Commits are not quite in tick order, so readers choose among ticks at least this old. */
@@ -25,6 +28,7 @@ final class Reads {
   private final Seat seat;
   private final Plan plan;
   private final Checker checker;
+  private final QueryChecker queryChecker;
   private final Calls calls = new Calls();
   private final BitSet seen = new BitSet(SEEN_BITS);
 
@@ -32,6 +36,7 @@ final class Reads {
     this.seat = seat;
     plan = seat.plan();
     checker = new Checker(seat.load(), seat.evidence()::add);
+    queryChecker = new QueryChecker(seat.load(), checker, seat.evidence()::add);
   }
 
   void run() {
@@ -88,7 +93,7 @@ final class Reads {
   }
 
   private void send(long intendedNs, Claim claim, long ticks, Dice dice) {
-    boolean history = dice.fraction() * (1 - OWN_WRITE_SHARE) < HISTORY_SHARE;
+    double kind = dice.fraction() * (1 - OWN_WRITE_SHARE);
     Measure moment =
         dice.fraction() * (1 - OWN_WRITE_SHARE) >= PAST_SHARE
             ? Measure.NEWEST
@@ -97,12 +102,48 @@ final class Reads {
         moment == Measure.NEWEST
             ? Basis.NEWEST
             : past(seat.load().readers().tickInLife(dice, claim, ticks), moment, dice);
+    Target target = seat.target();
+    if (kind < DATALOG_SHARE) {
+      Question question = dice.pick(List.of(Question.values()));
+      String argument = question.argument(seat.load().people(), claim);
+      start(
+          intendedNs,
+          basis,
+          () -> target.query(question.edn, argument, basis),
+          (owed, answer) -> queryChecker.check(question, claim, owed, answer),
+          Measure.DATALOG,
+          question.measure);
+      return;
+    }
     Measure novelty = markSeen(claim) ? Measure.READ_BEFORE : Measure.FIRST_READ;
-    Measure[] measures =
-        history ? new Measure[] {Measure.HISTORY} : new Measure[] {Measure.CLAIM, moment, novelty};
+    if (kind < DATALOG_SHARE + HISTORY_SHARE) {
+      start(
+          intendedNs,
+          basis,
+          () -> target.history(claim, basis),
+          (owed, answer) -> checker.checkHistory(claim, owed, answer),
+          Measure.HISTORY);
+    } else {
+      start(
+          intendedNs,
+          basis,
+          () -> target.pull(claim, basis),
+          (owed, answer) -> checker.checkClaim(claim, owed, answer),
+          Measure.CLAIM,
+          moment,
+          novelty);
+    }
+  }
+
+  private <T> void start(
+      long intendedNs,
+      Basis basis,
+      Supplier<T> call,
+      BiConsumer<Basis, T> check,
+      Measure... measures) {
     seat.clock().sleepUntil(intendedNs);
     try {
-      calls.start(() -> read(intendedNs, claim, basis, history, measures));
+      calls.start(() -> read(intendedNs, basis, call, check, measures));
     } catch (VarveException e) {
       seat.tally().failed(intendedNs, e, measures);
     }
@@ -119,21 +160,18 @@ final class Reads {
             : plan.dateOf(tick));
   }
 
-  private void read(
-      long intendedNs, Claim claim, Basis basis, boolean history, Measure[] measures) {
+  private <T> void read(
+      long intendedNs,
+      Basis basis,
+      Supplier<T> call,
+      BiConsumer<Basis, T> check,
+      Measure[] measures) {
     try {
       // The newest basis never goes back, so it must cover what the peer has shown already.
       Basis owed = basis.equals(Basis.NEWEST) ? basis.atLeast(seat.target().knownT()) : basis;
-      long doneNs;
-      if (history) {
-        HistoryRequest.Page answer = seat.target().history(claim, basis);
-        doneNs = seat.clock().nowNs();
-        checker.checkHistory(claim, owed, answer);
-      } else {
-        Target.Pulled answer = seat.target().pull(claim, basis);
-        doneNs = seat.clock().nowNs();
-        checker.checkClaim(claim, owed, answer);
-      }
+      T answer = call.get();
+      long doneNs = seat.clock().nowNs();
+      check.accept(owed, answer);
       seat.tally().waited(intendedNs, doneNs, measures);
     } catch (RuntimeException e) {
       seat.tally().failed(intendedNs, e, measures);

@@ -6,6 +6,7 @@ import dev.varve.api.PeerStatus;
 import dev.varve.model.TxResult;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.Tx;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,12 @@ interface Target extends AutoCloseable {
   /** A whole claim, or null if there is none at t. */
   record Pulled(long t, @Nullable Map<?, ?> claim) {}
 
+  /** The rows of a query, each a list. */
+  record Found(long t, List<?> rows) {}
+
   TxResult transact(Tx tx);
+
+  Found query(String edn, String argument, Basis basis);
 
   Pulled pull(Claim claim, Basis basis);
 

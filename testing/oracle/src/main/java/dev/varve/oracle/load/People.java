@@ -43,8 +43,18 @@ public final class People {
     return new Person("party", "P" + index, Words.name(new Dice(scale.seed(), -2, index)));
   }
 
+  public int adjusterNumber(Claim claim) {
+    return claim.rank() % adjusters();
+  }
+
+  /** Every claim has a party in seats 0 and 1. */
+  public int partyNumber(Claim claim, int seat) {
+    long place = (claim.rank() + shift(claim.generation(), seat)) % parties();
+    return (int) (place * scatter % parties());
+  }
+
   Person adjusterOf(Claim claim) {
-    return adjuster(claim.rank() % adjusters());
+    return adjuster(adjusterNumber(claim));
   }
 
   IntStream ranksOf(int adjuster) {
@@ -54,8 +64,7 @@ public final class People {
   List<Person> partiesOf(Claim claim) {
     List<Person> parties = new ArrayList<>(MOST_PARTIES);
     for (int seat = 0; seat < seats(claim); seat++) {
-      long place = (claim.rank() + shift(claim.generation(), seat)) % parties();
-      parties.add(party((int) (place * scatter % parties())));
+      parties.add(party(partyNumber(claim, seat)));
     }
     return parties;
   }

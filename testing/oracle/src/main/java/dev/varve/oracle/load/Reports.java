@@ -3,6 +3,9 @@ package dev.varve.oracle.load;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -66,14 +69,21 @@ public final class Reports {
         .toList();
   }
 
-  /** Sums the {@code amount} of a claim's components of one kind: reserve or payment. */
-  public BigDecimal total(Claim claim, int version, String kind) {
-    BigDecimal total = BigDecimal.ZERO;
-    if (stories.view(claim, version).get("claim/" + kind + "s") instanceof List<?> parts) {
-      for (Object part : parts) {
-        total = total.add((BigDecimal) ((Map<?, ?>) part).get(kind + "/amount"));
+  /** Returns, by name, what a claim has incurred and the sums of any payments and reserves. */
+  public SortedMap<String, BigDecimal> totals(Claim claim, int version) {
+    Map<String, Object> view = stories.view(claim, version);
+    SortedMap<String, BigDecimal> totals = new TreeMap<>();
+    if (view.get("claim/incurred") instanceof BigDecimal incurred) {
+      totals.put("incurred", incurred);
+    }
+    for (String kind : List.of("payment", "reserve")) {
+      for (Object part : (List<?>) view.getOrDefault("claim/" + kind + "s", List.of())) {
+        totals.merge(
+            kind,
+            (BigDecimal) Objects.requireNonNull(((Map<?, ?>) part).get(kind + "/amount")),
+            BigDecimal::add);
       }
     }
-    return total;
+    return totals;
   }
 }

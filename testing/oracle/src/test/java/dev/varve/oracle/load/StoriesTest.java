@@ -68,7 +68,10 @@ class StoriesTest {
       }
       for (Map<String, Object> pulled : claims) {
         Claim claim = Claim.parse((String) pulled.get(ClaimsSchema.NUMBER));
-        assertThat(LOAD.reports().total(claim, versions.of().applyAsInt(claim), "payment"))
+        assertThat(
+                LOAD.reports()
+                    .totals(claim, versions.of().applyAsInt(claim))
+                    .getOrDefault("payment", BigDecimal.ZERO))
             .isEqualTo(
                 ((List<?>) pulled.getOrDefault("claim/payments", List.of()))
                     .stream()
