@@ -2,6 +2,8 @@ package dev.varve.db;
 
 import dev.varve.model.Datom;
 import dev.varve.runtime.Hurry;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One read's share of the heap that all reads of a database draw on. For one thread. */
 public final class Allowance implements AutoCloseable {
@@ -11,18 +13,22 @@ public final class Allowance implements AutoCloseable {
   private final ReadMemory memory;
   private long usedBytes;
   private long heldBytes;
+  private @Nullable LongConsumer watcher;
 
   Allowance(ReadMemory memory) {
     this.memory = memory;
   }
 
   /**
-   * Counts heap that the read keeps until it ends.
+   * Counts heap that the read keeps until it ends, or gives it back as a negative number.
    *
    * @throws dev.varve.model.VarveException too large, if the read alone needs too much; overloaded,
    *     if others hold what it needs. The read must then end
    */
   public void take(long bytes) {
+    if (watcher != null) {
+      watcher.accept(bytes);
+    }
     usedBytes += bytes;
     if (usedBytes > heldBytes + STEP_BYTES) {
       if (usedBytes > ReadMemory.SMALL_READ_BYTES) {
@@ -33,6 +39,11 @@ public final class Allowance implements AutoCloseable {
       memory.grow(before, usedBytes);
       heldBytes = usedBytes;
     }
+  }
+
+  /** Tells a watcher of everything that is taken. It may throw to end the read. */
+  public void watch(LongConsumer newWatcher) {
+    watcher = newWatcher;
   }
 
   /** Counts a datom, with its value and its place in a list. */

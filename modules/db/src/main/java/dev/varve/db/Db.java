@@ -63,6 +63,21 @@ public interface Db {
   /** Streams the datoms that hold, in the order that the index's name spells. */
   Iterator<Datom> scan(Scan scan);
 
+  /** As {@link #scan(Scan)}, but it may leap over entities that a sieve rules out. */
+  default Iterator<Datom> scan(Scan scan, Sieve sieve) {
+    return scan(scan);
+  }
+
+  /**
+   * Returns a sieve for the entities that hold a value, which is open unless the value is common
+   * and often asked about.
+   *
+   * @param candidates how many entities the caller will read to test for the value, if it is open
+   */
+  default Sieve sieve(int a, Object v, int candidates) {
+    return Sieve.OPEN;
+  }
+
   /** Streams every assertion and retraction in ({@code afterT}, t], in history order. */
   Iterator<Datom> history(Scan scan, long afterT);
 
@@ -75,6 +90,14 @@ public interface Db {
    * complete if nothing was missing.
    */
   CompletableFuture<Unit> prefetch(List<Scan> scans);
+
+  /**
+   * As {@link #prefetch}, giving this same value for one thread's brief use. That keeps what was
+   * fetched, which a full cache might not.
+   */
+  default CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
+    return prefetch(scans).thenApply(_ -> this);
+  }
 
   /**
    * Finds the last transaction up to t whose instant is at or before this one, or 0. Does not

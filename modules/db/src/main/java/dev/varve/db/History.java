@@ -99,7 +99,7 @@ final class History {
   }
 
   /** Streams what holds at t for a scan's entities and attribute, in EAVT order. */
-  Iterator<Datom> facts(Scan scan, long t, Schema schema) {
+  Iterator<Datom> facts(Scan scan, Sieve sieve, long t, Schema schema) {
     int[] places = placesOf(scan.firstE());
     List<Datom> facts = new ArrayList<>(1);
     return new Datoms.Source() {
@@ -108,6 +108,7 @@ final class History {
       @Override
       @Nullable Datom advance() {
         while (taken == facts.size()) {
+          leap(places, sieve);
           Layer.Groups groups = nextEntity(places, scan.lastE());
           if (groups == null) {
             return null;
@@ -159,6 +160,21 @@ final class History {
       places[i] = layers[i].ceiling(firstE);
     }
     return places;
+  }
+
+  /** Moves each place on to an entity that a sieve lets through. */
+  private void leap(int[] places, Sieve sieve) {
+    for (int i = 0; i < layers.length; i++) {
+      long[] entities = layers[i].entities;
+      int place = places[i];
+      for (long to;
+          place < entities.length && (to = sieve.skipFrom(entities[place])) > entities[place]; ) {
+        while (layers[i].entityAt(place) < to) {
+          place++;
+        }
+      }
+      places[i] = place;
+    }
   }
 
   /** Opens the lowest entity at a place in any layer, and moves the places past it. */

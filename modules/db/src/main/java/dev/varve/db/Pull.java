@@ -86,6 +86,12 @@ public final class Pull {
     }
   }
 
+  /** As {@link #pullMany}, for a caller that holds the results within an allowance of its own. */
+  public static List<@Nullable Map<Keyword, Object>> pullWithin(
+      Allowance allowance, Db db, PullPattern pattern, long... entities) {
+    return new Pull(db, allowance).roots(PullPlan.of(db, pattern), entities);
+  }
+
   private List<@Nullable Map<Keyword, Object>> roots(PullPlan plan, long[] entities) {
     @Nullable Object[] trees = new Object[entities.length];
     for (int i = 0; i < trees.length; i++) {

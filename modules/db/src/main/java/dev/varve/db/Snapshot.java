@@ -164,6 +164,19 @@ final class Snapshot implements Db {
 
   @Override
   public Iterator<Datom> scan(Scan scan) {
+    return scan(scan, Sieve.OPEN);
+  }
+
+  @Override
+  public Sieve sieve(int a, Object v, int candidates) {
+    Attribute attribute = schema.attribute(a);
+    return t == baseT && attribute != null && (attribute.indexed() || attribute.isRef())
+        ? source.sieves.of(Key.value(a, v), t, candidates)
+        : Sieve.OPEN;
+  }
+
+  @Override
+  public Iterator<Datom> scan(Scan scan, Sieve sieve) {
     if (isOneEntity(scan)) {
       return facts(scan.firstE(), scan.a()).iterator();
     }
@@ -174,7 +187,7 @@ final class Snapshot implements Db {
     if (history.isGiant()) {
       return source.scanner.facts(scan, baseT, imagined.select(scan, baseT), _ -> {});
     }
-    Iterator<Datom> facts = history.facts(scan, t, schema);
+    Iterator<Datom> facts = history.facts(scan, sieve, t, schema);
     if (scan.index() != Index.VAET || scan.a() != Scan.ANY) {
       return facts;
     }
@@ -228,13 +241,21 @@ final class Snapshot implements Db {
   }
 
   @Override
+  public CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
+    Snapshot pinning = pinning(allowance);
+    List<Scan> missing = pinning.missing(scans);
+    return missing.isEmpty()
+        ? CompletableFuture.completedFuture(pinning)
+        : load(missing)
+            .thenApply(loaded -> {
+              Objects.requireNonNull(pinning.pins).loaded = loaded;
+              return pinning;
+            });
+  }
+
+  @Override
   public CompletableFuture<Unit> prefetch(List<Scan> scans) {
-    List<Scan> missing = new ArrayList<>();
-    for (Scan scan : scans) {
-      if (!isInMemory(scan)) {
-        missing.add(scan);
-      }
-    }
+    List<Scan> missing = missing(scans);
     return missing.isEmpty()
         ? CompletableFuture.completedFuture(Unit.UNIT)
         : load(missing).thenApply(_ -> Unit.UNIT);
@@ -288,6 +309,16 @@ final class Snapshot implements Db {
 
   boolean isInMemory(long e) {
     return entityHistory(e, false) != null;
+  }
+
+  private List<Scan> missing(List<Scan> scans) {
+    List<Scan> missing = new ArrayList<>();
+    for (Scan scan : scans) {
+      if (!isInMemory(scan)) {
+        missing.add(scan);
+      }
+    }
+    return missing;
   }
 
   private CompletableFuture<Map<Key, History>> load(List<Scan> scans) {

@@ -32,6 +32,7 @@ public final class TieredDb implements LiveDb {
   final NewestRuns runs;
   final HistoryCache cache;
   final Scanner scanner;
+  final Sieves sieves;
   final ReadMemory readMemory;
   final Cache<Long, LastEntity> lastEntities =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build();
@@ -64,6 +65,7 @@ public final class TieredDb implements LiveDb {
     cache = new HistoryCache(this::tiers, runs, config, metrics);
     scanner = new Scanner(host, this::tiers, runs, views);
     readMemory = new ReadMemory(config.readBytes(), metrics);
+    sieves = new Sieves(this, config, metrics);
     sweepTime = metrics.timer("db_sweep", "Time to extend the cache before novelty is dropped");
     metrics.gauge(
         "db_novelty_datoms", "Datoms after the adopted runs", () -> (double) noveltyDatoms());

@@ -26,6 +26,7 @@ import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.text.Edn;
 import dev.varve.query.Datalog;
+import dev.varve.query.Steering;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Timer;
@@ -90,7 +91,11 @@ public final class Peer implements Connection {
     this.bases = new Bases(host, info, follower, writer);
     this.shared =
         new PeerDatabase.Shared(
-            host, bases, new Patterns(), new Datalog(host, config.queryBytes()), new TxRules());
+            host,
+            bases,
+            new Patterns(),
+            new Datalog(host, () -> live.latest().allowance(), config.queryLanes(), Steering.NONE),
+            new TxRules());
   }
 
   /** Starts a peer, and blocks until it can read. Closing it leaves the host running. */

@@ -12,9 +12,9 @@ public record PeerConfig(DbConfig db, RunConfig runs, FeedConfig feed, Duration 
         DbConfig.defaults(), RunConfig.defaults(), FeedConfig.defaults(), Duration.ofSeconds(60));
   }
 
-  /** Returns the heap that all running queries may hold together: a fifth of it. */
-  public long queryBytes() {
-    return Runtime.getRuntime().maxMemory() / 5;
+  /** Returns how many long queries may run at once, which leaves half the cores to short reads. */
+  public int queryLanes() {
+    return Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
   }
 
   /** Sets how much heap the cached histories of entities may take. */

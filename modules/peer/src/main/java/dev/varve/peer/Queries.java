@@ -82,8 +82,7 @@ final class Queries {
 
     @Override
     public @Nullable Object value() {
-      List<@Nullable Object> items = new ArrayList<>(answer.size());
-      answer.forEach(items::add);
+      List<@Nullable Object> items = answer.toList();
       return !isSingle()
           ? Collections.<@Nullable Object>unmodifiableList(items)
           : items.isEmpty() ? null : items.getFirst();

@@ -100,6 +100,11 @@ record SinceDb(Db whole, long afterT) implements Db {
   }
 
   @Override
+  public CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
+    return whole.pinned(scans, allowance).thenApply(pinned -> new SinceDb(pinned, afterT));
+  }
+
+  @Override
   public Allowance allowance() {
     return whole.allowance();
   }

@@ -43,6 +43,10 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   private final Find find;
   private final List<@Nullable Object[]> tuples;
+
+  /** Closed. Pulls go on with the time that it has left. */
+  private final Budget budget;
+
   private final List<Puller> pullers;
   private final boolean more;
   private final Stage plan;
@@ -51,6 +55,7 @@ public final class Answer implements Iterable<@Nullable Object> {
   Answer(
       Find find,
       List<@Nullable Object[]> tuples,
+      Budget budget,
       List<Puller> pullers,
       boolean more,
       Stage plan,
@@ -58,6 +63,7 @@ public final class Answer implements Iterable<@Nullable Object> {
     this.entityColumns = entityColumns;
     this.find = find;
     this.tuples = tuples;
+    this.budget = budget;
     this.pullers = pullers;
     this.more = more;
     this.plan = plan;
@@ -86,11 +92,26 @@ public final class Answer implements Iterable<@Nullable Object> {
     return plan.describe();
   }
 
+  /** Returns the whole answer, which must fit within the query's memory. */
+  public List<@Nullable Object> toList() {
+    List<@Nullable Object> items = new ArrayList<>(tuples.size());
+    try (Budget rest = budget.rest()) {
+      if (!pullers.isEmpty()) {
+        tuples.forEach(tuple -> rest.hold(Rows.bytes(tuple)));
+      }
+      for (int from = 0; from < tuples.size(); from += PULL_TOGETHER) {
+        items.addAll(batch(from, rest));
+      }
+    }
+    return items;
+  }
+
   /** Streams the rows, as lists or maps, or the values of a collection or scalar. */
   @Override
   public Iterator<@Nullable Object> iterator() {
     return new Iterator<>() {
-      private final List<@Nullable Object[]> batch = new ArrayList<>();
+      private List<@Nullable Object> batch = List.of();
+      private Budget last = budget;
       private int next;
 
       @Override
@@ -104,27 +125,35 @@ public final class Answer implements Iterable<@Nullable Object> {
           throw new NoSuchElementException();
         }
         if (next % PULL_TOGETHER == 0) {
-          batch.clear();
-          tuples
-              .subList(next, Math.min(tuples.size(), next + PULL_TOGETHER))
-              .forEach(tuple -> batch.add(Arrays.copyOf(tuple, find.columns().size())));
-          pullers.forEach(puller -> pull(puller, batch));
+          try (Budget rest = last.rest()) {
+            last = rest;
+            batch = batch(next, rest);
+          }
         }
-        return shaped(batch.get(next++ % PULL_TOGETHER));
+        return batch.get(next++ % PULL_TOGETHER);
       }
     };
   }
 
-  private static void pull(Puller puller, List<@Nullable Object[]> batch) {
-    long[] entities =
-        batch.stream()
-            .mapToLong(row -> Probe.entity(puller.db(), Given.of(row[puller.column()])))
-            .toArray();
-    List<@Nullable Map<Keyword, Object>> pulled =
-        Pull.pullMany(puller.db(), puller.pattern(), entities);
-    for (int i = 0; i < entities.length; i++) {
-      batch.get(i)[puller.column()] = pulled.get(i);
+  private List<@Nullable Object> batch(int from, Budget within) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (@Nullable Object[] tuple :
+        tuples.subList(from, Math.min(tuples.size(), from + PULL_TOGETHER))) {
+      rows.add(Arrays.copyOf(tuple, find.columns().size()));
     }
+    for (Puller puller : pullers) {
+      long[] entities = new long[rows.size()];
+      Arrays.setAll(
+          entities, i -> Probe.entity(puller.db(), Given.of(rows.get(i)[puller.column()])));
+      List<@Nullable Map<Keyword, Object>> pulled =
+          Pull.pullWithin(within.allowance(), puller.db(), puller.pattern(), entities);
+      for (int i = 0; i < entities.length; i++) {
+        rows.get(i)[puller.column()] = pulled.get(i);
+      }
+    }
+    List<@Nullable Object> items = new ArrayList<>(rows.size());
+    rows.forEach(row -> items.add(shaped(row)));
+    return items;
   }
 
   private @Nullable Object shaped(@Nullable Object[] row) {

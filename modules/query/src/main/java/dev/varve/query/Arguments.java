@@ -2,8 +2,10 @@ package dev.varve.query;
 
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
+import dev.varve.model.codec.ValueCodec;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,13 +17,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Pairs a query's arguments with its {@code :in}, and makes the first rows from them. */
 final class Arguments {
+  private static final int COPY_BYTES = 64;
+
   private record Bound(Symbol name, Binding binding, Given value) {}
 
+  private final Budget budget;
   private final Map<Symbol, Object> named = new HashMap<>();
   private final List<Bound> bindings = new ArrayList<>();
 
   /** Takes one argument for each entry of {@code :in}. */
-  Arguments(Program query, List<@Nullable Object> values) {
+  Arguments(Program query, List<@Nullable Object> values, Budget budget) {
+    this.budget = budget;
     for (int i = 0; i < values.size(); i++) {
       Program.Input input = query.inputs().get(i);
       Object value = values.get(i);
@@ -53,32 +59,30 @@ final class Arguments {
 
   /** Returns the variables that are bound in the first rows. */
   BitSet bound(Predicate<Binding> counted) {
-    return Term.slots(
-        bindings.stream()
-            .map(Bound::binding)
-            .filter(counted)
-            .flatMap(binding -> binding.terms().stream())
-            .toList());
+    BitSet slots = new BitSet();
+    for (Bound bound : bindings) {
+      if (counted.test(bound.binding())) {
+        slots.or(Term.slots(bound.binding().terms()));
+      }
+    }
+    return slots;
   }
 
   /** Returns every value that each variable is given. */
-  Map<Term, List<Given>> values(int slots) {
+  Map<Term, List<Given>> values() {
     Map<Term, List<Given>> values = new HashMap<>();
     for (Bound bound : bindings) {
-      List<Term> terms = bound.binding().terms();
       Syntax.at(
           "the argument for " + bound.name(),
           () -> {
             bound
                 .binding()
-                .bind(
-                    new Object[slots],
+                .check(
                     bound.value(),
-                    row -> {
-                      for (Term term : terms) {
-                        if (term.in(row) instanceof Given given) {
-                          values.computeIfAbsent(term, _ -> new ArrayList<>()).add(given);
-                        }
+                    budget,
+                    (term, part) -> {
+                      if (term instanceof Term.Variable) {
+                        values.computeIfAbsent(term, _ -> new ArrayList<>(1)).add((Given) part);
                       }
                     });
             return Unit.UNIT;
@@ -89,18 +93,32 @@ final class Arguments {
 
   /** Writes a row for each combination of the arguments' values. */
   void rows(int slots, Rows.Out out) {
-    combine(0, new Object[slots], out);
+    List<Binding> forms = new ArrayList<>(bindings.size());
+    List<Given> values = new ArrayList<>(bindings.size());
+    for (Bound bound : bindings) {
+      forms.add(bound.binding());
+      values.add(bound.value());
+    }
+    Binding.bindEach(forms, values, new Object[slots], budget, out::add);
     out.flush();
   }
 
-  private void combine(int from, @Nullable Object[] row, Rows.Out out) {
-    if (from == bindings.size()) {
-      out.add(row);
-    } else {
-      bindings
-          .get(from)
-          .binding()
-          .bind(row, bindings.get(from).value(), next -> combine(from + 1, next, out));
+  /**
+   * Counts the copies that are made of an argument, a part at a time, since parts may be shared
+   * many times over.
+   */
+  private void holdCopies(@Nullable Object value, int depth) {
+    Iterable<?> parts =
+        value instanceof Map<?, ?> map
+            ? List.of(map.keySet(), map.values())
+            : value instanceof Object[] items
+                ? Arrays.asList(items)
+                : value instanceof Collection<?> items ? items : List.of();
+    budget.hold(COPY_BYTES);
+    if (depth <= ValueCodec.MAX_DEPTH) {
+      for (Object part : parts) {
+        holdCopies(part, depth + 1);
+      }
     }
   }
 
@@ -108,6 +126,7 @@ final class Arguments {
     if (value == null) {
       throw VarveException.invalid("it is null");
     }
+    holdCopies(value, 0);
     if (input.binding() != null) {
       bindings.add(new Bound(input.name(), input.binding(), Given.of(value)));
     } else if (Syntax.isSource(input.name()) && !(value instanceof Source)) {

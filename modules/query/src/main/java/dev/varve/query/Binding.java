@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +36,35 @@ sealed interface Binding {
             && parts.stream().allMatch(Binding::isSingle));
   }
 
+  /** Throws unless a value has the right shape, and shows each part with the term that takes it. */
+  default void check(Object value, Budget budget, BiConsumer<Term, Object> parts) {
+    budget.tick();
+    switch (this) {
+      case Scalar(Term term) -> parts.accept(term, value);
+      case Each(Binding each) ->
+          parts(value, "a collection").forEach(part -> each.check(part, budget, parts));
+      case Tuple(List<Binding> bindings) -> {
+        List<Object> slots = parts(value, "a tuple");
+        if (slots.size() < bindings.size()) {
+          throw VarveException.invalid(
+              Coercion.describe(Given.plain(value))
+                  + " is too short for a tuple of "
+                  + bindings.size());
+        }
+        for (int i = 0; i < bindings.size(); i++) {
+          bindings.get(i).check(slots.get(i), budget, parts);
+        }
+      }
+    }
+  }
+
   /**
-   * Passes on a row for each way in which a value fits. The parts of a given value are given too.
+   * Passes on a row for each way in which a checked value fits. The parts of a given value are
+   * given too.
    */
-  default void bind(@Nullable Object[] row, Object value, Consumer<@Nullable Object[]> out) {
+  default void bind(
+      @Nullable Object[] row, Object value, Budget budget, Consumer<@Nullable Object[]> out) {
+    budget.tick();
     switch (this) {
       case Scalar(Term term) -> {
         @Nullable Object[] next = row.clone();
@@ -47,30 +73,35 @@ sealed interface Binding {
         }
       }
       case Each(Binding each) ->
-          parts(value, "a collection").forEach(part -> each.bind(row, part, out));
-      case Tuple(List<Binding> bindings) -> {
-        List<Object> parts = parts(value, "a tuple");
-        if (parts.size() < bindings.size()) {
-          throw VarveException.invalid(
-              Coercion.describe(Given.plain(value))
-                  + " is too short for a tuple of "
-                  + bindings.size());
-        }
-        bindFrom(0, bindings, parts, row, out);
-      }
+          parts(value, "a collection").forEach(part -> each.bind(row, part, budget, out));
+      case Tuple(List<Binding> bindings) ->
+          bindEach(bindings, parts(value, "a tuple"), row, budget, out);
     }
   }
 
-  private static void bindFrom(
-      int i,
+  /** Passes on a row for each combination of the ways in which several values fit. */
+  static void bindEach(
       List<Binding> bindings,
-      List<Object> parts,
+      List<?> values,
       @Nullable Object[] row,
+      Budget budget,
       Consumer<@Nullable Object[]> out) {
-    if (i == bindings.size()) {
+    if (bindings.isEmpty()) {
       out.accept(row);
     } else {
-      bindings.get(i).bind(row, parts.get(i), next -> bindFrom(i + 1, bindings, parts, next, out));
+      bindings
+          .getFirst()
+          .bind(
+              row,
+              values.getFirst(),
+              budget,
+              next ->
+                  bindEach(
+                      bindings.subList(1, bindings.size()),
+                      values.subList(1, values.size()),
+                      next,
+                      budget,
+                      out));
     }
   }
 

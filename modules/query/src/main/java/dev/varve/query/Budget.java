@@ -1,59 +1,115 @@
 package dev.varve.query;
 
+import dev.varve.db.Allowance;
+import dev.varve.db.Db;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
-/** The time and memory that one query may still use. For one thread. */
+/**
+ * The time and memory that one query may still use. For one thread.
+ *
+ * <p>Work is counted in steps of about a row or a datom. A query that proves long goes on only in
+ * one of the peer's {@link Lanes}. Its memory comes from the same pool as that of other reads.
+ */
 final class Budget implements AutoCloseable {
-  private static final int TICKS_PER_CHECK = 1024;
-  private static final long GRANT_BYTES = 256 << 10;
+  private static final int STEPS_PER_CHECK = 1024;
+  private static final int BYTES_PER_STEP = 256;
+  private static final int STEPS_PER_FETCHED_SCAN = 100;
 
-  /** The memory that all of a peer's running queries share. */
-  record Pool(long limitBytes, AtomicLong usedBytes) {}
+  /** Some milliseconds of work. */
+  private static final int STEPS_PER_TURN = 1 << 16;
 
+  /** What all of a peer's queries share. */
+  record Shared(Host host, Lanes lanes, Supplier<Allowance> memory) {}
+
+  private final Shared shared;
   private final Host host;
-  private final Pool pool;
-  private final Duration timeout;
+  private final long timeoutNs;
   private final long maxBytes;
+  private final Allowance allowance;
   private final long startNs;
+  private long spentNs;
   private long usedBytes;
-  private long grantedBytes;
-  private long ticks;
+  private long steps;
+  private long checkAt = STEPS_PER_CHECK;
+  private boolean inLane;
 
-  Budget(Host host, Pool pool, Duration timeout, long maxBytes) {
-    this.host = host;
-    this.pool = pool;
-    this.timeout = timeout;
+  Budget(Shared shared, Duration timeout, long maxBytes) {
+    this.shared = shared;
+    this.host = shared.host();
+    this.timeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
     this.maxBytes = maxBytes;
+    this.allowance = shared.memory().get();
+    allowance.watch(this::count);
     this.startNs = host.nowNs();
   }
 
-  /**
-   * Counts a step of work. Now and then it lets other reads run, since nothing preempts a virtual
-   * thread.
-   */
+  /** Opens a budget with the time that this closed one has left. */
+  Budget rest() {
+    Budget rest = new Budget(shared, Duration.ofNanos(timeoutNs), maxBytes);
+    rest.spentNs = spentNs;
+    rest.steps = steps;
+    rest.checkAt = checkAt;
+    return rest;
+  }
+
   void tick() {
     work(1);
   }
 
-  void work(long steps) {
-    ticks += steps;
-    if (ticks >= TICKS_PER_CHECK) {
-      ticks = 0;
-      if (!remaining().isPositive() || Thread.currentThread().isInterrupted()) {
-        throw late();
-      }
-      host.giveWay();
+  void work(long moreSteps) {
+    steps += moreSteps;
+    if (steps >= checkAt) {
+      check();
     }
+  }
+
+  /** Counts going over a value or a row of some size. */
+  void read(long bytes) {
+    work(1 + bytes / BYTES_PER_STEP);
   }
 
   /** Accounts for memory that is kept, or given back if the number is negative. */
   void hold(long bytes) {
+    allowance.take(bytes);
+  }
+
+  /** Returns the share of memory to give a read, which then counts against this budget. */
+  Allowance allowance() {
+    return allowance;
+  }
+
+  long maxBytes() {
+    return maxBytes;
+  }
+
+  /** Fetches together what some short scans need, and returns the value to read them from. */
+  Db fetch(Db db, List<Scan> scans) {
+    CompletableFuture<Db> fetched = db.pinned(scans, allowance);
+    if (fetched.isDone()) {
+      return host.await(fetched);
+    }
+    Db pinned = await(fetched);
+    work((long) STEPS_PER_FETCHED_SCAN * scans.size());
+    return pinned;
+  }
+
+  @Override
+  public void close() {
+    spentNs = elapsedNs();
+    leaveLane();
+    allowance.close();
+  }
+
+  private void count(long bytes) {
     usedBytes += bytes;
     if (usedBytes > maxBytes) {
       throw new VarveException(
@@ -62,42 +118,52 @@ final class Budget implements AutoCloseable {
               + maxBytes
               + " bytes of memory: narrow it, aggregate, or ask for a page with :limit");
     }
-    if (usedBytes > grantedBytes + GRANT_BYTES) {
-      long more = usedBytes - grantedBytes;
-      grantedBytes += more;
-      if (pool.usedBytes().addAndGet(more) > pool.limitBytes()) {
-        throw new VarveException(
-            ErrorCode.OVERLOADED,
-            "the queries running on this peer hold all of their "
-                + pool.limitBytes()
-                + " bytes of memory");
-      }
+    if (bytes > 0) {
+      read(bytes);
     }
   }
 
-  long maxBytes() {
-    return maxBytes;
+  private void check() {
+    checkAt = steps + STEPS_PER_CHECK;
+    if (elapsedNs() >= timeoutNs || Thread.currentThread().isInterrupted()) {
+      throw late();
+    }
+    if (inLane && shared.lanes().isWantedByLighter(steps - STEPS_PER_TURN)) {
+      leaveLane();
+    }
+    if (inLane || steps < STEPS_PER_TURN) {
+      host.giveWay();
+      return;
+    }
+    CompletableFuture<Unit> turn = shared.lanes().enter(steps);
+    try {
+      await(turn);
+    } finally {
+      inLane = !turn.cancel(false);
+    }
   }
 
-  void await(CompletableFuture<Unit> fetch) {
-    host.await(host.within(remaining(), fetch, this::late));
+  private void leaveLane() {
+    if (inLane) {
+      inLane = false;
+      shared.lanes().leave();
+    }
   }
 
-  @Override
-  public void close() {
-    pool.usedBytes().addAndGet(-grantedBytes);
-    grantedBytes = 0;
+  private <T> T await(CompletableFuture<T> future) {
+    return host.await(
+        future.isDone()
+            ? future
+            : host.within(Duration.ofNanos(timeoutNs - elapsedNs()), future, this::late));
   }
 
-  private Duration remaining() {
-    return timeout.minusNanos(host.nowNs() - startNs);
+  private long elapsedNs() {
+    return spentNs + host.nowNs() - startNs;
   }
 
   private VarveException late() {
     return new VarveException(
         ErrorCode.TIMEOUT,
-        "the query was stopped after "
-            + Duration.ofNanos(host.nowNs() - startNs).toMillis()
-            + " ms");
+        "the query was stopped after " + TimeUnit.NANOSECONDS.toMillis(elapsedNs()) + " ms");
   }
 }

@@ -7,7 +7,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a function on each row, to keep or drop the row or to bind the result. */
@@ -16,6 +16,8 @@ final class CallStep implements Step {
   interface Failures {
     void accept(@Nullable Object[] row, VarveException failure);
   }
+
+  private static final long MAX_ARGUMENT_BYTES = 8 << 20;
 
   private final Context context;
   private final Clause.Call call;
@@ -28,6 +30,11 @@ final class CallStep implements Step {
   }
 
   @Override
+  public @Nullable Estimate ifNarrowing(@Nullable Object[] row) {
+    return call.binding() == null || call.binding().isSingle() ? estimate(List.of()) : null;
+  }
+
+  @Override
   public Estimate estimate(List<@Nullable Object[]> sample) {
     double rows = call.binding() == null ? 0.25 : call.binding().isSingle() ? 0.8 : 4;
     return new Estimate(rows, call.function().readsDatabase() ? PatternJoin.SEEK_COST : 0);
@@ -36,36 +43,14 @@ final class CallStep implements Step {
   @Override
   public void run(List<@Nullable Object[]> rows, Rows.Out out) {
     Db db = context.database(call);
-    if (db != null && call.function().readsDatabase() && rows.size() > 1) {
-      context
-          .budget()
-          .await(
-              db.prefetch(
-                  rows.stream()
-                      .flatMap(row ->
-                          call.args().get(1).in(row) instanceof Long e
-                                  && Probe.entity(db, e) != Ids.NONE
-                              ? Stream.of(Scan.entity(e, Scan.ANY))
-                              : Stream.empty())
-                      .toList()));
-    }
-    List<@Nullable Object[]> results = new ArrayList<>();
-    for (@Nullable Object[] row : rows) {
-      results.clear();
-      try {
-        apply(row, db, results);
-      } catch (ArithmeticException
-          | IndexOutOfBoundsException
-          | IllegalArgumentException
-          | VarveException e) {
-        if (e instanceof VarveException known && known.code() != ErrorCode.INVALID) {
-          throw known;
-        }
-        failures.accept(
-            row, new VarveException(ErrorCode.INVALID, call.text() + ": " + e.getMessage(), e));
-        continue;
+    for (int from = 0; from < rows.size(); from += PatternJoin.FETCH_TOGETHER) {
+      List<@Nullable Object[]> some =
+          rows.subList(from, Math.min(rows.size(), from + PatternJoin.FETCH_TOGETHER));
+      Db near =
+          db != null && call.function().readsDatabase() && some.size() > 1 ? fetch(db, some) : db;
+      for (@Nullable Object[] row : some) {
+        run(row, near, out);
       }
-      results.forEach(out::add);
     }
   }
 
@@ -74,31 +59,68 @@ final class CallStep implements Step {
     return List.of(call.binding() == null ? "filter" : "call");
   }
 
-  private void apply(@Nullable Object[] row, @Nullable Db db, List<@Nullable Object[]> results) {
-    List<@Nullable Object> held = new ArrayList<>(call.args().size());
-    long bytes = 0;
-    for (Term arg : call.args()) {
-      held.add(arg.in(row));
-      bytes += Rows.bytes(Given.plain(held.getLast()));
-    }
-    context.budget().work(1 + bytes / 128);
-    Object result = call.function().implementation().apply(new Builtin.Arguments(held, db));
-    if (call.binding() == null) {
-      if (Builtins.isTrue(result)) {
-        results.add(row);
+  private Db fetch(Db db, List<@Nullable Object[]> rows) {
+    List<Scan> scans = new ArrayList<>(rows.size());
+    for (@Nullable Object[] row : rows) {
+      if (Given.plain(call.args().get(1).in(row)) instanceof Long e
+          && Probe.entity(db, e) != Ids.NONE) {
+        scans.add(Scan.entity(e, Scan.ANY));
       }
-    } else if (result != null) {
-      // Tuples of tuples share their parts, so they could grow beyond any limit at no cost.
-      context.budget().hold(bytes);
-      context.budget().hold(-bytes);
-      call.binding()
-          .bind(
-              row,
-              result,
-              next -> {
-                context.budget().tick();
-                results.add(next);
-              });
     }
+    return context.budget().fetch(db, scans);
+  }
+
+  private void run(@Nullable Object[] row, @Nullable Db db, Rows.Out out) {
+    Binding binding = call.binding();
+    Object result;
+    try {
+      result = call.function().implementation().apply(new Builtin.Arguments(arguments(row), db));
+      if (binding != null && result != null) {
+        binding.check(result, context.budget(), (_, _) -> {});
+      }
+    } catch (ArithmeticException
+        | IndexOutOfBoundsException
+        | IllegalArgumentException
+        | VarveException e) {
+      if (e instanceof VarveException known && known.code() != ErrorCode.INVALID) {
+        throw known;
+      }
+      // Compiled code throws these without a message.
+      String cause =
+          Objects.requireNonNullElse(
+              e.getMessage(),
+              e instanceof ArithmeticException ? "division by zero, or overflow" : "out of range");
+      failures.accept(row, new VarveException(ErrorCode.INVALID, call.text() + ": " + cause, e));
+      return;
+    }
+    if (binding == null && Builtins.isTrue(result)) {
+      out.add(row);
+    } else if (binding != null && result != null) {
+      long bytes = Rows.bytes(result);
+      context.budget().hold(bytes);
+      binding.bind(row, result, context.budget(), out::add);
+      context.budget().hold(-bytes);
+    }
+  }
+
+  /**
+   * A tuple shares its parts, so tuples of tuples could grow beyond any limit at no cost but for
+   * the one here.
+   */
+  private List<@Nullable Object> arguments(@Nullable Object[] row) {
+    List<@Nullable Object> held = new ArrayList<>(call.args().size());
+    long made = 0;
+    for (Term arg : call.args()) {
+      Object value = arg.in(row);
+      long bytes = Rows.bytes(Given.plain(value));
+      context.budget().read(bytes);
+      made += bytes;
+      if (made > MAX_ARGUMENT_BYTES && call.binding() != null && !held.isEmpty()) {
+        throw VarveException.invalid(
+            "its arguments take over " + (MAX_ARGUMENT_BYTES >> 20) + " MiB");
+      }
+      held.add(value);
+    }
+    return held;
   }
 }

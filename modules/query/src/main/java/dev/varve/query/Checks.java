@@ -34,11 +34,9 @@ final class Checks {
 
   /** Checks a body, and the rules that it hands its given values to. */
   static void run(Context context, Program query, Map<Term, List<Given>> arguments) {
-    for (Body body : query.bodies()) {
-      new Checks(context, Map.of()).check(body, 0);
-    }
-    if (!arguments.isEmpty() || !query.rules().isEmpty()) {
-      new Checks(context, arguments).check(query.body(), 4);
+    new Checks(context, arguments).check(query.body(), 4);
+    for (Rule rule : query.rules()) {
+      rule.bodies.forEach(body -> new Checks(context, Map.of()).check(body, 0));
     }
   }
 
@@ -120,17 +118,25 @@ final class Checks {
 
   /** Resolves entities, fetching their lookup refs together. */
   private void resolve(Db db, List<Given> entities) {
-    if (entities.size() > 1) {
-      context
-          .budget()
-          .await(db.prefetch(Lookups.scans(db, entities.stream().map(Given::raw).toList())));
+    for (int from = 0; from < entities.size(); from += PatternJoin.FETCH_TOGETHER) {
+      List<Given> some =
+          entities.subList(from, Math.min(entities.size(), from + PatternJoin.FETCH_TOGETHER));
+      Db near =
+          some.size() == 1
+              ? db
+              : context
+                  .budget()
+                  .fetch(db, Lookups.scans(db, some.stream().map(Given::raw).toList()));
+      some.forEach(entity -> Probe.entity(near, entity));
     }
-    entities.forEach(entity -> Probe.entity(db, entity));
   }
 
   private List<Given> values(Term term) {
-    return term instanceof Term.Constant constant
-        ? List.of(constant.value())
-        : given.getOrDefault(term, List.of());
+    List<Given> values =
+        term instanceof Term.Constant constant
+            ? List.of(constant.value())
+            : given.getOrDefault(term, List.of());
+    context.budget().work(1 + values.size());
+    return values;
   }
 }

@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of a query is given: its named arguments and its budget. */
-record Context(Map<Symbol, Object> named, Budget budget) {
+record Context(Map<Symbol, Object> named, Budget budget, Steering steering) {
   Source source(Symbol name) {
     if (named.get(name) instanceof Source source) {
       return source;

@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.varve.db.Allowance;
 import dev.varve.db.Db;
 import dev.varve.db.Pull;
 import dev.varve.db.PullPattern;
@@ -13,12 +14,13 @@ import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one peer's queries, within the memory that they share. Thread-safe. */
 public final class Datalog {
-  private static final int MAX_CACHED_CHARACTERS = 1 << 20;
+  private static final int MAX_CHARACTERS = 1 << 16;
+  private static final int MAX_CACHED_CHARACTERS = 1 << 18;
 
   /**
    * How much of an answer is wanted, and what it may cost.
@@ -30,13 +32,13 @@ public final class Datalog {
 
   private record Text(String query, @Nullable String rules) {}
 
-  private final Host host;
-  private final Budget.Pool pool;
-  private final Cache<String, QueryParser> read =
+  private final Budget.Shared shared;
+  private final Steering steering;
+  private final Cache<String, List<String>> inputs =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_CHARACTERS)
-          .<String, QueryParser>weigher((text, _) -> text.length())
+          .<String, List<String>>weigher((text, _) -> text.length())
           .build();
   private final Cache<Text, Program> parsed =
       Caffeine.newBuilder()
@@ -46,12 +48,21 @@ public final class Datalog {
               (text, _) -> text.query().length() + String.valueOf(text.rules()).length())
           .build();
 
-  public Datalog(Host host, long sharedBytes) {
-    this.host = host;
-    this.pool = new Budget.Pool(sharedBytes, new AtomicLong());
+  /**
+   * Starts with no query running.
+   *
+   * @param memory opens a share of the memory that all reads draw on
+   * @param lanes how many long queries may run at once
+   */
+  public Datalog(Host host, Supplier<Allowance> memory, int lanes, Steering steering) {
+    Lanes shares = new Lanes(lanes);
+    this.shared = new Budget.Shared(host, shares, memory);
+    this.steering = steering;
     host.metrics()
         .gauge(
-            "query_bytes", "Memory held by running queries", () -> pool.usedBytes().doubleValue());
+            "query_waiting",
+            "Long queries that wait for their turn",
+            () -> (double) shares.waiting());
   }
 
   /**
@@ -59,9 +70,7 @@ public final class Datalog {
    * [?x ...]}.
    */
   public List<String> inputs(Object query) {
-    return parser(query).inputs().stream()
-        .map(form -> form instanceof Symbol(String name) ? name : Edn.print(form))
-        .toList();
+    return query instanceof String text ? inputs.get(text, Datalog::readInputs) : readInputs(query);
   }
 
   /**
@@ -71,33 +80,52 @@ public final class Datalog {
    * @param arguments one for each of {@link #inputs}. A database is a {@link Source}
    */
   public Answer run(Object query, List<@Nullable Object> arguments, Limits limits) {
-    List<String> inputs = inputs(query);
-    if (inputs.size() != arguments.size()) {
-      throw new IllegalArgumentException(arguments.size() + " arguments for " + inputs);
+    List<String> names = inputs(query);
+    if (names.size() != arguments.size()) {
+      throw new IllegalArgumentException(arguments.size() + " arguments for " + names);
     }
-    try (Budget budget =
-        new Budget(host, pool, limits.timeout(), Math.min(limits.maxBytes(), pool.limitBytes()))) {
-      Object rules = inputs.contains("%") ? arguments.get(inputs.indexOf("%")) : null;
+    try (Budget budget = new Budget(shared, limits.timeout(), limits.maxBytes())) {
+      Object rules = names.contains("%") ? arguments.get(names.indexOf("%")) : null;
       Program ready =
           query instanceof String text && (rules == null || rules instanceof String)
-              ? parsed.get(new Text(text, (String) rules), _ -> parser(query).parse(rules))
-              : parser(query).parse(rules);
-      return run(ready, new Arguments(ready, arguments), limits, budget);
+              ? parsed.get(new Text(text, (String) rules), _ -> parse(query, rules))
+              : parse(query, rules);
+      return run(ready, new Arguments(ready, arguments, budget), limits, budget);
     } catch (StackOverflowError e) {
       throw new VarveException(
           ErrorCode.TOO_LARGE, "the query's rules or values are nested too deeply", e);
     }
   }
 
-  private QueryParser parser(Object query) {
-    return query instanceof String text ? read.get(text, QueryParser::new) : new QueryParser(query);
+  private static List<String> readInputs(Object query) {
+    return new QueryParser(brief(query))
+        .inputs().stream()
+            .map(form -> form instanceof Symbol(String name) ? name : Edn.print(form))
+            .toList();
   }
 
-  private static Answer run(Program query, Arguments arguments, Limits limits, Budget budget) {
-    Context context = new Context(arguments.named(), budget);
+  private static Program parse(Object query, @Nullable Object rules) {
+    return new QueryParser(query).parse(rules == null ? null : brief(rules));
+  }
+
+  /** Parsing is not timed, so what is parsed must be short. */
+  private static Object brief(Object textOrData) {
+    if ((textOrData instanceof String text ? text.length() : Rows.bytes(textOrData) / 8)
+        > MAX_CHARACTERS) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "a query and its rules have at most "
+              + MAX_CHARACTERS
+              + " characters each: pass data as arguments");
+    }
+    return textOrData;
+  }
+
+  private Answer run(Program query, Arguments arguments, Limits limits, Budget budget) {
+    Context context = new Context(arguments.named(), budget, steering);
     Find find = query.find();
     int slots = query.body().variables().size();
-    Checks.run(context, query, arguments.values(slots));
+    Checks.run(context, query, arguments.values());
     List<Answer.Puller> pullers = pullers(context, find);
 
     long skip =
@@ -134,7 +162,8 @@ public final class Datalog {
         tuples.subList((int) Math.min(skip, tuples.size()), (int) Math.min(end, tuples.size()));
     return new Answer(
         find,
-        page,
+        new ArrayList<>(page),
+        budget,
         pullers,
         tuples.size() > end && end > skip && !find.shape().isSingle(),
         first,

@@ -102,6 +102,7 @@ final class Fixpoint {
                 Term.slots(asked),
                 rows -> rows.forEach(row -> answer(row, asked)),
                 false);
+        context.budget().work(body.clauses().size());
         stages.add(new Stage(plan, body.clauses(), Rule.slots(body, parameters)));
       }
     }
@@ -123,13 +124,12 @@ final class Fixpoint {
     double estimate(List<Object> values) {
       double rows = 0;
       for (int i = 0; i < stages.size(); i++) {
-        Step.Estimate first =
-            stages
-                .get(i)
-                .firstStep(
-                    start(rule.bodies.get(i), List.of(new Goal(this, values))),
-                    clause -> !(clause instanceof Clause.Use));
-        rows += first != null ? first.rows() : known.length > 0 ? 4 : 1e6;
+        List<@Nullable Object[]> sample =
+            start(rule.bodies.get(i), List.of(new Goal(this, values)));
+        rows +=
+            sample.isEmpty()
+                ? 0
+                : Math.max(2, stages.get(i).guessRows(sample).orElse(known.length > 0 ? 4 : 1e6));
       }
       return rows;
     }

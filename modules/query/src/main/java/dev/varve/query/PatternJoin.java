@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import dev.varve.db.Db;
+import dev.varve.db.Sieve;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
@@ -16,9 +17,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,225 +27,291 @@ final class PatternJoin implements Step {
   /** What one seek costs, and what starting a walk costs, in datoms walked. */
   static final int SEEK_COST = 20;
 
-  private static final int WALK_COST = 500;
-  private static final int FETCH_TOGETHER = 512;
+  private static final int WALK_COST = 2000;
 
-  /** A comparison of the pattern's value with something that is already bound. */
-  private record Limit(Term term, boolean lower, boolean included) {}
+  /**
+   * So many seeks at once are unlikely to be cached, or worth caching, and cost ten times as much.
+   */
+  private static final int SWEEP = 1024;
+
+  static final int FETCH_TOGETHER = 256;
+  private static final int WORTH_SIEVING = 4;
+  private static final Estimate ONE_HOLDER = new Estimate(1, SEEK_COST);
+  private static final Estimate ONE_VALUE = new Estimate(0.9, SEEK_COST);
+  private static final Estimate TEST = new Estimate(0.3, SEEK_COST);
 
   private final Budget budget;
+  private final Steering steering;
   private final Db db;
   private final boolean history;
   private final Clause.Pattern pattern;
-  private final List<Limit> limits = new ArrayList<>();
-  private final Set<String> methods = new TreeSet<>();
+  private final List<Clause> left;
+  private final BitSet bound;
+  private @Nullable Hints hints;
+  private @Nullable Scan firstSought;
+  private @Nullable Scan firstWalked;
+  private boolean sieved;
 
-  /** Takes the other clauses still to run, to narrow its scans by their comparisons. */
+  /** Takes the clauses still to run, for their {@link Hints}. */
   PatternJoin(
-      Budget budget,
+      Context context,
       Source.Facts source,
       Clause.Pattern pattern,
-      List<Clause> others,
+      List<Clause> left,
       BitSet bound) {
-    this.budget = budget;
+    this.budget = context.budget();
+    this.steering = context.steering();
     this.db = source.db();
     this.history = source.history();
     this.pattern = pattern;
-    for (Clause other : others) {
-      if (other instanceof Clause.Call call
-          && call.binding() == null
-          && call.args().size() == 2
-          && call.function().name().matches("[<>]=?|=")) {
-        addLimits(call, bound);
-      }
+    this.left = left;
+    this.bound = bound;
+  }
+
+  @Override
+  public @Nullable Estimate ifNarrowing(@Nullable Object[] row) {
+    Object name = pattern.at(Probe.A).in(row);
+    boolean e = pattern.at(Probe.E).isBound(bound);
+    boolean v = pattern.at(Probe.V).isBound(bound);
+    if (name == null || history || !(e || v)) {
+      return null;
     }
+    if (e && v) {
+      return TEST;
+    }
+    Attribute attribute = Probe.attribute(db, name);
+    if (attribute == null) {
+      return TEST;
+    }
+    return e ? (attribute.many() ? null : ONE_VALUE) : attribute.isUnique() ? ONE_HOLDER : null;
   }
 
   @Override
   public Estimate estimate(List<@Nullable Object[]> sample) {
     double rows = 0;
     double work = 0;
+    boolean whole = false;
     for (Probe probe : probes(sample)) {
       Attribute attribute = probe.attribute();
+      work += SEEK_COST;
       if (probe.e() != Ids.NONE) {
         rows +=
             attribute == null
                 ? 10
-                : probe.v() != null ? 0.3 : attribute.many() || history ? 3 : 0.9;
-        work += SEEK_COST;
+                : probe.v() != null
+                    ? TEST.rows()
+                    : attribute.many() || history ? 3 : ONE_VALUE.rows();
       } else if (attribute != null && attribute.isUnique() && probe.v() != null) {
         rows += 1;
-        work += SEEK_COST;
       } else {
         Scan scan = scan(probe);
         long walked = db.estimate(scan);
-        boolean sifted =
-            scan.index() == Index.AEVT
-                && (probe.v() != null
-                    || !limits.isEmpty()
-                    || pattern.at(Probe.TX).in(probe.row()) != null);
-        rows += sifted ? walked / 10.0 : walked;
-        work += SEEK_COST + walked;
+        boolean selects =
+            probe.v() != null || hints().limitsValue() || pattern.at(Probe.TX).isBound(bound);
+        rows += selects && scan.index() == Index.AEVT ? walked / 10.0 : walked;
+        work += walked;
+        whole |= !selects;
       }
     }
-    return new Estimate(rows / sample.size(), work / sample.size());
+    return new Estimate(rows / sample.size(), work / sample.size(), whole);
   }
 
   @Override
   public void run(List<@Nullable Object[]> rows, Rows.Out out) {
-    if (pattern.at(Probe.A).in(rows.getFirst()) != null || rows.size() == 1) {
-      join(probes(rows), out);
-    } else {
-      // A row may have a probe for every attribute, so fewer are taken at once.
-      for (int from = 0; from < rows.size(); from += SEEK_COST) {
-        join(probes(rows.subList(from, Math.min(rows.size(), from + SEEK_COST))), out);
-      }
+    // A row that names no attribute may have a probe for each, so fewer are taken at once.
+    int together = pattern.at(Probe.A).isBound(bound) ? rows.size() : SEEK_COST;
+    for (int from = 0; from < rows.size(); from += together) {
+      join(
+          rows.size() <= together
+              ? rows
+              : rows.subList(from, Math.min(rows.size(), from + together)),
+          out);
     }
   }
 
   @Override
   public List<String> describe() {
-    return List.of(String.join(", ", methods));
+    List<String> methods = new ArrayList<>();
+    if (firstSought != null) {
+      boolean narrow =
+          firstSought.firstE() == firstSought.lastE() || firstSought.soleValue() != null;
+      methods.add(
+          (narrow ? "seek " : firstSought.index() == Index.AVET ? "range of " : "scan ")
+              + firstSought.index());
+    }
+    if (firstWalked != null) {
+      methods.add("hash join with " + firstWalked.index());
+    }
+    if (sieved) {
+      methods.add("sieved");
+    }
+    return List.of(methods.isEmpty() ? "no match" : String.join(", ", methods));
+  }
+
+  private Hints hints() {
+    if (hints == null) {
+      hints = new Hints(db, pattern, left, bound);
+    }
+    return hints;
   }
 
   private List<Probe> probes(List<@Nullable Object[]> rows) {
-    return Syntax.at(
-        pattern.text(),
-        () -> {
-          List<Probe> probes = new ArrayList<>(rows.size());
-          rows.forEach(row -> Probe.collect(db, pattern, row, probes));
-          return probes;
-        });
+    return Syntax.at(pattern.text(), () -> Probe.of(db, pattern, rows, budget));
   }
 
-  private void join(List<Probe> probes, Rows.Out out) {
-    Scan walk = probes.size() > 1 ? commonScan(probes) : null;
-    if (walk != null
-        && (!probes.getFirst().isNarrow()
-            || (probes.size() * SEEK_COST > WALK_COST
-                && WALK_COST + db.estimate(walk) < (long) probes.size() * SEEK_COST))) {
-      walk(walk, probes, out);
+  private void join(List<@Nullable Object[]> rows, Rows.Out out) {
+    List<Probe> probes = probes(rows);
+    Sieve sieve = probes.isEmpty() ? Sieve.OPEN : sieve(rows, probes);
+    if (!sieve.equals(Sieve.OPEN)) {
+      sieved = true;
+      probes.removeIf(probe -> probe.e() != Ids.NONE && sieve.skipFrom(probe.e()) != probe.e());
+    }
+    Scan walk = probes.size() > 1 ? walkIfCheaper(probes) : null;
+    if (walk != null) {
+      walk(walk, probes, sieve, out);
       return;
     }
     for (int from = 0; from < probes.size(); from += FETCH_TOGETHER) {
-      seek(probes.subList(from, Math.min(probes.size(), from + FETCH_TOGETHER)), out);
+      seek(probes.subList(from, Math.min(probes.size(), from + FETCH_TOGETHER)), sieve, out);
     }
   }
 
-  private void seek(List<Probe> probes, Rows.Out out) {
-    if (probes.size() > 1) {
-      budget.await(db.prefetch(probes.stream().filter(Probe::isNarrow).map(Probe::scan).toList()));
-    }
-    for (Probe probe : probes) {
-      Scan scan = scan(probe);
-      if (methods.isEmpty()) {
-        methods.add(
-            (probe.isNarrow() ? "seek " : scan.index() == Index.AVET ? "range of " : "scan ")
-                + scan.index());
-      }
-      budget.tick();
-      for (Iterator<Datom> datoms = read(scan, pattern.at(Probe.TX).in(probe.row()));
-          datoms.hasNext(); ) {
-        match(probe, datoms.next(), out);
-      }
-    }
-  }
-
-  private void walk(Scan scan, List<Probe> probes, Rows.Out out) {
-    methods.add("hash join with " + scan.index());
+  private Sieve sieve(List<@Nullable Object[]> rows, List<Probe> probes) {
     Probe first = probes.getFirst();
-    BiFunction<Long, @Nullable Object, Object> key =
-        (e, v) ->
-            first.e() != Ids.NONE
-                ? e
-                : first.v() != null ? Values.key(Objects.requireNonNull(v)) : Unit.UNIT;
+    boolean known = first.e() != Ids.NONE;
+    boolean worthIt =
+        known
+            ? first.v() != null && probes.size() >= WORTH_SIEVING
+            : first.v() == null || first.attribute() == null || !first.attribute().isUnique();
+    return !history && steering.uses(Steering.Method.SIEVE, worthIt)
+        ? hints().sieve(rows, known ? probes.size() : 0)
+        : Sieve.OPEN;
+  }
+
+  private void seek(List<Probe> probes, Sieve sieve, Rows.Out out) {
+    List<Scan> scans = new ArrayList<>(probes.size());
+    for (Probe probe : probes) {
+      scans.add(scan(probe));
+    }
+    firstSought = firstSought == null ? scans.getFirst() : firstSought;
+    Db near = scans.size() > 1 ? budget.fetch(db, scans) : db;
+    for (int i = 0; i < scans.size(); i++) {
+      Probe probe = probes.get(i);
+      if (probe.e() != Ids.NONE && !history) {
+        for (Datom datom : near.facts(probe.e(), scans.get(i).a())) {
+          match(probe, datom, out);
+        }
+        continue;
+      }
+      for (Iterator<Datom> datoms =
+              read(near, scans.get(i), sieve, pattern.at(Probe.TX).in(probe.row()));
+          datoms.hasNext(); ) {
+        Datom datom = datoms.next();
+        if (sieve.skipFrom(datom.e()) == datom.e()) {
+          match(probe, datom, out);
+        } else {
+          budget.tick();
+        }
+      }
+    }
+  }
+
+  private void walk(Scan scan, List<Probe> probes, Sieve sieve, Rows.Out out) {
+    firstWalked = firstWalked == null ? scan : firstWalked;
+    Probe first = probes.getFirst();
     Map<Object, List<Probe>> byKey = new HashMap<>();
-    probes.forEach(probe ->
-        byKey.computeIfAbsent(key.apply(probe.e(), probe.v()), _ -> new ArrayList<>(1)).add(probe));
-    for (Iterator<Datom> datoms = read(scan, null); datoms.hasNext(); ) {
+    for (Probe probe : probes) {
+      byKey.computeIfAbsent(key(first, probe.e(), probe.v()), _ -> new ArrayList<>(1)).add(probe);
+    }
+    for (Iterator<Datom> datoms = read(db, scan, sieve, null); datoms.hasNext(); ) {
       Datom datom = datoms.next();
       budget.tick();
-      for (Probe probe : byKey.getOrDefault(key.apply(datom.e(), datom.v()), List.of())) {
-        match(probe, datom, out);
+      List<Probe> matching = byKey.get(key(first, datom.e(), datom.v()));
+      if (matching != null && sieve.skipFrom(datom.e()) == datom.e()) {
+        matching.forEach(probe -> match(probe, datom, out));
       }
     }
+  }
+
+  /**
+   * Hashes by whichever of the entity and the value the probes know. Families are spread over a
+   * table's low bits.
+   */
+  private static Object key(Probe like, long e, @Nullable Object v) {
+    return like.e() != Ids.NONE
+        ? (Object) (e ^ Ids.family(e))
+        : like.v() != null ? Values.key(Objects.requireNonNull(v)) : Unit.UNIT;
   }
 
   /**
    * Returns one scan that holds the matches of every probe, or null if each had better have its
    * own.
    */
-  private @Nullable Scan commonScan(List<Probe> probes) {
+  private @Nullable Scan walkIfCheaper(List<Probe> probes) {
     Probe first = probes.getFirst();
     Attribute attribute = first.attribute();
+    if (attribute == null || (first.v() == null && scan(first).index() == Index.AVET)) {
+      return null;
+    }
     long lowest = first.e();
     long highest = first.e();
     boolean oneValue = true;
     for (Probe probe : probes) {
-      if (attribute == null
-          || probe.attribute() == null
-          || probe.attribute().id() != attribute.id()
-          || (probe.e() == Ids.NONE
-              && probe.v() == null
-              && !limits.isEmpty()
-              && attribute.indexed())) {
+      if (probe.attribute() == null || probe.attribute().id() != attribute.id()) {
         return null;
       }
       oneValue &= Objects.equals(probe.v(), first.v());
       lowest = Math.min(lowest, probe.e());
       highest = Math.max(highest, probe.e());
     }
-    Scan scan = new Probe(first.row(), Ids.NONE, attribute, oneValue ? first.v() : null).scan();
-    return first.e() == Ids.NONE ? scan : scan.entities(lowest, highest);
+    Scan all = new Probe(first.row(), Ids.NONE, attribute, oneValue ? first.v() : null).scan();
+    Scan walk = first.e() == Ids.NONE ? all : all.entities(lowest, highest);
+    long seeks = (long) probes.size() * SEEK_COST * (probes.size() >= SWEEP ? 10 : 1);
+    boolean cheaper =
+        !first.isNarrow() || (seeks > WALK_COST && WALK_COST + db.estimate(walk) < seeks);
+    return steering.uses(Steering.Method.WALK, cheaper) ? walk : null;
   }
 
   private Scan scan(Probe probe) {
     Attribute attribute = probe.attribute();
-    if (probe.e() != Ids.NONE
-        || probe.v() != null
-        || attribute == null
-        || !attribute.indexed()
-        || attribute.type() == ValueType.TUPLE) {
-      return probe.scan();
-    }
-    Scan.Bound from = null;
-    Scan.Bound to = null;
-    for (Limit limit : limits) {
-      Object value =
-          Probe.valueIfItFits(db, attribute, Objects.requireNonNull(limit.term().in(probe.row())));
-      if (value != null
-          && limit.lower()
-          && (from == null || Values.compare(value, from.value()) > 0)) {
-        from = new Scan.Bound(value, limit.included());
-      } else if (value != null
-          && !limit.lower()
-          && (to == null || Values.compare(value, to.value()) < 0)) {
-        to = new Scan.Bound(value, limit.included());
-      }
-    }
-    return from == null && to == null ? probe.scan() : Scan.range(attribute.id(), from, to);
+    Scan range =
+        probe.e() == Ids.NONE
+                && probe.v() == null
+                && attribute != null
+                && attribute.indexed()
+                && attribute.type() != ValueType.TUPLE
+                && steering.uses(Steering.Method.RANGE, true)
+            ? hints().range(attribute, probe.row())
+            : null;
+    return range != null ? range : probe.scan();
   }
 
   /** One transaction's history lies in one run, so a known transaction narrows a scan in time. */
-  private Iterator<Datom> read(Scan scan, @Nullable Object tx) {
+  private Iterator<Datom> read(Db from, Scan scan, Sieve sieve, @Nullable Object tx) {
     if (!history) {
-      return db.scan(scan);
+      return from.scan(scan, steering.uses(Steering.Method.LEAP, true) ? sieve : Sieve.OPEN);
     }
-    if (Given.plain(tx) instanceof Long id && Ids.isTransaction(id) && Ids.t(id) <= db.t()) {
-      return db.asOf(Ids.t(id)).history(scan, Ids.t(id) - 1);
+    if (Given.plain(tx) instanceof Long id && Ids.isTransaction(id) && Ids.t(id) <= from.t()) {
+      return from.asOf(Ids.t(id)).history(scan, Ids.t(id) - 1);
     }
-    return db.history(scan, -1);
+    return from.history(scan, -1);
   }
 
+  /**
+   * The entity and the attribute of a probe have been matched already, and so has a value that the
+   * caller gave.
+   */
   private void match(Probe probe, Datom datom, Rows.Out out) {
     budget.tick();
     if (probe.v() != null && Values.compare(probe.v(), datom.v()) != 0) {
       return;
     }
     @Nullable Object[] row = probe.row().clone();
-    if (fill(probe, row, Probe.E, datom.e())
-        && fill(probe, row, Probe.A, (long) datom.a())
-        && fill(probe, row, Probe.V, datom.v())
+    Term value = pattern.at(Probe.V);
+    if ((probe.e() != Ids.NONE || Rows.unify(row, pattern.at(Probe.E), datom.e()))
+        && (pattern.at(Probe.A).isBound(bound)
+            || Rows.unify(row, pattern.at(Probe.A), (long) datom.a()))
+        && (value.in(probe.row()) instanceof Given || Rows.unify(row, value, datom.v()))
         && (pattern.terms().size() <= Probe.TX
             || (fillTx(row, Ids.transaction(datom.t()))
                 && Rows.unify(row, pattern.at(Probe.ADDED), datom.added())))) {
@@ -255,33 +319,10 @@ final class PatternJoin implements Step {
     }
   }
 
-  /** What the caller gave has been resolved and matched already. */
-  private boolean fill(Probe probe, @Nullable Object[] row, int position, Object value) {
-    Term term = pattern.at(position);
-    return term.in(probe.row()) instanceof Given || Rows.unify(row, term, value);
-  }
-
   private boolean fillTx(@Nullable Object[] row, long tx) {
     Term term = pattern.at(Probe.TX);
     return term.in(row) instanceof Given given
         ? Probe.entity(db, given) == tx
         : Rows.unify(row, term, tx);
-  }
-
-  private void addLimits(Clause.Call comparison, BitSet bound) {
-    String name = comparison.function().name();
-    for (int side = 0; side < 2; side++) {
-      Term other = comparison.args().get(1 - side);
-      if (comparison.args().get(side) instanceof Term.Variable variable
-          && variable.equals(pattern.at(Probe.V))
-          && !variable.isBound(bound)
-          && other.isBound(bound)) {
-        for (boolean lower : new boolean[] {true, false}) {
-          if (name.equals("=") || lower == (name.startsWith(">") == (side == 0))) {
-            limits.add(new Limit(other, lower, name.endsWith("=")));
-          }
-        }
-      }
-    }
   }
 }

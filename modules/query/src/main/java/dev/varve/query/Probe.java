@@ -8,6 +8,7 @@ import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +26,41 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
   static final int ADDED = 4;
 
   /**
-   * Adds a row's probes: none if it cannot match, and one for each attribute if only a value is
-   * known.
+   * Returns the rows' probes: none for a row that cannot match, and one for each attribute if only
+   * a value is known.
    */
-  static void collect(Db db, Clause.Pattern pattern, @Nullable Object[] row, List<Probe> out) {
-    Object entity = pattern.at(E).in(row);
-    long e = entity == null ? Ids.NONE : entity(db, entity);
-    if (entity != null && e == Ids.NONE) {
-      return;
+  static List<Probe> of(
+      Db db, Clause.Pattern pattern, List<@Nullable Object[]> rows, Budget budget) {
+
+    List<Probe> probes = new ArrayList<>(rows.size());
+    for (@Nullable Object[] row : rows) {
+      budget.tick();
+      Object entity = pattern.at(E).in(row);
+      long e = entity == null ? Ids.NONE : entity(db, entity);
+      if (entity != null && e == Ids.NONE) {
+        continue;
+      }
+      Probe last = probes.isEmpty() ? null : probes.getLast();
+      if (last != null && last.resolves(pattern, row)) {
+        probes.add(new Probe(row, e, last.attribute, last.v));
+      } else {
+        collect(db, pattern, row, e, probes);
+      }
     }
+    return probes;
+  }
+
+  /** Tells whether another row names the very same attribute and value. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean resolves(Clause.Pattern pattern, @Nullable Object[] other) {
+    Object name = pattern.at(A).in(other);
+    return name != null
+        && name == pattern.at(A).in(row)
+        && pattern.at(V).in(other) == pattern.at(V).in(row);
+  }
+
+  private static void collect(
+      Db db, Clause.Pattern pattern, @Nullable Object[] row, long e, List<Probe> out) {
     Object name = pattern.at(A).in(row);
     Object value = pattern.at(V).in(row);
     if (name != null) {

@@ -4,7 +4,6 @@ import dev.varve.model.Symbol;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +15,4 @@ import org.jspecify.annotations.Nullable;
 record Program(Find find, List<Input> inputs, Body body, BitSet bound, Set<Rule> rules) {
   /** One entry of {@code :in}. A source, the rules and a pull pattern have only a name. */
   record Input(Symbol name, @Nullable Binding binding) {}
-
-  /** Returns the query's own body, and then those of its rules. */
-  List<Body> bodies() {
-    return Stream.concat(Stream.of(body), rules.stream().flatMap(rule -> rule.bodies.stream()))
-        .toList();
-  }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the rows that satisfy a query into its distinct, grouped and ordered tuples. */
 final class Results implements Rows.Sink {
-  private static final int ENTRY_BYTES = 96;
+  private static final int ENTRY_BYTES = 128;
   private static final int PRUNE_SLACK = 1024;
 
   private record Group(
@@ -29,6 +29,7 @@ final class Results implements Rows.Sink {
   private final Map<Object, @Nullable Object[]> distinct = new HashMap<>();
   private final Map<Object, Group> groups = new HashMap<>();
   private long distinctBytes;
+  private long largestBytes;
 
   /**
    * Starts empty.
@@ -79,7 +80,9 @@ final class Results implements Rows.Sink {
    */
   List<@Nullable Object[]> finish() {
     if (!aggregates) {
-      return sorted(distinct.values());
+      List<@Nullable Object[]> tuples = sorted(distinct.values());
+      distinct.clear();
+      return tuples;
     }
     distinct.values().forEach(this::accumulate);
     List<@Nullable Object[]> tuples = new ArrayList<>(groups.size());
@@ -94,14 +97,19 @@ final class Results implements Rows.Sink {
       }
       tuples.add(group.tuple());
     }
+    distinct.clear();
+    groups.clear();
     return sorted(tuples);
   }
 
   private void remember(@Nullable Object[] tuple) {
+    long size = Rows.bytes(tuple);
+    budget.read(size);
+    largestBytes = Math.max(largestBytes, size);
     Object key = Values.key(Arrays.asList(tuple));
     @Nullable Object[] before = distinct.putIfAbsent(key, tuple);
     if (before == null) {
-      long bytes = ENTRY_BYTES + Rows.bytes(tuple);
+      long bytes = ENTRY_BYTES + size;
       distinctBytes += bytes;
       budget.hold(bytes);
     } else {
@@ -157,7 +165,7 @@ final class Results implements Rows.Sink {
   }
 
   private int compare(@Nullable Object[] a, @Nullable Object[] b) {
-    budget.tick();
+    budget.read(largestBytes);
     for (Find.Order by : find.order()) {
       int order = Ordering.compare(a[by.position()], b[by.position()]);
       if (order != 0) {

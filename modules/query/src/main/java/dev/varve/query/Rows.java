@@ -6,6 +6,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Rows: arrays with a slot for each variable, which is null until it is bound. */
@@ -31,9 +32,10 @@ final class Rows {
     }
 
     void add(@Nullable Object[] row) {
-      budget.tick();
+      long size = rowBytes(row);
+      budget.read(size);
       rows.add(row);
-      bytes += bytes(row);
+      bytes += size;
       if (rows.size() >= MAX_ROWS || bytes >= MAX_BYTES) {
         flush();
       }
@@ -67,21 +69,24 @@ final class Rows {
     return true;
   }
 
+  private static long rowBytes(@Nullable Object[] row) {
+    long bytes = 16;
+    for (Object slot : row) {
+      bytes += slot == null || slot instanceof Given ? 4 : slot instanceof Long ? 24 : bytes(slot);
+    }
+    return bytes;
+  }
+
   /** Estimates the heap that a row or a value takes. */
   static long bytes(@Nullable Object value) {
     return switch (value) {
       case null -> 4;
       case Long _ -> 24;
-      case @Nullable Object[] row -> {
-        long bytes = 16;
-        for (Object slot : row) {
-          bytes += bytes(slot);
-        }
-        yield bytes;
-      }
-      case String text -> 48L + text.length();
+      case @Nullable Object[] row -> rowBytes(row);
+      case String text -> 48L + 2L * text.length();
       case Bytes bytes -> 40L + bytes.length();
-      case Collection<?> items -> 24 + bytes(items.toArray());
+      case Collection<?> items -> 24 + rowBytes(items.toArray());
+      case Map<?, ?> map -> 32L * map.size() + bytes(map.keySet()) + bytes(map.values());
       case BigDecimal number -> 40L + number.precision() / 2;
       case BigInteger number -> 56L + number.bitLength() / 8;
       default -> 32;

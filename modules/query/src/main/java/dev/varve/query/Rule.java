@@ -1,5 +1,7 @@
 package dev.varve.query;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * use it.
  */
 final class Rule {
+  private static final int MOST_WAYS = 256;
+
   final String name;
   final List<Body> bodies = new ArrayList<>();
 
@@ -34,6 +38,15 @@ final class Rule {
   /** Says why this rule cannot run with only these parameters known, or returns null if it can. */
   synchronized @Nullable String obstacle(BitSet known) {
     if (!obstacles.containsKey(known)) {
+      if (obstacles.size() >= MOST_WAYS) {
+        throw new VarveException(
+            ErrorCode.TOO_LARGE,
+            "the rule "
+                + name
+                + " is used with over "
+                + MOST_WAYS
+                + " different sets of bound arguments");
+      }
       // A recursive use is taken to be able to run while its own bodies are examined.
       obstacles.put(known, Optional.empty());
       obstacles.put(

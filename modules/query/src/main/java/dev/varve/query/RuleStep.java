@@ -27,9 +27,14 @@ final class RuleStep implements Step {
   }
 
   @Override
+  public @Nullable Estimate ifNarrowing(@Nullable Object[] row) {
+    return asked.isEmpty() ? new Estimate(0.5, 2 * PatternJoin.SEEK_COST) : null;
+  }
+
+  @Override
   public Estimate estimate(List<@Nullable Object[]> sample) {
     double rows = table.estimate(question(sample.getFirst()));
-    return new Estimate(negated || asked.isEmpty() ? 0.5 : rows, 2 * PatternJoin.SEEK_COST + rows);
+    return new Estimate(rows, 2 * PatternJoin.SEEK_COST + rows);
   }
 
   @Override

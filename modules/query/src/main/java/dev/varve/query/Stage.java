@@ -5,21 +5,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One place in a body's plan. When its first rows arrive it takes the cheapest of the clauses that
- * are left and can run, judged on a sample of those rows.
+ * One place in a body's plan. When its first rows arrive it lets the {@link Planner} choose among
+ * the clauses that are left and can run.
  */
 final class Stage implements Rows.Sink {
-  private static final int SAMPLE = 3;
+  private static final int KEPT_DOUBTS = 3;
+  private static final int STEPS_PER_OPTION = 4;
   private static final int WORTH_THINNING = 64;
 
   /**
@@ -36,22 +35,21 @@ final class Stage implements Rows.Sink {
   private final List<Clause> left;
   private final BitSet bound;
 
-  /** The variables that the stage before was the last to need. */
-  private final BitSet spent;
+  private final @Nullable Clause before;
 
   private final Map<String, Stage> doubts = new HashMap<>();
   private @Nullable Choice choice;
   private long rowsIn;
 
   Stage(Plan plan, List<Clause> left, BitSet bound) {
-    this(plan, left, bound, new BitSet());
+    this(plan, left, bound, null);
   }
 
-  private Stage(Plan plan, List<Clause> left, BitSet bound, BitSet spent) {
+  private Stage(Plan plan, List<Clause> left, BitSet bound, @Nullable Clause before) {
     this.plan = plan;
     this.left = left;
     this.bound = bound;
-    this.spent = spent;
+    this.before = before;
   }
 
   @Override
@@ -66,7 +64,9 @@ final class Stage implements Rows.Sink {
     }
     choice
         .step()
-        .run(spent.isEmpty() || rows.size() < WORTH_THINNING ? rows : thin(rows), choice.out());
+        .run(
+            before == null || rows.size() < WORTH_THINNING ? rows : thin(rows, before),
+            choice.out());
     choice.out().flush();
   }
 
@@ -91,52 +91,41 @@ final class Stage implements Rows.Sink {
     return lines;
   }
 
-  /**
-   * Returns what the cheapest clause that can run would do with these rows, or null if none can.
-   */
-  Step.@Nullable Estimate firstStep(List<@Nullable Object[]> sample, Predicate<Clause> considered) {
+  /** Guesses how many rows one row becomes, from the pattern that the body would start with. */
+  OptionalDouble guessRows(List<@Nullable Object[]> sample) {
     return left.stream()
-        .filter(clause -> considered.test(clause) && clause.canRun(bound))
-        .map(clause -> step(clause).estimate(sample))
-        .max(
-            Comparator.comparingDouble(
-                estimate -> estimate.rows() > 1 ? -estimate.rows() : Double.NEGATIVE_INFINITY))
-        .orElse(null);
+        .filter(Clause.Pattern.class::isInstance)
+        .mapToDouble(clause -> step(clause).estimate(sample).rows())
+        .min();
   }
 
   private @Nullable Choice choose(List<@Nullable Object[]> rows) {
-    List<Clause> runnable = left.stream().filter(clause -> clause.canRun(bound)).toList();
-    if (runnable.isEmpty()) {
+    Context context = plan.context();
+    List<Planner.Option> options = new ArrayList<>(left.size());
+    for (Clause clause : left) {
+      context.budget().work(STEPS_PER_OPTION);
+      if (clause.canRun(bound)) {
+        options.add(new Planner.Option(clause, step(clause)));
+      }
+    }
+    if (options.isEmpty()) {
       if (!left.isEmpty() && !plan.lenient()) {
         throw VarveException.invalid(
             left.getFirst().text() + " needs a variable that no other clause binds");
       }
       return null;
     }
-    int size = Math.min(SAMPLE, rows.size());
-    List<@Nullable Object[]> sample =
-        IntStream.range(0, size).mapToObj(i -> rows.get(i * rows.size() / size)).toList();
-    Clause best = runnable.getFirst();
-    double lowest = Double.MAX_VALUE;
-    for (int i = 0; runnable.size() > 1 && i < runnable.size(); i++) {
-      double cost = step(runnable.get(i)).estimate(sample).cost();
-      if (cost < lowest) {
-        lowest = cost;
-        best = runnable.get(i);
-      }
-    }
-    Stage next = after(best);
-    return new Choice(best, step(best), next, new Rows.Out(plan.context().budget(), next));
+    int forced = context.steering().next(options.size());
+    Planner.Option best = forced >= 0 ? options.get(forced) : Planner.choose(options, rows);
+    Stage next = after(best.clause());
+    return new Choice(best.clause(), best.step(), next, new Rows.Out(context.budget(), next));
   }
 
   private Stage after(Clause clause) {
     List<Clause> rest = without(clause);
     BitSet nowBound = clause.slots();
     nowBound.or(bound);
-    BitSet unneeded = clause.slots();
-    unneeded.andNot(plan.wanted());
-    rest.forEach(later -> unneeded.andNot(later.slots()));
-    return new Stage(plan, rest, nowBound, unneeded);
+    return new Stage(plan, rest, nowBound, clause);
   }
 
   private Step step(Clause clause) {
@@ -144,8 +133,7 @@ final class Stage implements Rows.Sink {
     return switch (clause) {
       case Clause.Pattern pattern ->
           switch (context.source(pattern.source())) {
-            case Source.Facts facts ->
-                new PatternJoin(context.budget(), facts, pattern, left, bound);
+            case Source.Facts facts -> new PatternJoin(context, facts, pattern, left, bound);
             case Source.Tuples tuples -> new TupleJoin(context.budget(), tuples, pattern);
           };
       case Clause.Call call ->
@@ -172,25 +160,34 @@ final class Stage implements Rows.Sink {
               new Plan(plan.context(), plan.rules(), new BitSet(), fail, true),
               without(call),
               bound);
-      if (doubts.size() < SAMPLE) {
+      if (doubts.size() < KEPT_DOUBTS) {
         doubts.put(failure.getMessage(), rest);
       }
     }
     rest.accept(Collections.singletonList(row));
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private List<Clause> without(Clause clause) {
     List<Clause> rest = new ArrayList<>(left);
-    rest.remove(clause);
+    rest.removeIf(other -> other == clause);
     return rest;
   }
 
   /** Merges the rows of a batch that differ only in variables that nothing reads any more. */
-  private List<@Nullable Object[]> thin(List<@Nullable Object[]> rows) {
+  private List<@Nullable Object[]> thin(List<@Nullable Object[]> rows, Clause last) {
+    BitSet spent = last.slots();
+    spent.andNot(plan.wanted());
+    left.forEach(later -> spent.andNot(later.slots()));
+    if (spent.isEmpty()) {
+      return rows;
+    }
     Map<List<@Nullable Object>, @Nullable Object[]> distinct = new LinkedHashMap<>();
     for (@Nullable Object[] row : rows) {
       @Nullable Object[] thinned = row.clone();
-      spent.stream().forEach(slot -> thinned[slot] = null);
+      for (int slot = spent.nextSetBit(0); slot >= 0; slot = spent.nextSetBit(slot + 1)) {
+        thinned[slot] = null;
+      }
       distinct.putIfAbsent(Arrays.asList(thinned), thinned);
     }
     return new ArrayList<>(distinct.values());

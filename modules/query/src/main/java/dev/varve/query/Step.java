@@ -9,13 +9,24 @@ interface Step {
    * What a step is expected to do for each row that it is given.
    *
    * @param work in datoms walked
+   * @param whole whether it reads all of something, selecting nothing
    */
-  record Estimate(double rows, double work) {
+  record Estimate(double rows, double work, boolean whole) {
+    Estimate(double rows, double work) {
+      this(rows, work, false);
+    }
+
     /** Every row goes on to cost about a seek in the steps after. */
     double cost() {
       return rows * PatternJoin.SEEK_COST + work / 4;
     }
   }
+
+  /**
+   * Returns an estimate if the step is sure to make at most one row of each, which takes no
+   * statistics.
+   */
+  @Nullable Estimate ifNarrowing(@Nullable Object[] row);
 
   Estimate estimate(List<@Nullable Object[]> sample);
 

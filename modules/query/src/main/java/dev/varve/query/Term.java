@@ -22,11 +22,9 @@ sealed interface Term {
 
   /** Returns what this term is in a row, or null if it is not bound there. */
   default @Nullable Object in(@Nullable Object[] row) {
-    return switch (this) {
-      case Variable variable -> row[variable.slot()];
-      case Constant constant -> constant.value();
-      case SourceName _, Blank _ -> null;
-    };
+    return this instanceof Variable variable
+        ? row[variable.slot()]
+        : this instanceof Constant constant ? constant.value() : null;
   }
 
   default boolean isBound(BitSet bound) {

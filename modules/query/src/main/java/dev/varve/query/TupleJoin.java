@@ -30,9 +30,14 @@ final class TupleJoin implements Step {
   }
 
   @Override
+  public @Nullable Estimate ifNarrowing(@Nullable Object[] row) {
+    return null;
+  }
+
+  @Override
   public Estimate estimate(List<@Nullable Object[]> sample) {
     boolean joins = terms.stream().anyMatch(term -> term.in(sample.getFirst()) != null);
-    return joins ? new Estimate(1, 1) : new Estimate(tuples.size(), tuples.size());
+    return joins ? new Estimate(1, 1) : new Estimate(tuples.size(), tuples.size(), true);
   }
 
   @Override
@@ -59,13 +64,13 @@ final class TupleJoin implements Step {
     for (int column = 0; keyColumn < 0 && column < terms.size(); column++) {
       if (key(row, column) != null) {
         keyColumn = column;
+        budget.hold(80L * tuples.size());
         tuples.stream()
             .filter(tuple -> tuple.size() > keyColumn)
             .forEach(tuple ->
                 byKey
                     .computeIfAbsent(Values.key(cell(tuple, keyColumn)), _ -> new ArrayList<>(1))
                     .add(tuple));
-        budget.hold(80L * tuples.size());
       }
     }
     Object key = keyColumn < 0 ? null : key(row, keyColumn);

@@ -51,9 +51,17 @@ public enum Format {
       if (this == JSON) {
         Json.write(data, out);
       } else {
-        out.write(Edn.print(data).getBytes(StandardCharsets.UTF_8));
+        Edn.print(data, piece -> write(out, piece));
       }
       out.write('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void write(OutputStream out, String text) {
+    try {
+      out.write(text.getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,6 +1,7 @@
 package dev.varve.bench;
 
 import dev.varve.api.Connection;
+import dev.varve.bench.query.DatalogBench;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {LocalRun.class, CacheBench.class})
+    subcommands = {LocalRun.class, CacheBench.class, DatalogBench.class})
 public final class Bench {
   /** The folder that the parts of a run share. */
   static final class Out {
@@ -95,13 +96,21 @@ public final class Bench {
               defaultValue = "token",
               paramLabel = "FILE",
               description = "Holds the token for --url.")
-          Path token)
+          Path token,
+      @Option(
+              names = "--runaways",
+              defaultValue = "0",
+              paramLabel = "N",
+              description =
+                  "Keep so many runaway queries running on the peer while the run is timed.")
+          int runaways)
       throws IOException, InterruptedException, ExecutionException {
     Plan plan = out.folder().plan();
     try (Target target =
-        url == null
-            ? new EmbeddedTarget(access.connect())
-            : new HttpTarget(url, Files.readString(token).strip())) {
+            url == null
+                ? new EmbeddedTarget(access.connect())
+                : new HttpTarget(url, Files.readString(token).strip());
+        Runaways _ = new Runaways(plan, target, runaways)) {
       Driver.run(plan, index, target, out.path);
     }
   }

@@ -37,7 +37,7 @@ record EmbeddedTarget(Connection connection) implements Target {
   }
 
   @Override
-  public Found query(String edn, String argument, Basis basis) {
+  public Found query(String edn, Object argument, Basis basis) {
     Database db = connection.db(basis);
     return new Found(db.t(), (List<?>) Objects.requireNonNull(db.query(edn, argument)));
   }

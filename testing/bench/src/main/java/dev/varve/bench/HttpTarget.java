@@ -82,7 +82,7 @@ final class HttpTarget implements Target {
   }
 
   @Override
-  public Found query(String edn, String argument, Basis basis) {
+  public Found query(String edn, Object argument, Basis basis) {
     Map<String, Object> body = at(basis);
     body.put("query", edn);
     body.put("args", List.of(argument));

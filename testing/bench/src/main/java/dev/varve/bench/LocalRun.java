@@ -49,6 +49,9 @@ final class LocalRun implements Callable<Integer> {
       description = "End with kill -9 of every node while writes are in flight.")
   boolean kill;
 
+  @Option(names = "--runaways", description = "Keep so many runaway queries running on each peer.")
+  int runaways;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     RunFolder folder = new RunFolder(dir.resolve("results"));
@@ -152,7 +155,7 @@ final class LocalRun implements Callable<Integer> {
   private Process startDriver(Path cluster, RunFolder folder, int index, List<String> urls)
       throws IOException {
     List<String> words = new ArrayList<>(List.of(BIN.resolve("bench").toString(), "drive"));
-    words.addAll(List.of("--out=" + folder.path(), "--index=" + index));
+    words.addAll(List.of("--out=" + folder.path(), "--index=" + index, "--runaways=" + runaways));
     if (urls.isEmpty()) {
       words.addAll(
           List.of(

@@ -21,7 +21,7 @@ interface Target extends AutoCloseable {
 
   TxResult transact(Tx tx);
 
-  Found query(String edn, String argument, Basis basis);
+  Found query(String edn, Object argument, Basis basis);
 
   Pulled pull(Claim claim, Basis basis);
 

@@ -57,7 +57,15 @@ public final class MemorySegments implements SegmentStore {
   private BlockRequest.Reply select(List<Block> blocks, BlockRequest request) {
     List<Block> found = new ArrayList<>();
     long bytes = 0;
-    for (int i = request.firstBlock(); i < blocks.size(); i++) {
+    int first = request.firstBlock();
+    for (int step = Integer.highestOneBit(blocks.size()); step > 0; step /= 2) {
+      if (first + step <= blocks.size()
+          && Arrays.compareUnsigned(blocks.get(first + step - 1).lastKey(), request.fromKey())
+              < 0) {
+        first += step;
+      }
+    }
+    for (int i = first; i < blocks.size(); i++) {
       Block block = blocks.get(i);
       if (Arrays.compareUnsigned(block.firstKey(), request.toKey()) > 0) {
         break;

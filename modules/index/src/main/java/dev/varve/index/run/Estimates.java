@@ -54,7 +54,9 @@ final class Estimates {
     if (asserted + retracted == 0) {
       return stats.usualFrequency() * live;
     }
-    return net && live < 1 ? Math.max(1, Math.abs(asserted - retracted)) : asserted + retracted;
+    // A retraction of what an earlier run asserted is not retired, and has to be walked through.
+    long kept = asserted + retracted - (net ? stats.retired()[order.code] : 0);
+    return Math.max(Math.max(1, kept), Math.abs(asserted - retracted));
   }
 
   /** A transaction counts as a family of its own. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Malformed text is an invalid error that names the line and the column.
  */
 public final class Edn {
+  private static final int PIECE_CHARACTERS = 1 << 16;
+
   private Edn() {}
 
   /** Reads a text that holds exactly one form, which is not {@code nil}. */
@@ -51,11 +54,25 @@ public final class Edn {
   /** Writes data on one line, so that {@link #parse} reads it back. */
   public static String print(@Nullable Object data) {
     StringBuilder out = new StringBuilder();
-    print(out, data);
+    print(out, data, _ -> {});
     return out.toString();
   }
 
-  private static void print(StringBuilder out, @Nullable Object data) {
+  /** As {@link #print}, a piece at a time, so that a streamed collection is never held whole. */
+  public static void print(@Nullable Object data, Consumer<String> pieces) {
+    StringBuilder out = new StringBuilder();
+    print(
+        out,
+        data,
+        full -> {
+          pieces.accept(full.toString());
+          full.setLength(0);
+        });
+    pieces.accept(out.toString());
+  }
+
+  private static void print(
+      StringBuilder out, @Nullable Object data, Consumer<StringBuilder> drain) {
     switch (data) {
       case null -> out.append("nil");
       case String text -> quote(out, text);
@@ -71,15 +88,15 @@ public final class Edn {
               .append(id.partition())
               .append(id.number() == 0 ? "" : " " + id.number())
               .append(']');
-      case EdnList items -> printAll(out, "(", items, ')');
-      case Set<?> items -> printAll(out, "#{", items, '}');
-      case Iterable<?> items -> printAll(out, "[", items, ']');
+      case EdnList items -> printAll(out, "(", items, ')', drain);
+      case Set<?> items -> printAll(out, "#{", items, '}', drain);
+      case Iterable<?> items -> printAll(out, "[", items, ']', drain);
       case Map<?, ?> map -> {
         String separator = "";
         out.append('{');
         for (Map.Entry<?, ?> entry : map.entrySet()) {
-          print(out.append(separator), entry.getKey());
-          print(out.append(' '), entry.getValue());
+          print(out.append(separator), entry.getKey(), drain);
+          print(out.append(' '), entry.getValue(), drain);
           separator = ", ";
         }
         out.append('}');
@@ -88,11 +105,19 @@ public final class Edn {
     }
   }
 
-  private static void printAll(StringBuilder out, String open, Iterable<?> items, char close) {
+  private static void printAll(
+      StringBuilder out,
+      String open,
+      Iterable<?> items,
+      char close,
+      Consumer<StringBuilder> drain) {
     String separator = "";
     out.append(open);
     for (Object item : items) {
-      print(out.append(separator), item);
+      print(out.append(separator), item, drain);
+      if (out.length() > PIECE_CHARACTERS) {
+        drain.accept(out);
+      }
       separator = " ";
     }
     out.append(close);

@@ -1,0 +1,129 @@
+package dev.varve.query;
+
+import dev.varve.db.Db;
+import dev.varve.db.Sieve;
+import dev.varve.model.Attribute;
+import dev.varve.model.Scan;
+import dev.varve.model.Values;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the clauses that are still to run say about a pattern's matches. They run all the same, so a
+ * hint saves work and decides nothing.
+ */
+final class Hints {
+  private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=", "=");
+
+  /** A comparison of the pattern's value with something that is already bound. */
+  private record Limit(Term term, boolean lower, boolean included) {}
+
+  private final Db db;
+  private final List<Limit> limits = new ArrayList<>(0);
+
+  /** The patterns that ask the same entity for a known value of a known attribute. */
+  private final List<Clause.Pattern> tests = new ArrayList<>(0);
+
+  Hints(Db db, Clause.Pattern pattern, List<Clause> left, BitSet bound) {
+    this.db = db;
+    for (Clause clause : left) {
+      if (clause instanceof Clause.Call call
+          && call.binding() == null
+          && call.args().size() == 2
+          && COMPARISONS.contains(call.function().name())) {
+        addLimits(pattern.at(Probe.V), call, bound);
+      } else if (clause instanceof Clause.Pattern other
+          && other.at(Probe.E) instanceof Term.Variable entity
+          && pattern.at(Probe.E) instanceof Term.Variable own
+          && entity.slot() == own.slot()
+          && other.at(Probe.A).isBound(bound)
+          && other.at(Probe.V).isBound(bound)
+          && other.source().equals(pattern.source())
+          && (entity.isBound(bound) || !other.text().equals(pattern.text()))) {
+        tests.add(other);
+      }
+    }
+  }
+
+  boolean limitsValue() {
+    return !limits.isEmpty();
+  }
+
+  /**
+   * Returns the range of an indexed attribute that a row's comparisons leave, or null if that is
+   * all of it.
+   */
+  @Nullable Scan range(Attribute attribute, @Nullable Object[] row) {
+    Scan.Bound from = null;
+    Scan.Bound to = null;
+    for (Limit limit : limits) {
+      Object value =
+          Probe.valueIfItFits(db, attribute, Objects.requireNonNull(limit.term().in(row)));
+      if (value != null
+          && limit.lower()
+          && (from == null || Values.compare(value, from.value()) > 0)) {
+        from = new Scan.Bound(value, limit.included());
+      } else if (value != null
+          && !limit.lower()
+          && (to == null || Values.compare(value, to.value()) < 0)) {
+        to = new Scan.Bound(value, limit.included());
+      }
+    }
+    return from == null && to == null ? null : Scan.range(attribute.id(), from, to);
+  }
+
+  /**
+   * Returns a sieve for the entities that can pass the tests on which all these rows agree.
+   *
+   * @param candidates how many entities are about to be read for those tests
+   */
+  Sieve sieve(List<@Nullable Object[]> rows, int candidates) {
+    Sieve all = Sieve.OPEN;
+    for (Clause.Pattern test : tests) {
+      Object name = common(test.at(Probe.A), rows);
+      Object held = common(test.at(Probe.V), rows);
+      Attribute attribute = name == null ? null : Probe.attribute(db, name);
+      Object value =
+          attribute == null || held == null || attribute.isUnique()
+              ? null
+              : Probe.valueIfItFits(db, attribute, held);
+      Sieve one =
+          attribute == null || value == null
+              ? Sieve.OPEN
+              : db.sieve(attribute.id(), value, candidates);
+      all = all.equals(Sieve.OPEN) ? one : one.equals(Sieve.OPEN) ? all : all.and(one);
+    }
+    return all;
+  }
+
+  private static @Nullable Object common(Term term, List<@Nullable Object[]> rows) {
+    Object first = term.in(rows.getFirst());
+    for (int i = 1; term instanceof Term.Variable && i < rows.size(); i++) {
+      if (!Objects.equals(first, term.in(rows.get(i)))) {
+        return null;
+      }
+    }
+    return first;
+  }
+
+  private void addLimits(Term value, Clause.Call comparison, BitSet bound) {
+    String name = comparison.function().name();
+    for (int side = 0; side < 2; side++) {
+      Term other = comparison.args().get(1 - side);
+      if (comparison.args().get(side) instanceof Term.Variable variable
+          && variable.equals(value)
+          && !variable.isBound(bound)
+          && other.isBound(bound)) {
+        for (boolean lower : new boolean[] {true, false}) {
+          if (name.equals("=") || lower == (name.startsWith(">") == (side == 0))) {
+            limits.add(new Limit(other, lower, name.endsWith("=")));
+          }
+        }
+      }
+    }
+  }
+}

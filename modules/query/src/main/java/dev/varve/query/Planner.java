@@ -1,0 +1,90 @@
+package dev.varve.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the next clause of a body, from the rows that have reached it. Equal costs go by the
+ * clauses' text, so the order in which they were written plays no part.
+ */
+final class Planner {
+  private static final int SAMPLE = 3;
+
+  record Option(Clause clause, Step step) {}
+
+  private record Priced(Option option, Step.Estimate estimate, double cost) {
+    boolean beats(@Nullable Priced other) {
+      return other == null
+          || cost < other.cost
+          || (cost == other.cost
+              && option.clause().text().compareTo(other.option.clause().text()) < 0);
+    }
+  }
+
+  private Planner() {}
+
+  /** A step that cannot multiply rows goes before any that can. */
+  static Option choose(List<Option> options, List<@Nullable Object[]> rows) {
+    if (options.size() == 1) {
+      return options.getFirst();
+    }
+    Priced best = null;
+    for (Option option : options) {
+      Step.Estimate estimate = option.step().ifNarrowing(rows.getFirst());
+      if (estimate != null) {
+        best = better(best, new Priced(option, estimate, estimate.cost()));
+      }
+    }
+    return best != null ? best.option() : leastMultiplying(options, sample(rows));
+  }
+
+  /**
+   * Scanning all n of something that is unrelated to the best selective step may multiply that
+   * step's work by n, and passing it over may cost their ratio. Pricing it at n squared takes the
+   * smaller risk.
+   */
+  private static Option leastMultiplying(List<Option> options, List<@Nullable Object[]> sample) {
+    Priced selective = null;
+    List<Priced> whole = new ArrayList<>();
+    for (Option option : options) {
+      Step.Estimate estimate = option.step().estimate(sample);
+      Priced priced = new Priced(option, estimate, estimate.cost());
+      if (estimate.whole()) {
+        whole.add(priced);
+      } else {
+        selective = better(selective, priced);
+      }
+    }
+    Priced best = selective;
+    for (Priced scan : whole) {
+      boolean unrelated =
+          selective != null
+              && !selective.option().clause().slots().intersects(scan.option().clause().slots());
+      best =
+          better(
+              best,
+              unrelated
+                  ? new Priced(
+                      scan.option(),
+                      scan.estimate(),
+                      scan.cost() * Math.max(1, scan.estimate().rows()))
+                  : scan);
+    }
+    return Objects.requireNonNull(best).option();
+  }
+
+  private static Priced better(@Nullable Priced best, Priced other) {
+    return best == null || other.beats(best) ? other : best;
+  }
+
+  private static List<@Nullable Object[]> sample(List<@Nullable Object[]> rows) {
+    int size = Math.min(SAMPLE, rows.size());
+    List<@Nullable Object[]> sample = new ArrayList<>(size);
+    for (int i = 0; i < size; i++) {
+      sample.add(rows.get(i * rows.size() / size));
+    }
+    return sample;
+  }
+}

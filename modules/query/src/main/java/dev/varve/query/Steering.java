@@ -1,0 +1,30 @@
+package dev.varve.query;
+
+/**
+ * Overrules the planner, so that a test can show that no answer depends on a plan, and a benchmark
+ * what another plan would cost.
+ */
+public interface Steering {
+  Steering NONE = new Steering() {};
+
+  /** A way to join that the planner may use or do without. */
+  enum Method {
+    /** Walk an attribute once and find the rows by hash, rather than seek for each row. */
+    WALK,
+    /** Narrow a scan by the comparisons of its value. */
+    RANGE,
+    /** Drop the entities that cannot have a common value, before reading them. */
+    SIEVE,
+    /** Leap over those entities inside a scan. */
+    LEAP
+  }
+
+  /** Returns which of the clauses that can run goes next, or -1 to leave it to the planner. */
+  default int next(int clauses) {
+    return -1;
+  }
+
+  default boolean uses(Method method, boolean planned) {
+    return planned;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.varve.query;
+
+import dev.varve.db.Db;
+import dev.varve.db.DbConfig;
+import dev.varve.db.TieredDb;
+import dev.varve.index.run.RunConfig;
+import dev.varve.index.run.RunOpener;
+import dev.varve.index.run.RunRef;
+import dev.varve.index.run.RunWriter;
+import dev.varve.index.run.Runs;
+import dev.varve.memstore.MemorySegments;
+import dev.varve.model.Frame;
+import dev.varve.model.TxRequest;
+import dev.varve.model.text.Edn;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import dev.varve.storage.SegmentId;
+import dev.varve.tx.TxRules;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A database in a simulated world, whose runs are in memory and whose reads are counted. */
+final class Desk {
+  private static final String SCHEMA =
+      """
+      [{:db/ident :claim/number :db/valueType :db.type/long :db/cardinality :db.cardinality/one :db/unique :db.unique/identity}
+       {:db/ident :claim/status :db/valueType :db.type/keyword :db/cardinality :db.cardinality/one :db/index true}
+       {:db/ident :claim/adjuster :db/valueType :db.type/ref :db/cardinality :db.cardinality/one}
+       {:db/ident :claim/reserve :db/valueType :db.type/bigdec :db/cardinality :db.cardinality/one :db/index true}
+       {:db/ident :claim/days :db/valueType :db.type/long :db/cardinality :db.cardinality/one}
+       {:db/ident :claim/tags :db/valueType :db.type/long :db/cardinality :db.cardinality/many :db/index true}
+       {:db/ident :claim/parts :db/valueType :db.type/ref :db/cardinality :db.cardinality/many :db/isComponent true}
+       {:db/ident :desk/number :db/valueType :db.type/long :db/cardinality :db.cardinality/one :db/unique :db.unique/identity}
+       {:db/ident :desk/above :db/valueType :db.type/ref :db/cardinality :db.cardinality/one}]
+      """;
+
+  final SimWorld world;
+  final Host host;
+  final MemorySegments segments = new MemorySegments();
+  private final RunConfig config = RunConfig.defaults().withSizes(512, 1 << 16);
+  private final TxRules rules = new TxRules();
+  private final List<Frame> unindexed = new ArrayList<>();
+  private final List<RunRef> runs = new ArrayList<>();
+  TieredDb live;
+
+  Desk(long seed, DbConfig dbConfig) {
+    world = new SimWorld(seed);
+    host = world.host("peer", Role.PEER);
+    live = TieredDb.empty(host, dbConfig);
+    transact(SCHEMA);
+  }
+
+  Frame speculate(String edn) {
+    return rules.speculate(
+        live.latest(), TxRequest.of((List<?>) Objects.requireNonNull(Edn.parse(edn))), "test", 0);
+  }
+
+  void transact(String edn) {
+    unindexed.add(speculate(edn));
+    live.append(unindexed.getLast());
+  }
+
+  void index() {
+    runs.add(
+        new RunWriter(host, segments, config)
+            .write(
+                new SegmentId.Job(1, runs.size() + 1),
+                List.copyOf(unindexed),
+                live.latest().schema()));
+    unindexed.clear();
+    live.adopt(open());
+  }
+
+  /** Starts again from the runs, with nothing cached. */
+  Db cold(DbConfig dbConfig) {
+    Runs opened = open();
+    return new TieredDb(host, opened, () -> CompletableFuture.completedFuture(opened), dbConfig)
+        .latest();
+  }
+
+  Datalog datalog(Steering steering) {
+    return new Datalog(host, () -> live.latest().allowance(), 1, steering);
+  }
+
+  static Answer ask(Datalog datalog, Db db, String query, Object... args) {
+    List<@Nullable Object> arguments = new ArrayList<>(Arrays.asList(args));
+    arguments.addFirst(new Source.Facts(db, false));
+    return datalog.run(
+        query, arguments, new Datalog.Limits(0, Long.MAX_VALUE, Duration.ofMinutes(1), 16 << 20));
+  }
+
+  private Runs open() {
+    return host.await(
+        new RunOpener(host, segments, config.withCaches(0, 1 << 20)).open(List.copyOf(runs)));
+  }
+}
