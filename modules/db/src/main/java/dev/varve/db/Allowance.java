@@ -41,7 +41,10 @@ public final class Allowance implements AutoCloseable {
     }
   }
 
-  /** Tells a watcher of everything that is taken. It may throw to end the read. */
+  /**
+   * Tells a watcher of everything that is taken, and of 0 for each datom that a pinned value
+   * streams. It may throw to end the read.
+   */
   public void watch(LongConsumer newWatcher) {
     watcher = newWatcher;
   }

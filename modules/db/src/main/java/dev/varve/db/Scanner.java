@@ -46,13 +46,26 @@ final class Scanner {
    * @param buffered hears of each datom that has to be held at once with others, for sorting
    */
   Iterator<Datom> facts(Scan scan, long t, List<Datom> imagined, Consumer<Datom> buffered) {
+    return facts(scan, t, imagined, buffered, () -> {});
+  }
+
+  /** As above, with a call for each datom walked, since there may be many between two that hold. */
+  Iterator<Datom> facts(
+      Scan scan, long t, List<Datom> imagined, Consumer<Datom> buffered, Runnable walked) {
     return resuming(
         scan,
         Datoms.factOrder(scan.index()),
         (rest, from) -> {
           long sweptT = tiers.get().sweptT();
+          Iterator<Datom> net = open(new Runs.Read(rest, -1, t, true), from, imagined, buffered);
           return Datoms.holding(
-              open(new Runs.Read(rest, -1, t, true), from, imagined, buffered),
+              new Datoms.Source() {
+                @Override
+                @Nullable Datom advance() {
+                  walked.run();
+                  return Datoms.poll(net);
+                }
+              },
               scan.index(),
               datom -> {
                 if (datom.t() <= sweptT) {

@@ -185,7 +185,12 @@ final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      return source.scanner.facts(scan, baseT, imagined.select(scan, baseT), _ -> {});
+      return source.scanner.facts(
+          scan,
+          baseT,
+          imagined.select(scan, baseT),
+          _ -> {},
+          pins == null ? () -> {} : () -> pins.allowance.take(0));
     }
     Iterator<Datom> facts = history.facts(scan, sieve, t, schema);
     if (scan.index() != Index.VAET || scan.a() != Scan.ANY) {

@@ -118,7 +118,7 @@ final class Budget implements AutoCloseable {
               + maxBytes
               + " bytes of memory: narrow it, aggregate, or ask for a page with :limit");
     }
-    if (bytes > 0) {
+    if (bytes >= 0) {
       read(bytes);
     }
   }

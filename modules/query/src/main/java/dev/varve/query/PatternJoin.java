@@ -194,7 +194,7 @@ final class PatternJoin implements Step {
       scans.add(scan(probe));
     }
     firstSought = firstSought == null ? scans.getFirst() : firstSought;
-    Db near = scans.size() > 1 ? budget.fetch(db, scans) : db;
+    Db near = budget.fetch(db, scans);
     for (int i = 0; i < scans.size(); i++) {
       Probe probe = probes.get(i);
       if (probe.e() != Ids.NONE && !history) {
@@ -223,7 +223,8 @@ final class PatternJoin implements Step {
     for (Probe probe : probes) {
       byKey.computeIfAbsent(key(first, probe.e(), probe.v()), _ -> new ArrayList<>(1)).add(probe);
     }
-    for (Iterator<Datom> datoms = read(db, scan, sieve, null); datoms.hasNext(); ) {
+    for (Iterator<Datom> datoms = read(budget.fetch(db, List.of(scan)), scan, sieve, null);
+        datoms.hasNext(); ) {
       Datom datom = datoms.next();
       budget.tick();
       List<Probe> matching = byKey.get(key(first, datom.e(), datom.v()));
