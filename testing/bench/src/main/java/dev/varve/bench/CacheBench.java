@@ -96,6 +96,8 @@ final class CacheBench implements Callable<Integer> {
         peers.forEach(CachingPeer::forgetCounts);
       }
     }
+    System.out.printf("%d runs, of %.2f bytes a datom%n", runs.size(),
+        runs.stream().mapToDouble(RunRef::bytes).sum() / runs.stream().mapToLong(RunRef::datoms).sum());
     System.out.println(CachingPeer.HEADING);
     peers.forEach(peer -> System.out.println(peer.report()));
     return 0;
