@@ -1,6 +1,7 @@
 package dev.varve.index.run;
 
 import dev.varve.model.Bytes;
+import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
@@ -55,6 +56,16 @@ final class Key {
 
   static byte[] withoutSection(byte[] stored) {
     return Arrays.copyOfRange(stored, 1, stored.length);
+  }
+
+  /**
+   * Returns an EAVT key that lies strictly between the range of an entity's family and that of the
+   * family before. A block that starts there is all that a read of either needs to see of the
+   * other.
+   */
+  static byte[] beforeFamily(long e) {
+    byte[] end = new Key().number(Ids.of(Ids.family(e), 0) - 1).end();
+    return Arrays.copyOf(end, end.length + 1);
   }
 
   /** Returns the number with which a key starts. */

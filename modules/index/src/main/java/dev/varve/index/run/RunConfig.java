@@ -7,7 +7,8 @@ import dev.varve.model.VarveException;
  * The sizes of runs as they are written, and the memory of their readers. A reader need not know
  * the sizes with which a run was written.
  *
- * @param blockBytes about the size of a block before it is encoded, which shrinks it 2 to 3 times
+ * @param blockBytes about the size of a block before it is encoded, which shrinks it 2 to 3 times.
+ *     Blocks for point reads are a quarter of it
  * @param segmentBytes the size at which a segment is closed
  * @param familiesPerShard how many neighbouring families keep their EAVT on the same nodes
  * @param sortBytes how much a read sorts at a time, of an attribute that AVET lacks. A merge sorts

@@ -47,7 +47,10 @@ final class RunVerifier {
       census.see(order, section, rows);
       byte[] lastKey = Key.stored(section, order.key(rows, rows.size - 1));
       check(
-          Arrays.equals(Key.stored(section, order.key(rows, 0)), block.firstKey())
+          (Arrays.equals(Key.stored(section, order.key(rows, 0)), block.firstKey())
+                  || (order == Order.EAVT
+                      && Arrays.equals(
+                          Key.stored(section, Key.beforeFamily(rows.e[0])), block.firstKey())))
               && Key.compare(lastKey, block.lastKey()) <= 0,
           "a block's keys");
       for (int i = 0; i < rows.size; i++) {

@@ -11,8 +11,11 @@ final class SectionWriter {
   /** What a row weighs besides its value, when blocks are filled. */
   private static final int ROW_BYTES = 4;
 
-  /** History reads scattered transactions, so their blocks are this many times smaller. */
-  private static final int TRANSACTION_BLOCK_DIVISOR = 4;
+  /**
+   * A read decodes whole blocks, so where it wants only a few rows they are this many times
+   * smaller: for transactions, for values, and for families that are small in this run.
+   */
+  private static final int SMALL_BLOCK_DIVISOR = 4;
 
   private final Order order;
   private final int section;
@@ -22,6 +25,8 @@ final class SectionWriter {
   private final ExtentWriter extents;
   private final Rows block = new Rows();
   private int weight;
+  private long lastE = Ids.NONE;
+  private boolean startsFamily;
   private long shard = RunOutput.ANYWHERE;
 
   SectionWriter(
@@ -37,15 +42,20 @@ final class SectionWriter {
   void add(Rows rows, int i) {
     int last = block.size - 1;
     boolean repeats = last >= 0 && rows.sameBytes(i, block, last);
-    int limit = config.blockBytes();
+    long e = rows.e[i];
+    boolean newFamily =
+        order == Order.EAVT && lastE != Ids.NONE && Ids.family(e) != Ids.family(lastE);
+    boolean small = order == Order.EAVT ? newFamily || Ids.isTransaction(e) : order == Order.AVET;
+    int limit = config.blockBytes() / (small ? SMALL_BLOCK_DIVISOR : 1);
     if (order == Order.EAVT) {
-      limit /= Ids.isTransaction(rows.e[i]) ? TRANSACTION_BLOCK_DIVISOR : 1;
-      enter(config.shard(rows.e[i]));
+      enter(config.shard(e));
     }
     // A retraction stays with its assertion, where its value costs nothing.
     if (weight >= limit && !(repeats && block.added(last) && !rows.added(i))) {
       flush();
     }
+    startsFamily = block.size == 0 ? newFamily : startsFamily;
+    lastE = e;
     if (repeats && block.size > 0) {
       block.add(rows.e[i], rows.a[i], rows.time[i], block.start[last], block.length[last]);
       weight += ROW_BYTES;
@@ -75,7 +85,7 @@ final class SectionWriter {
       byte[] payload = encoder.encode(block);
       witness.accept(BlockDecoder.decode(payload));
       extents.add(
-          Key.stored(section, order.key(block, 0)),
+          Key.stored(section, startsFamily ? Key.beforeFamily(block.e[0]) : order.key(block, 0)),
           Key.stored(section, order.key(block, block.size - 1)),
           payload,
           block.size);
