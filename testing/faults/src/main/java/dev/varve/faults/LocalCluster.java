@@ -5,12 +5,15 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Role;
+import dev.varve.server.Server;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +28,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A cluster whose nodes are children of this process, so that no exit goes unseen. */
 final class LocalCluster implements Closeable {
@@ -113,6 +118,17 @@ final class LocalCluster implements Closeable {
 
   List<String> running(Role role) {
     return running().stream().filter(name -> cluster.node(name).role() == role).toList();
+  }
+
+  /** Says whether a transactor is a standby that has read the database. */
+  boolean isFollowing(String transactor) {
+    try (InputStream in =
+        URI.create(Server.url(cluster.node(transactor).http()) + "/health").toURL().openStream()) {
+      JsonNode health = JsonMapper.shared().readTree(in);
+      return !health.required("active").asBoolean() && health.required("t").asLong() > 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Lists the processes that ended without being killed. */

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class LocalRun {
   private static final Logger LOG = LoggerFactory.getLogger(LocalRun.class);
   private static final Duration WARM_UP = Duration.ofSeconds(20);
-  private static final Duration BETWEEN_TRIALS = Duration.ofSeconds(4);
+  private static final Duration SETTLING = Duration.ofSeconds(3);
   private static final Duration HELD = Duration.ofSeconds(3);
 
   /** What happens to the writer in a trial. */
@@ -103,8 +103,13 @@ final class LocalRun {
       case PAUSED -> cluster.resume(writer);
       case CUT_OFF -> cluster.link(writer).heal();
     }
-    Thread.sleep(BETWEEN_TRIALS);
-    return new Stall(fromNs, workload.nowNs());
+    if (!Workload.eventually(() -> cluster.isFollowing(writer))) {
+      throw new IOException(writer + " did not come back as a standby");
+    }
+    Thread.sleep(SETTLING);
+    Stall window = new Stall(fromNs, workload.nowNs());
+    Thread.sleep(SETTLING);
+    return window;
   }
 
   private static Path record(Path dir) {
