@@ -216,7 +216,8 @@ public final class Transactor implements AutoCloseable {
             () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
             config.db());
     current = live;
-    Follower follower = Follower.start(host, cluster, stored, opened, live, config.feed());
+    Follower follower =
+        Follower.start(host, cluster, stored, opened, new Warmer(host, live), config.feed());
     committed = follower::position;
     try (LogWriter writer = acquire(notBeforeNs)) {
       Position start = writer.start().max(opened.root().indexed());
