@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * attribute id, and then the pattern's selections as written. A list is in the order of its values,
  * which for refs is by entity id. A nested entity that matches nothing is left out, and so is an
  * attribute with nothing left. A recursion that comes back to an entity pulls it once more, without
- * recursing. A component that contains itself is cut short at its {@code db/id}.
+ * recursing. Where a recursion ends, the next entities give only their {@code db/id}, if the
+ * pattern selects it. A component that contains itself is cut short at its {@code db/id}.
  *
  * <p>The walk goes as deep as memory allows, and leaves a hole for each entity that would take a
  * fetch. The holes are then fetched together, so all the shared entities of a claim cost one round
@@ -150,11 +151,15 @@ public final class Pull {
   private static List<Scan> refScans(Trail trail) {
     List<Scan> scans = new ArrayList<>();
     for (PullPlan.Step step : trail.plan().steps) {
-      if (step.reverse() && step.attribute() != null && !trail.hasExhausted(step)) {
+      if (step.reverse() && step.attribute() != null && !isSkipped(step, trail)) {
         scans.add(Scan.refsTo(trail.e(), step.attribute().id()));
       }
     }
     return scans;
+  }
+
+  private static boolean isSkipped(PullPlan.Step step, Trail trail) {
+    return !trail.plan().selectsId && trail.hasExhausted(step);
   }
 
   private @Nullable Row row(Trail trail) {
@@ -166,7 +171,7 @@ public final class Pull {
       pushEverything(all, trail);
     }
     for (PullPlan.Step step : plan.steps) {
-      if (trail.hasExhausted(step)) {
+      if (isSkipped(step, trail)) {
         continue;
       }
       PullPattern.Options options = step.selection().options();
@@ -286,13 +291,13 @@ public final class Pull {
     long e = reverse ? fact.e() : (Long) fact.v();
     PullPlan plan = step == null ? null : step.nested();
     if (step != null && step.selection().recursion() > 0) {
-      plan = trail.plan();
-    } else if (plan == null) {
-      if (reverse || !attribute.component() || trail.isInsideWhole(e)) {
-        charge(ROW_BYTES);
-        return new Row(PullPattern.ID, e);
-      }
+      plan = trail.hasExhausted(step) ? null : trail.plan();
+    } else if (plan == null && !reverse && attribute.component() && !trail.isInsideWhole(e)) {
       plan = PullPlan.EVERYTHING;
+    }
+    if (plan == null) {
+      charge(ROW_BYTES);
+      return new Row(PullPattern.ID, e);
     }
     Object nested = entity(trail.down(e, plan, step));
     return nested instanceof Row row && row.isEmpty() ? null : nested;

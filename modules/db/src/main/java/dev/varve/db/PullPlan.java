@@ -15,6 +15,10 @@ final class PullPlan {
   final Step[] steps;
   final boolean readsFacts;
   final boolean readsRefs;
+  final boolean recurses;
+
+  /** Whether {@code db/id} is selected, which is all that is left where a recursion ends. */
+  final boolean selectsId;
 
   /**
    * One selection.
@@ -34,12 +38,18 @@ final class PullPlan {
     this.steps = steps;
     boolean forward = wildcard;
     boolean backward = false;
+    boolean id = wildcard;
+    boolean recursion = false;
     for (Step step : steps) {
+      recursion |= step.selection().recursion() > 0;
+      id |= step.selection().name().equals(PullPattern.ID);
       forward |= step.attribute() != null && !step.reverse();
       backward |= step.attribute() != null && step.reverse();
     }
     readsFacts = forward;
     readsRefs = backward;
+    selectsId = id;
+    recurses = recursion;
   }
 
   /** Resolves every name, so that an unknown one is an error whatever the data. */

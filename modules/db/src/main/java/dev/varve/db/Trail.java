@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * An entity to pull, and the way down to it from the root.
  *
  * @param via the selection that led here, or null for the root and under a wildcard
- * @param repeats whether that selection is a recursion which has led to this entity before
+ * @param repeats whether the plan recurses, and a recursion has left this entity further up
  */
 record Trail(
     long e,
@@ -19,12 +19,13 @@ record Trail(
     return new Trail(e, plan, null, false, null, 0);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Equal selections at two places are two recursions.
   Trail down(long child, PullPlan childPlan, PullPlan.@Nullable Step step) {
     boolean seen = false;
-    if (step != null && step.selection().recursion() > 0) {
+    if (childPlan.recurses) {
+      PullPlan.Step leaving = step;
       for (Trail above = this; above != null && !seen; above = above.parent) {
-        seen = above.via == step && above.e == child;
+        seen = above.e == child && leaving != null && leaving.selection().recursion() > 0;
+        leaving = above.via;
       }
     }
     return new Trail(child, childPlan, step, seen, this, depth + 1);
@@ -34,19 +35,25 @@ record Trail(
   @SuppressWarnings("ReferenceEquality")
   boolean hasExhausted(PullPlan.Step step) {
     int left = step.selection().recursion();
-    for (Trail above = this; left > 0 && above != null; above = above.parent) {
-      if (above.via == step && (above.repeats || --left == 0)) {
+    for (Trail above = this;
+        left > 0 && above != null && above.plan == plan;
+        above = above.parent) {
+      if (repeats || (above.via == step && --left == 0)) {
         return true;
       }
     }
     return false;
   }
 
-  /** Tells whether an entity is already being pulled with a wildcard, here or further up. */
+  /** Tells whether expanding components, and nothing else, has led back to an entity. */
+  @SuppressWarnings("ReferenceEquality")
   boolean isInsideWhole(long entity) {
     for (Trail above = this; above != null; above = above.parent) {
       if (above.e == entity && above.plan.wildcard) {
         return true;
+      }
+      if (above.plan != PullPlan.EVERYTHING) {
+        return false;
       }
     }
     return false;

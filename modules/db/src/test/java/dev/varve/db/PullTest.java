@@ -110,8 +110,26 @@ class PullTest {
         """
         {:party/name "Ann" :party/friends [{:party/name "Ben" :party/friends
           [{:party/name "Cat" :party/friends
-            [{:party/name "Ann" :party/friends [{:party/name "Ben"}]}]}]}]}\
+            [{:party/name "Ann"}]}]}]}\
         """);
+  }
+
+  @Test
+  void whereARecursionEndsOnlyIdsAreLeft() {
+    expect(
+        "[:db/id :party/name {:party/friends 1}]",
+        ANN,
+        """
+        {:db/id 200 :party/name "Ann" :party/friends
+         [{:db/id 2097152 :party/name "Ben" :party/friends [{:db/id 3145728}]}]}\
+        """);
+  }
+
+  @Test
+  void aComponentReachedAgainThroughItsParentIsWhole() {
+    assertThat(Pull.pull(warm(), PullPattern.parse("[* {:claim/_notes [*]}]"), HAIL))
+        .extractingByKey(new Keyword("claim/_notes"))
+        .isEqualTo(Pull.pull(warm(), PullPattern.parse("[*]"), CLAIM));
   }
 
   @Test
