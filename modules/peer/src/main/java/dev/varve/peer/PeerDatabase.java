@@ -172,7 +172,14 @@ final class PeerDatabase implements Database {
   public Speculation with(TxRequest request) {
     Db db = db();
     Frame frame =
-        shared.rules().speculate(db, request, shared.host().name(), shared.host().wallMicros());
+        shared
+            .rules()
+            .speculate(
+                db,
+                request,
+                shared.host().name(),
+                shared.host().wallMicros(),
+                origin.position().live());
     return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
   }
 

@@ -56,14 +56,17 @@ public final class TxRules {
   /**
    * Returns the frame that a request would become after a database, for {@link Db#with}. Its
    * instant is the one given, or the first that is free. Its key is not recorded.
+   *
+   * @param live false while the database is importing, when a request may give its own instant
    */
-  public Frame speculate(Db db, TxRequest request, String author, long instantMicros) {
+  public Frame speculate(
+      Db db, TxRequest request, String author, long instantMicros, boolean live) {
     Plan plan = plan(db, EncodedRequest.of(request.withKey(null)));
     List<Datom> last =
         db.t() == 0 ? List.of() : db.facts(Ids.transaction(db.t()), BuiltIns.TX_INSTANT);
     long settled =
         last.isEmpty() ? Position.NEVER : Instants.toMicros((Instant) last.getFirst().v());
-    Position after = new Position(db.t(), settled, plan.instant == null);
+    Position after = new Position(db.t(), settled, live || plan.instant == null);
     return apply(db, plan, new Stamp(author, after, instantMicros), new RecentChanges(0)).frame();
   }
 

@@ -78,10 +78,12 @@ class ProvenanceTest {
   void speculationChangesNothingAndItsInstantsRise() {
     Ledger ledger = new Ledger(Ledger.CLAIMS);
     Frame frame =
-        ledger.rules.speculate(ledger.db(), Ledger.request("{:claim/number \"C-1\"}"), "ann", 0);
+        ledger.rules.speculate(
+            ledger.db(), Ledger.request("{:claim/number \"C-1\"}"), "ann", 0, true);
     assertThat(frame.instantMicros()).isEqualTo(Ledger.NOW_MICROS + 1);
     Db after = ledger.db().with(frame);
-    Frame next = ledger.rules.speculate(after, Ledger.request("{:claim/number \"C-2\"}"), "ann", 0);
+    Frame next =
+        ledger.rules.speculate(after, Ledger.request("{:claim/number \"C-2\"}"), "ann", 0, true);
     assertThat(ledger.show(next.datoms())).startsWith("+2.0 claim/number C-2");
     assertThat(ledger.db().t()).isEqualTo(1);
   }
