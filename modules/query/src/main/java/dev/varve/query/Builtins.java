@@ -5,22 +5,21 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
-import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
-import dev.varve.model.text.Edn;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Builtins {
   private static final int ANY = Integer.MAX_VALUE;
-  private static final int MAX_TEXT = 1 << 20;
   private static final int MAX_RANGE = 100_000;
   private static final Map<String, Builtin> ALL = new HashMap<>();
 
@@ -82,7 +80,7 @@ final class Builtins {
     ordered("<=", order -> order <= 0);
     ordered("> .after .isAfter", order -> order > 0);
     ordered(">=", order -> order >= 0);
-    define("compare", 2, 2, args -> (long) Integer.signum(args.compare(0, 1)));
+    define("compare .compareTo", 2, 2, args -> (long) Integer.signum(args.compare(0, 1)));
     define("min", 1, ANY, args -> extreme(args, -1));
     define("max", 1, ANY, args -> extreme(args, 1));
     define("not", 1, 1, args -> !isTrue(args.value(0)));
@@ -94,6 +92,15 @@ final class Builtins {
     define("keyword?", 1, 1, args -> args.value(0) instanceof Keyword);
     define("number?", 1, 1, args -> args.value(0) instanceof Number);
     define("int?", 1, 1, args -> args.value(0) instanceof Long);
+    define(
+        "integer?",
+        1,
+        1,
+        args -> args.value(0) instanceof Long || args.value(0) instanceof BigInteger);
+    define("boolean?", 1, 1, args -> args.value(0) instanceof Boolean);
+    define("inst?", 1, 1, args -> args.value(0) instanceof Instant);
+    define("uuid?", 1, 1, args -> args.value(0) instanceof UUID);
+    define("boolean", 1, 1, args -> isTrue(args.value(0)));
   }
 
   private static void arithmetic() {
@@ -107,7 +114,7 @@ final class Builtins {
     define("inc", 1, 1, args -> Numbers.ADD.apply(args.number(0), 1L));
     define("dec", 1, 1, args -> Numbers.SUBTRACT.apply(args.number(0), 1L));
     define(
-        "abs",
+        "abs Math/abs",
         1,
         1,
         args ->
@@ -117,7 +124,25 @@ final class Builtins {
     define("neg?", 1, 1, args -> Numbers.sign(args.number(0)) < 0);
     define("even?", 1, 1, args -> args.whole(0) % 2 == 0);
     define("odd?", 1, 1, args -> args.whole(0) % 2 != 0);
-    define("long", 1, 1, args -> Numbers.decimal(args.number(0)).toBigInteger().longValueExact());
+    define(
+        "long int", 1, 1, args -> Numbers.decimal(args.number(0)).toBigInteger().longValueExact());
+    define("Math/floor", 1, 1, args -> Math.floor(args.number(0).doubleValue()));
+    define("Math/ceil", 1, 1, args -> Math.ceil(args.number(0).doubleValue()) + 0.0);
+    define("Math/round", 1, 1, args -> Math.round(args.number(0).doubleValue()));
+    define(
+        "Math/sqrt",
+        1,
+        1,
+        args -> Coercion.to(ValueType.DOUBLE, Math.sqrt(args.number(0).doubleValue())));
+    define(
+        "Math/pow",
+        2,
+        2,
+        args ->
+            Coercion.to(
+                ValueType.DOUBLE,
+                StrictMath.pow(args.number(0).doubleValue(), args.number(1).doubleValue())));
+    define("Long/parseLong", 1, 1, args -> Long.parseLong(args.text(0)));
     define("double", 1, 1, args -> Coercion.to(ValueType.DOUBLE, args.number(0)));
     define(
         "bigdec",
@@ -135,7 +160,7 @@ final class Builtins {
   }
 
   private static void text() {
-    define("str", 0, ANY, Builtins::concatenate);
+    define("str .toString .concat", 0, ANY, args -> Texts.join("", args.values()));
     define(
         "subs .substring",
         2,
@@ -152,18 +177,41 @@ final class Builtins {
         args -> args.text(0).startsWith(args.text(1)));
     define(
         "clojure.string/ends-with? .endsWith", 2, 2, args -> args.text(0).endsWith(args.text(1)));
-    define("clojure.string/includes? .contains", 2, 2, args -> args.text(0).contains(args.text(1)));
+    define(
+        "clojure.string/includes? .contains",
+        2,
+        2,
+        args -> Texts.indexOf(args.text(0), args.text(1)) >= 0);
     define(
         "clojure.string/lower-case .toLowerCase",
         1,
         1,
-        args -> args.text(0).toLowerCase(Locale.ROOT));
+        args -> Texts.changeCase(args.text(0), String::toLowerCase));
     define(
         "clojure.string/upper-case .toUpperCase",
         1,
         1,
-        args -> args.text(0).toUpperCase(Locale.ROOT));
+        args -> Texts.changeCase(args.text(0), String::toUpperCase));
     define("clojure.string/trim", 1, 1, args -> args.text(0).strip());
+    define(".trim", 1, 1, args -> args.text(0).trim());
+    define(".equalsIgnoreCase", 2, 2, args -> args.text(0).equalsIgnoreCase(args.text(1)));
+    define(".indexOf", 2, 2, args -> Texts.indexOf(args.text(0), args.text(1)));
+    define(
+        "clojure.string/join",
+        1,
+        2,
+        args -> Texts.join(args.size() == 1 ? "" : args.text(0), args.items(args.size() - 1)));
+    define("clojure.string/split", 2, 2, args -> Texts.split(args.text(0), args.text(1)));
+    define(".replace", 3, 3, args -> Texts.replace(args.text(0), args.text(1), args.text(2)));
+    // A regular expression is its text.
+    define("re-pattern", 1, 1, args -> args.text(0));
+    define("re-find", 2, 2, args -> Texts.match(args.text(0), args.text(1), Matcher::find));
+    define("re-matches", 2, 2, args -> Texts.match(args.text(0), args.text(1), Matcher::matches));
+    define(
+        ".matches",
+        2,
+        2,
+        args -> Texts.match(args.text(1), args.text(0), Matcher::matches) != null);
     define("clojure.string/blank?", 1, 1, args -> args.value(0) == null || args.text(0).isBlank());
     define(
         "name", 1, 1, args -> args.value(0) instanceof String text ? text : args.keyword(0).name());
@@ -192,6 +240,11 @@ final class Builtins {
         1,
         args ->
             (long) (args.value(0) instanceof String text ? text.length() : args.items(0).size()));
+    define(
+        "empty? .isEmpty",
+        1,
+        1,
+        args -> args.value(0) instanceof String text ? text.isEmpty() : args.items(0).isEmpty());
     define("first", 1, 1, args -> item(args, 0));
     define("second", 1, 1, args -> item(args, 1));
     define("last", 1, 1, args -> item(args, args.items(0).size() - 1));
@@ -230,6 +283,15 @@ final class Builtins {
         1,
         1,
         args -> Ids.isTransaction(args.whole(0)) ? Ids.t(args.whole(0)) : args.whole(0));
+    reading(
+        "entid",
+        2,
+        2,
+        args -> {
+          long e = entity(args);
+          return e == Ids.NONE ? null : e;
+        });
+    reading("ident", 2, 2, args -> Objects.requireNonNull(args.db()).schema().ident(entity(args)));
     reading("missing?", 3, 3, args -> facts(args, 2).isEmpty());
     reading(
         "get-else",
@@ -255,11 +317,16 @@ final class Builtins {
                 .orElse(null));
   }
 
+  private static long entity(Builtin.Arguments args) {
+    return Probe.entity(
+        Objects.requireNonNull(args.db()), Objects.requireNonNull(args.held().get(1)));
+  }
+
   private static List<Datom> facts(Builtin.Arguments args, int attributeAt) {
     Db db = Objects.requireNonNull(args.db());
     Attribute attribute =
         db.attribute(Objects.requireNonNullElse(args.value(attributeAt), Given.Nil.NIL));
-    long e = Probe.entity(db, Objects.requireNonNull(args.held().get(1)));
+    long e = entity(args);
     return attribute == null || e == Ids.NONE ? List.of() : db.facts(e, attribute.id());
   }
 
@@ -289,22 +356,6 @@ final class Builtins {
   private static @Nullable Object item(Builtin.Arguments args, long index) {
     List<?> items = new ArrayList<>(args.items(0));
     return index >= 0 && index < items.size() ? items.get((int) index) : null;
-  }
-
-  private static String concatenate(Builtin.Arguments args) {
-    StringBuilder text = new StringBuilder();
-    for (Object value : args.values()) {
-      text.append(
-          value == null
-              ? ""
-              : value instanceof Instant instant
-                  ? Instants.format(instant)
-                  : value instanceof Collection || value instanceof Map ? Edn.print(value) : value);
-      if (text.length() > MAX_TEXT) {
-        throw VarveException.invalid("the text would be longer than " + MAX_TEXT + " characters");
-      }
-    }
-    return text.toString();
   }
 
   private static Number fold(Numbers.Operation operation, Number unit, Builtin.Arguments args) {

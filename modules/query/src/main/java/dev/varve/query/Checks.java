@@ -90,7 +90,10 @@ final class Checks {
     Db db = context.database(call);
     if (db != null && call.function().readsDatabase()) {
       resolve(db, values(call.args().get(1)));
-      int end = call.function().name().equals("get-some") ? call.args().size() : 3;
+      int end =
+          call.function().name().equals("get-some")
+              ? call.args().size()
+              : Math.min(3, call.args().size());
       call.args()
           .subList(2, end)
           .forEach(arg -> values(arg).forEach(name -> Probe.attribute(db, name)));

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Long}, {@link BigInteger}, {@link BigDecimal} and {@link Double}. The tags are {@code #inst}
  * ({@link Instant}), {@code #uuid}, {@code #db/id} ({@link TempId}), {@code #bytes} (base64, {@link
  * Bytes}) and {@code #uri}. A vector is a {@link List} and a list is an {@link EdnList}. Sets and
- * maps keep the order in which they were written.
+ * maps keep the order in which they were written. From Clojure's notation, a type hint is skipped
+ * and a regular expression is read as its text.
  *
  * <p>Malformed text is an invalid error that names the line and the column.
  */

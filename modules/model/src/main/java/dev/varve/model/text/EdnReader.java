@@ -117,9 +117,16 @@ final class EdnReader {
       skipBlank();
       tokenStart = position;
       checkNumberLength();
+      if (text.startsWith("#\"", position)) {
+        return regex();
+      }
       Object token;
       try {
-        token = scanner.nextToken(cursor);
+        // Queries written for Clojure carry type hints, such as ^String, which say nothing here.
+        token =
+            text.startsWith("^", position) && cursor.read() == '^'
+                ? Token.DISCARD
+                : scanner.nextToken(cursor);
       } catch (EdnException | IllegalArgumentException e) {
         throw invalid(tokenStart, String.valueOf(e.getMessage()));
       } catch (AssertionError e) {
@@ -131,6 +138,18 @@ final class EdnReader {
       }
       form(token(depth + 1), depth + 1);
     }
+  }
+
+  /** Reads Clojure's {@code #"\d+"} as the text between the quotes, backslashes and all. */
+  private String regex() {
+    for (position += 2;
+        position < text.length();
+        position += text.charAt(position) == '\\' ? 2 : 1) {
+      if (text.charAt(position) == '"') {
+        return text.substring(tokenStart + 2, position++);
+      }
+    }
+    throw invalid(tokenStart, "this quote is never closed");
   }
 
   private void skipBlank() {

@@ -1,0 +1,163 @@
+package dev.varve.query;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Instants;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work behind the functions on text. A time limit cannot stop a query inside a call, so each
+ * call here is bounded by a count, which is the same on every peer.
+ */
+final class Texts {
+  private static final int MAX_LENGTH = 1 << 20;
+  private static final int MAX_PATTERN_LENGTH = 4096;
+  private static final int MAX_STEPS = 1 << 24;
+  private static final int CASE_CHUNK = 1024;
+
+  /** A text that fails once a search has read too many of its characters. */
+  private static final class Metered implements CharSequence {
+    private final String text;
+    private int steps;
+
+    Metered(String text) {
+      this.text = text;
+    }
+
+    @Override
+    public char charAt(int index) {
+      if (++steps > MAX_STEPS) {
+        throw VarveException.invalid("the search takes more than " + MAX_STEPS + " steps");
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+
+  private Texts() {}
+
+  static String join(String separator, Collection<?> values) {
+    StringJoiner text = new StringJoiner(separator);
+    for (Object value : values) {
+      text.add(
+          switch (value) {
+            case null -> "";
+            case Instant instant -> Instants.format(instant);
+            case Collection<?> _, Map<?, ?> _ -> Edn.print(value);
+            default -> value.toString();
+          });
+      if (text.length() > MAX_LENGTH) {
+        throw VarveException.invalid("the text would be longer than " + MAX_LENGTH + " characters");
+      }
+    }
+    return text.toString();
+  }
+
+  /** Returns -1 if the part is not there. */
+  static long indexOf(String text, String part) {
+    if ((long) text.length() * part.length() <= MAX_STEPS) {
+      return text.indexOf(part);
+    }
+    CharSequence metered = new Metered(text);
+    for (int start = 0; start + part.length() <= text.length(); start++) {
+      int matched = 0;
+      while (matched < part.length() && metered.charAt(start + matched) == part.charAt(matched)) {
+        matched++;
+      }
+      if (matched == part.length()) {
+        return start;
+      }
+    }
+    return -1;
+  }
+
+  /** Goes a few words at a time: for some letters the JDK's time is quadratic in the length. */
+  static String changeCase(String text, BiFunction<String, Locale, String> change) {
+    StringBuilder changed = new StringBuilder(text.length());
+    for (int start = 0, end; start < text.length(); start = end) {
+      end = Math.min(text.length(), start + CASE_CHUNK);
+      if (end < text.length()) {
+        int word = text.substring(start, end).lastIndexOf(' ');
+        end = word > 0 ? start + word : Character.isLowSurrogate(text.charAt(end)) ? end + 1 : end;
+      }
+      changed.append(change.apply(text.substring(start, end), Locale.ROOT));
+    }
+    return changed.toString();
+  }
+
+  /** Returns null, the match, or the match and its groups if the pattern has any. */
+  static @Nullable Object match(String regex, String text, Predicate<Matcher> attempt) {
+    return Texts.<@Nullable Object>search(
+        regex,
+        text,
+        found -> {
+          if (!attempt.test(found)) {
+            return null;
+          }
+          return found.groupCount() == 0
+              ? found.group()
+              : IntStream.rangeClosed(0, found.groupCount()).mapToObj(found::group).toList();
+        });
+  }
+
+  static List<String> split(String text, String regex) {
+    return search(regex, text, found -> List.of(found.pattern().split(new Metered(text), 0)));
+  }
+
+  static String replace(String text, String part, String replacement) {
+    if (part.isEmpty()) {
+      throw VarveException.invalid("the text to replace is empty");
+    }
+    return search(
+        Pattern.quote(part),
+        text,
+        found -> join(replacement, List.of(found.pattern().split(new Metered(text), -1))));
+  }
+
+  private static <T extends @Nullable Object> T search(
+      String regex, String text, Function<Matcher, T> use) {
+    if (regex.length() > MAX_PATTERN_LENGTH) {
+      throw VarveException.invalid("a pattern has at most " + MAX_PATTERN_LENGTH + " characters");
+    }
+    try {
+      return use.apply(Pattern.compile(regex).matcher(new Metered(text)));
+    } catch (StackOverflowError e) {
+      // Not INVALID: the depth depends on the thread, so no other clause may excuse this row.
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the pattern "
+              + regex
+              + " repeats a group too often on a text of "
+              + text.length()
+              + " characters",
+          e);
+    }
+  }
+}
