@@ -36,6 +36,7 @@
     <module>testing/bench</module>
     <module>testing/sim</module>
     <module>testing/faults</module>
+    <module>testing/datomic</module>
     <module>testing/system</module>
   </modules>
 
@@ -261,6 +262,11 @@
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
+      </dependency>
+      <dependency>
+        <groupId>com.datomic</groupId>
+        <artifactId>peer</artifactId>
+        <version>1.0.7622</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

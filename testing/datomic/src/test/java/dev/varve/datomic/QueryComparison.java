@@ -1,0 +1,234 @@
+package dev.varve.datomic;
+
+import dev.varve.datomic.Draft.Variable;
+import dev.varve.model.text.Edn;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Grows a query clause by clause, and puts each stage to both: with every variable in {@code
+ * :find}, and again with other elements in another form. Datomic alone guides the growth: a clause
+ * that empties its answer is compared and then usually dropped, so Varve has no say in what it is
+ * asked.
+ */
+final class QueryComparison {
+  static final String QUERIES = "queries";
+  private static final int MAX_ROWS = 600;
+
+  private final Dice dice;
+  private final Translator translator;
+  private final View view;
+  private final Report report;
+  private final String origin;
+  private final Set<String> asked;
+  private Draft draft = new Draft();
+  private List<?> rows = List.of();
+
+  /** Adds to {@code asked}, so that a question which comes up twice is counted once. */
+  QueryComparison(
+      Dice dice,
+      Translator translator,
+      View view,
+      Report report,
+      String origin,
+      Set<String> asked) {
+    this.asked = asked;
+    this.dice = dice;
+    this.translator = translator;
+    this.view = view;
+    this.report = report;
+    this.origin = origin;
+  }
+
+  void run(View other) {
+    AtomicInteger names = new AtomicInteger();
+    int wanted = 2 + dice.below(6);
+    for (int tries = 0; wanted > 0 && (tries < 16 || draft.variables.isEmpty()); tries++) {
+      Draft longer = draft.copy();
+      if (!new ClauseGenerator(dice, view, other, longer, anyRow(), names).extend()
+          || longer.variables.isEmpty()
+          || longer.tripsDatomic()) {
+        continue;
+      }
+      Question whole = longer.ask(view, names(longer.variables));
+      Outcome all = whole.askDatomic(translator);
+      List<?> found = all.refused() ? List.of() : (List<?>) all.answer();
+      if (found.size() > MAX_ROWS) {
+        continue;
+      }
+      UnaryOperator<Object> bag = answer -> new Answers.Bag((Collection<?>) answer);
+      Outcome varve = whole.askVarve();
+      report.judge(origin + " " + whole, all.map(bag), varve.map(bag));
+      finish(whole, varve, longer.features, "relation", !found.isEmpty());
+      if (!found.isEmpty() || dice.percent(10)) {
+        draft = longer;
+        rows = found;
+        wanted = found.isEmpty() ? 0 : wanted - 1;
+        compareAnotherFind();
+        draft = longer;
+      }
+    }
+  }
+
+  private Map<Variable, Object> anyRow() {
+    Map<Variable, Object> row = new HashMap<>();
+    // Datomic's order of rows follows hash codes, which may differ from run to run.
+    List<?> values =
+        (List<?>)
+            dice.pick(
+                rows.stream()
+                    .map(one -> Map.entry(one.toString(), one))
+                    .sorted(Map.Entry.comparingByKey())
+                    .map(Map.Entry::getValue)
+                    .toList());
+    for (int i = 0; values != null && i < values.size(); i++) {
+      row.put(draft.variables.get(i), values.get(i));
+    }
+    return row;
+  }
+
+  private void compareAnotherFind() {
+    draft = draft.copy();
+    List<Variable> shuffled = dice.shuffled(draft.variables);
+    String form = dice.oneOf("relation", "relation", "collection", "scalar", "tuple", "keys");
+    int width =
+        form.equals("collection") || form.equals("scalar")
+            ? 1
+            : 1 + dice.below(Math.min(4, shuffled.size()));
+    boolean aggregates = dice.percent(40);
+    List<String> elements =
+        shuffled.subList(0, width).stream()
+            .map(one ->
+                aggregates && (one.type().equals("mixed") || dice.percent(65))
+                    ? aggregate(one)
+                    : plainOrPulled(one))
+            .toList();
+    String find = String.join(" ", elements);
+    String with =
+        width < shuffled.size() && dice.percent(aggregates ? 60 : 8)
+            ? " :with "
+                + names(shuffled.subList(width, width + 1 + dice.below(shuffled.size() - width)))
+            : "";
+    String keys =
+        IntStream.range(0, width)
+            .mapToObj(i -> "k" + i)
+            .collect(Collectors.joining(" ", dice.oneOf(" :keys ", " :strs ", " :syms "), ""));
+    Question question =
+        draft.ask(
+            view,
+            switch (form) {
+                  case "collection" -> "[" + find + " ...]";
+                  case "scalar" -> find + " .";
+                  case "tuple" -> "[" + find + "]";
+                  case "keys" -> find + keys;
+                  default -> find;
+                }
+                + with);
+
+    Outcome datomic = question.askDatomic(translator);
+    Outcome varve = question.askVarve();
+    boolean single = form.equals("scalar") || form.equals("tuple");
+    UnaryOperator<Object> comparable =
+        answer -> Answers.unordered(single ? answer : new Answers.Bag((Collection<?>) answer));
+    Outcome reference = datomic;
+    if (single
+        && !datomic.refused()
+        && !varve.refused()
+        && !same(datomic.map(comparable), varve.map(comparable))) {
+      // Either may give any one row, so Varve's has to be among all of Datomic's.
+      Outcome all = draft.ask(view, find + with).askDatomic(translator);
+      reference = all.refused() ? all : datomic;
+      for (Object row : all.refused() ? List.of() : (List<?>) all.answer()) {
+        Outcome candidate =
+            new Outcome(form.equals("scalar") ? ((List<?>) row).getFirst() : row, null);
+        if (same(candidate.map(comparable), varve.map(comparable))) {
+          reference = candidate;
+          report.difference(Difference.ANY_ROW);
+          break;
+        }
+      }
+    }
+    report.judge(origin + " " + question, reference.map(comparable), varve.map(comparable));
+    if (!with.isEmpty()) {
+      draft.features.add(":with");
+    }
+    finish(question, varve, draft.features, form, !datomic.refused() && !rows.isEmpty());
+  }
+
+  /** Requires the identical answer from the clauses in another order, and counts the query. */
+  private void finish(
+      Question question, Outcome varve, Set<String> features, String form, boolean nonEmpty) {
+    Question reordered = question.shuffled(dice);
+    Outcome again = reordered.askVarve();
+    if (varve.refused() != again.refused()
+        || !Edn.print(varve.answer()).equals(Edn.print(again.answer()))) {
+      report.mismatch(
+          origin + " in another order " + reordered, "(Varve as written) " + varve, again);
+    }
+    if (asked.add(question.toString())) {
+      report.count(QUERIES, nonEmpty);
+      Stream.concat(features.stream(), Stream.of("find " + form, "view " + view.kind()))
+          .forEach(feature -> report.count("query: " + feature, nonEmpty));
+    }
+  }
+
+  private static boolean same(Outcome datomic, Outcome varve) {
+    return datomic.toString().equals(varve.toString())
+        || !Difference.explain(datomic, varve).isEmpty();
+  }
+
+  private String aggregate(Variable variable) {
+    List<String> functions = new ArrayList<>(List.of("count", "count-distinct", "distinct"));
+    if (column(variable).noneMatch(Objects::isNull) && Calls.fits(variable.type(), "ordered")) {
+      functions.addAll(List.of("min", "max", "min 2", "max 3"));
+    }
+    if (Calls.fits(variable.type(), "number")) {
+      functions.addAll(List.of("sum", "sum", "avg", "variance", "stddev"));
+    }
+    if (variable.type().equals("long")) {
+      functions.add("median");
+    }
+    String function = dice.pick(functions);
+    draft.features.add("aggregate " + function.replaceAll("\\d", "n"));
+    return "(%s %s)".formatted(function, variable.name());
+  }
+
+  /**
+   * Entities with no facts are left to {@link ReadComparison}, which knows what each pull is of.
+   */
+  private String plainOrPulled(Variable variable) {
+    if (!variable.type().equals("ref")
+        || view.isHistory()
+        || dice.percent(55)
+        || !column(variable).distinct().allMatch(view::hasFacts)) {
+      return variable.name();
+    }
+    String pattern = new PullGenerator(dice, view, draft.features).pattern();
+    if (dice.percent(20)) {
+      String name = "pattern" + draft.inputs.size();
+      draft.inputs.put(name, new Question.Text("[ " + pattern.substring(1)));
+      draft.features.add("pull pattern as an argument");
+      pattern = name;
+    }
+    draft.features.add("pull");
+    return "(pull %s%s %s)".formatted(dice.percent(15) ? "$ " : "", variable.name(), pattern);
+  }
+
+  private Stream<Object> column(Variable variable) {
+    return rows.stream().map(row -> ((List<?>) row).get(draft.variables.indexOf(variable)));
+  }
+
+  private static String names(List<Variable> variables) {
+    return variables.stream().map(Variable::name).collect(Collectors.joining(" "));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.varve.datomic;
+
+import dev.varve.model.Keyword;
+import dev.varve.model.text.Edn;
+import dev.varve.model.text.EdnList;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A query with its arguments, which can be put to either system. */
+record Question(View view, String query, List<Object> arguments) {
+  /** An argument that is EDN text: rules, or a pull pattern. */
+  record Text(String edn) {}
+
+  /** Gives Datomic's own collection, in which rows may repeat after {@code :with}. */
+  Outcome askDatomic(Translator translator) {
+    Object[] inputs =
+        Stream.concat(Stream.of(view), arguments.stream())
+            .map(one ->
+                one instanceof Text(String edn) ? translator.read(edn) : translator.toDatomic(one))
+            .toArray();
+    return Outcome.ofDatomic(() -> {
+      Object answer = datomic.Peer.query(translator.read(query), inputs);
+      return translator.toVarve(answer instanceof HashSet<?> rows ? new ArrayList<>(rows) : answer);
+    });
+  }
+
+  Outcome askVarve() {
+    Object[] inputs =
+        arguments.stream()
+            .map(one ->
+                one instanceof Text(String edn)
+                    ? Edn.parse(edn)
+                    : one instanceof View other ? other.varve() : one)
+            .toArray();
+    try {
+      return Outcome.ofVarve(() -> view.varve().query(query, inputs));
+    } catch (RuntimeException e) {
+      throw new IllegalStateException(e + " in " + this, e);
+    }
+  }
+
+  /** Returns the same question with every list of clauses, branches and rules in another order. */
+  Question shuffled(Dice dice) {
+    List<?> parts = (List<?>) Edn.parse(query);
+    int where = parts.indexOf(Keyword.of("where"));
+    List<Object> others =
+        Translator.each(
+            arguments,
+            one ->
+                one instanceof Text(String edn) && edn.startsWith("[[(")
+                    ? new Text(
+                        Edn.print(
+                            dice.shuffled(
+                                Translator.each(
+                                    (List<?>) Edn.parse(edn),
+                                    rule -> shuffleFrom(1, (List<?>) rule, dice)))))
+                    : one);
+    return new Question(view, Edn.print(shuffleFrom(where + 1, parts, dice)), others);
+  }
+
+  @Override
+  public String toString() {
+    return query + " " + view + " " + Answers.text(arguments);
+  }
+
+  private static List<Object> shuffleFrom(int from, List<?> forms, Dice dice) {
+    List<Object> shuffled = new ArrayList<>(forms.subList(0, from));
+    for (Object form : dice.shuffled(forms.subList(from, forms.size()))) {
+      if (form instanceof EdnList list) {
+        int head = list.getFirst().toString().startsWith("$") ? 1 : 0;
+        shuffled.add(
+            switch (list.get(head).toString()) {
+              case "not", "or", "and" -> new EdnList(shuffleFrom(head + 1, list, dice));
+              case "not-join", "or-join" -> new EdnList(shuffleFrom(head + 2, list, dice));
+              default -> list;
+            });
+      } else {
+        shuffled.add(form);
+      }
+    }
+    return shuffled;
+  }
+}
