@@ -1,0 +1,69 @@
+# Comparing with Datomic
+
+## The problem
+
+Someone who knows Datomic should get the same answers. Tests written from the same reading of its
+documentation as the code share the code's misreadings, so the reference has to be Datomic itself, as
+a black box. Two things stand in the way: the systems number entities differently, and most random
+queries have empty answers, on which any two engines agree.
+
+## Choices
+
+**Pairing ids.** Named tempids pair themselves. Every map without one carries a serial attribute, and
+that pairs the rest. A transaction is tried speculatively on both first, and saved only if both accept,
+so a deliberate difference in what is accepted does not end a seed.
+
+**Non-empty answers.** Three options were considered, and only the last was built.
+
+| Option | Why, reasoned |
+| --- | --- |
+| Track a witness row in the generator | Needs a second implementation of every function |
+| Let Varve say which clauses keep the answer non-empty | A bug that loses rows would remove its own evidence |
+| Let Datomic say | Costs a Datomic query for each clause |
+
+Comparing only the finished query cost about 50 ms of CPU each (8,000 in 426 s), much of it the JVM
+optimising classes that Datomic compiles for one query. Comparing every stage, and running with the
+first-tier compiler only, brought it to 14 ms (11,607 in 164 s), on a shared machine. The price is that
+the queries are not independent: those grown from one start share their first clauses. The count is of
+distinct questions within a seed.
+
+**The past across a change of schema.** Datomic's as-of applies today's schema, which Varve must not.
+So for a t before the last change the reference is the value that Datomic had at t, kept from then. That
+tests the promise itself. For a later t it is Datomic's own as-of.
+
+**Differences.** One that can be recognised narrowly, by a refusal's message or by a rewrite of both
+answers, is generated and counted. One whose excuse would also cover a wrong answer is not generated.
+All are pinned on both systems, and a test holds the manual's table to those cases.
+
+## What it found in Varve
+
+- A pull recursion went once too often round a cycle. The rule had been learnt from Datomic by naming
+  the start with a lookup ref, and Datomic counts the start as visited only if it is an id. Two more
+  guesses at the rule for nested recursions were wrong. The one that held: an entity stops a recursion
+  if a recursive step has left it higher up.
+- Where a recursion ends, Datomic gives the next ids if the pattern selects `db/id`. Varve left them out.
+- `[* {:claim/_notes [*]}]` cut a component down to its id, taking it for a cycle.
+- Type hints and `#"…"`, which real queries carry, did not parse.
+- A speculation accepted `db/txInstant` on a live database, which the transactor refuses.
+- One query of eleven clauses took more than 5 s on a tiny database (seed 139), apparently by joining
+  three `db/ident` patterns before the clauses that bind them.
+
+It found no wrong row in a join, a rule, a negation or an aggregate, and no wrong fact in a transaction.
+
+## What it found in Datomic
+
+Each of these first looked like a bug in Varve, and was cut down until Datomic contradicted itself or
+the data. It joins a blank in a binding with other blanks. It loses a constant `false` when a clause
+repeats a variable. `[(= ?v 2)]` after a many-valued pattern with a bound entity finds nothing. A rule
+call with a constant ignores its source. `median` of 1.0 and 2.25 is 1.0. A big integer literal can miss.
+
+## What is not covered
+
+Byte strings, decimals of mixed scale and the values that the two sort differently have only their pinned
+cases. Instants of transactions are not compared, so neither is as-of by date. A `:limit` on refs is never
+reached, since the order of ids differs. Transaction functions, entity specs and attribute predicates are
+code, which the two take in different forms. Databases have about a thousand facts: they span several runs
+and novelty, but no cold reads over a network.
+
+The golden file replays its transactions, so it catches a change of meaning. It does not read bytes that
+an earlier version wrote. Its answers came from Varve, and were read one by one by a model.
