@@ -58,7 +58,11 @@ final class Desk {
 
   Frame speculate(String edn) {
     return rules.speculate(
-        live.latest(), TxRequest.of((List<?>) Objects.requireNonNull(Edn.parse(edn))), "test", 0);
+        live.latest(),
+        TxRequest.of((List<?>) Objects.requireNonNull(Edn.parse(edn))),
+        "test",
+        0,
+        true);
   }
 
   void transact(String edn) {

@@ -73,7 +73,7 @@ final class CacheBench implements Callable<Integer> {
         Tx tx = load.past().transaction(db.t() + 1);
         frames.add(
             rules.speculate(
-                db, TxRequest.of(tx.data()).withUser(tx.user()), "bench", host.wallMicros()));
+                db, TxRequest.of(tx.data()).withUser(tx.user()), "bench", host.wallMicros(), false));
         source.append(frames.getLast());
         peers.forEach(peer -> peer.append(frames.getLast()));
         if (!peers.isEmpty() && i * READS_A_SECOND % TXS_A_SECOND < READS_A_SECOND) {
