@@ -73,7 +73,11 @@ final class CacheBench implements Callable<Integer> {
         Tx tx = load.past().transaction(db.t() + 1);
         frames.add(
             rules.speculate(
-                db, TxRequest.of(tx.data()).withUser(tx.user()), "bench", host.wallMicros(), false));
+                db,
+                TxRequest.of(tx.data()).withUser(tx.user()),
+                "bench",
+                host.wallMicros(),
+                false));
         source.append(frames.getLast());
         peers.forEach(peer -> peer.append(frames.getLast()));
         if (!peers.isEmpty() && i * READS_A_SECOND % TXS_A_SECOND < READS_A_SECOND) {
@@ -96,8 +100,11 @@ final class CacheBench implements Callable<Integer> {
         peers.forEach(CachingPeer::forgetCounts);
       }
     }
-    System.out.printf("%d runs, of %.2f bytes a datom%n", runs.size(),
-        runs.stream().mapToDouble(RunRef::bytes).sum() / runs.stream().mapToLong(RunRef::datoms).sum());
+    System.out.printf(
+        "%d runs, of %.2f bytes a datom%n",
+        runs.size(),
+        runs.stream().mapToDouble(RunRef::bytes).sum()
+            / runs.stream().mapToLong(RunRef::datoms).sum());
     System.out.println(CachingPeer.HEADING);
     peers.forEach(peer -> System.out.println(peer.report()));
     return 0;
