@@ -23,6 +23,7 @@
               <artifactSet>
                 <includes>
                   <include>dev.varve:varve-oracle</include>
+                  <include>dev.varve:varve-memstore</include>
                   <include>org.hdrhistogram:HdrHistogram</include>
                 </includes>
               </artifactSet>

@@ -43,6 +43,12 @@ final class Term {
   /** How many imports are followed at once. One that is pushed out starts again. */
   private static final int MOST_LOADS = 64;
 
+/** Enough to hide two round trips to storage at the highest rate. */
+private static final int PREPARED_AT_ONCE = 128;
+
+/** Past this, the sender is about to send again, and the work would be wasted. */
+private static final Duration LONGEST_QUEUEING = Duration.ofSeconds(2);
+
   private static final List<Object> KEY_NAMES =
       Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
 
@@ -57,7 +63,8 @@ final class Term {
   private final Admission admission;
   private final LongConsumer replyNs;
   private final LongAdder notAdmitted;
-  private final AtomicLong arrivals = new AtomicLong();
+  private final Turnstile turnstile = new Turnstile(PREPARED_AT_ONCE);
+private final AtomicLong arrivals = new AtomicLong();
 
   // Guarded by this.
   private final Map<CompletableFuture<?>, Function<String, VarveException>> unanswered =
@@ -268,7 +275,18 @@ final class Term {
       host.schedule(Duration.ofNanos(delayNs), () -> start(attempt, 0));
       return;
     }
-    preparation
+    long queuedNs = host.nowNs();
+turnstile.enter(() -> {
+  if (attempt.refusal == null && host.nowNs() - queuedNs > LONGEST_QUEUEING.toNanos()) {
+    notAdmitted.increment();
+    attempt.refusal = new VarveException(ErrorCode.OVERLOADED, "the transactor is " + LONGEST_QUEUEING.toSeconds() + " s behind with its requests");
+  }
+  return attempt.reply.isDone() ? Unit.done() : spawnPreparation(attempt);
+});
+}
+
+private CompletableFuture<Unit> spawnPreparation(Attempt attempt) {
+return preparation
         .spawn(attempt.request.body().length, () -> prepare(attempt))
         .exceptionally(failure -> {
           String cause = VarveException.from(failure).getMessage();

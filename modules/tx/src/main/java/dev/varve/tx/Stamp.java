@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import dev.varve.model.VarveException;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import java.time.Instant;
@@ -20,21 +21,19 @@ public record Stamp(String author, Position after, long wallMicros) {
     if (given == null) {
       return Math.max(earliest, after.live() ? wallMicros : FIRST_MICROS);
     }
-    String instant = "db/txInstant " + Instants.format(Instants.ofMicros(given.micros()));
     if (after.live()) {
-      throw given.place().invalid(instant + " can be given only while a database is importing");
-    }
-    if (given.micros() < earliest) {
-      throw given
-          .place()
-          .invalid(
-              instant
-                  + " must be later than the instant before it, "
-                  + Instants.format(Instants.ofMicros(after.settledMicros())));
-    }
-    if (given.micros() > wallMicros) {
-      throw given.place().invalid(instant + " is in the future");
-    }
-    return given.micros();
-  }
+  throw refusal(given, "can be given only while a database is importing");
+}
+if (given.micros() < earliest) {
+  throw refusal(given, "must be later than the instant before it, " + Instants.format(Instants.ofMicros(after.settledMicros())));
+}
+if (given.micros() > wallMicros) {
+  throw refusal(given, "is in the future");
+}
+return given.micros();
+}
+
+private static VarveException refusal(Plan.ExplicitInstant given, String why) {
+  return given.place().invalid("db/txInstant " + Instants.format(Instants.ofMicros(given.micros())) + " " + why);
+}
 }
