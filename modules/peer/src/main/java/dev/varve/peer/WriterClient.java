@@ -37,6 +37,7 @@ public final class WriterClient {
   private static final Duration SUSPICION = Duration.ofMillis(150);
   private static final Duration SEARCH_PACE = Duration.ofMillis(50);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(1);
   private static final Duration MIN_ATTEMPT = Duration.ofSeconds(1);
 
   private final Host host;
@@ -117,6 +118,13 @@ public final class WriterClient {
     private final CompletableFuture<R> answer = new CompletableFuture<>();
     private final Set<Address> waitingOn = new HashSet<>();
     private boolean uncertain;
+
+    /** The transactor that last had no answer for this request, and when to ask it again. */
+    private @Nullable Address struggling;
+
+    private long restNs;
+    private long restedNs;
+
     private String lastFailure = "no transactor answered";
     private @Nullable Timer timer;
 
@@ -152,7 +160,8 @@ public final class WriterClient {
     private void attempt() {
       Address target = writer;
       synchronized (this) {
-        if (answer.isDone() || remainingNs() <= 0 || !waitingOn.add(target)) {
+        boolean resting = target.equals(struggling) && host.nowNs() - restedNs < 0;
+        if (answer.isDone() || remainingNs() <= 0 || resting || !waitingOn.add(target)) {
           return;
         }
       }
@@ -177,6 +186,15 @@ public final class WriterClient {
       synchronized (this) {
         waitingOn.remove(target);
         lastFailure = failure.getMessage();
+        if (failure.code() != ErrorCode.UNAVAILABLE) {
+          // Asking a busy writer again at once would keep it busy for good.
+          restNs =
+              target.equals(struggling)
+                  ? Math.min(2 * restNs, LONGEST_REST.toNanos())
+                  : SEARCH_PACE.toNanos();
+          restedNs = host.nowNs() + restNs / 2 + host.random().nextLong(restNs / 2);
+          struggling = target;
+        }
         verdict =
             switch (failure.code()) {
               case UNAVAILABLE -> null;

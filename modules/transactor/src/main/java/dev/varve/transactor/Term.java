@@ -43,11 +43,11 @@ final class Term {
   /** How many imports are followed at once. One that is pushed out starts again. */
   private static final int MOST_LOADS = 64;
 
-/** Enough to hide two round trips to storage at the highest rate. */
-private static final int PREPARED_AT_ONCE = 128;
+  /** Enough to hide two round trips to storage at the highest rate. */
+  private static final int PREPARED_AT_ONCE = 128;
 
-/** Past this, the sender is about to send again, and the work would be wasted. */
-private static final Duration LONGEST_QUEUEING = Duration.ofSeconds(2);
+  /** Past this, the sender is about to send again, and the work would be wasted. */
+  private static final Duration LONGEST_QUEUEING = Duration.ofSeconds(1);
 
   private static final List<Object> KEY_NAMES =
       Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
@@ -64,7 +64,7 @@ private static final Duration LONGEST_QUEUEING = Duration.ofSeconds(2);
   private final LongConsumer replyNs;
   private final LongAdder notAdmitted;
   private final Turnstile turnstile = new Turnstile(PREPARED_AT_ONCE);
-private final AtomicLong arrivals = new AtomicLong();
+  private final AtomicLong arrivals = new AtomicLong();
 
   // Guarded by this.
   private final Map<CompletableFuture<?>, Function<String, VarveException>> unanswered =
@@ -276,17 +276,22 @@ private final AtomicLong arrivals = new AtomicLong();
       return;
     }
     long queuedNs = host.nowNs();
-turnstile.enter(() -> {
-  if (attempt.refusal == null && host.nowNs() - queuedNs > LONGEST_QUEUEING.toNanos()) {
-    notAdmitted.increment();
-    attempt.refusal = new VarveException(ErrorCode.OVERLOADED, "the transactor is " + LONGEST_QUEUEING.toSeconds() + " s behind with its requests");
+    turnstile.enter(() -> {
+      if (attempt.refusal == null && host.nowNs() - queuedNs > LONGEST_QUEUEING.toNanos()) {
+        notAdmitted.increment();
+        attempt.refusal =
+            new VarveException(
+                ErrorCode.OVERLOADED,
+                "the transactor is "
+                    + LONGEST_QUEUEING.toSeconds()
+                    + " s behind with its requests");
+      }
+      return attempt.reply.isDone() ? Unit.done() : spawnPreparation(attempt);
+    });
   }
-  return attempt.reply.isDone() ? Unit.done() : spawnPreparation(attempt);
-});
-}
 
-private CompletableFuture<Unit> spawnPreparation(Attempt attempt) {
-return preparation
+  private CompletableFuture<Unit> spawnPreparation(Attempt attempt) {
+    return preparation
         .spawn(attempt.request.body().length, () -> prepare(attempt))
         .exceptionally(failure -> {
           String cause = VarveException.from(failure).getMessage();

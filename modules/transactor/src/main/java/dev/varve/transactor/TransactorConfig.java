@@ -36,7 +36,7 @@ public record TransactorConfig(
   /** Returns the defaults, with the bounds on memory fitted to the heap. */
   public static TransactorConfig defaults() {
     long heap = Runtime.getRuntime().maxMemory();
-    long noveltyBytes = Math.min(160L << 20, heap / 4);
+    long noveltyBytes = Long.getLong("varve.unindexedBytes", Math.min(160L << 20, heap / 4));
     return new TransactorConfig(
         Math.min(32L << 20, heap / 64),
         noveltyBytes,

@@ -1,10 +1,11 @@
 package dev.varve.transactor;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lets only so many preparations run at once, in order of arrival. Thread-safe.
  *

@@ -1,8 +1,8 @@
 package dev.varve.tx;
 
-import dev.varve.model.VarveException;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
+import dev.varve.model.VarveException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -22,18 +22,23 @@ public record Stamp(String author, Position after, long wallMicros) {
       return Math.max(earliest, after.live() ? wallMicros : FIRST_MICROS);
     }
     if (after.live()) {
-  throw refusal(given, "can be given only while a database is importing");
-}
-if (given.micros() < earliest) {
-  throw refusal(given, "must be later than the instant before it, " + Instants.format(Instants.ofMicros(after.settledMicros())));
-}
-if (given.micros() > wallMicros) {
-  throw refusal(given, "is in the future");
-}
-return given.micros();
-}
+      throw refusal(given, "can be given only while a database is importing");
+    }
+    if (given.micros() < earliest) {
+      throw refusal(
+          given,
+          "must be later than the instant before it, "
+              + Instants.format(Instants.ofMicros(after.settledMicros())));
+    }
+    if (given.micros() > wallMicros) {
+      throw refusal(given, "is in the future");
+    }
+    return given.micros();
+  }
 
-private static VarveException refusal(Plan.ExplicitInstant given, String why) {
-  return given.place().invalid("db/txInstant " + Instants.format(Instants.ofMicros(given.micros())) + " " + why);
-}
+  private static VarveException refusal(Plan.ExplicitInstant given, String why) {
+    return given
+        .place()
+        .invalid("db/txInstant " + Instants.format(Instants.ofMicros(given.micros())) + " " + why);
+  }
 }

@@ -87,6 +87,7 @@ final class Writes {
   /** A refused write counts as failed, and is sent again so that the claim's story can go on. */
   private boolean commit(long intendedNs, Write write, Tx tx) {
     boolean refused = false;
+    long restNs = RETRY_NS;
     while (seat.clock().nowNs() < stopNs() + PATIENCE_NS) {
       try {
         TxResult result = seat.target().transact(tx);
@@ -109,7 +110,8 @@ final class Writes {
           return false;
         }
         refused = true;
-        seat.clock().sleepUntil(seat.clock().nowNs() + RETRY_NS);
+        seat.clock().sleepUntil(seat.clock().nowNs() + restNs);
+        restNs = Math.min(2 * restNs, Plan.SECOND_NS);
       }
     }
     if (!refused) {
