@@ -2,7 +2,10 @@ package dev.varve.node;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.audit.BackupSource;
 import dev.varve.audit.Notary;
+import dev.varve.audit.Restore;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Peer;
@@ -10,12 +13,15 @@ import dev.varve.peer.PeerConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
+import dev.varve.runtime.DirectoryDisk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.LocalNetwork;
 import dev.varve.runtime.Role;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.UUID;
@@ -56,6 +62,43 @@ public final class Embedded {
     }
   }
 
+  /**
+   * Checks a backup, and makes a new database from it in a directory that does not exist yet. The
+   * directory appears only once it is whole.
+   */
+  public static DatabaseInfo restore(Path backup, Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      throw VarveException.invalid(directory + " exists: restore into a new directory");
+    }
+    Embedded embedded = new Embedded();
+    Path draft;
+    DatabaseInfo restored;
+    try (DirectoryDisk from = DirectoryDisk.forReading(backup)) {
+      Host admin = embedded.host(node(Role.ADMIN), null);
+      Restore restore = Restore.checked(BackupSource.of(admin, from), _ -> {});
+      Path parent = Files.createDirectories(directory.toAbsolutePath().resolveSibling("."));
+      draft = Files.createTempDirectory(parent, directory.getFileName() + ".restoring");
+      Host storage = embedded.host(node(Role.STORAGE), draft);
+      Cluster cluster = cluster(draft.resolve(CLUSTER_FILE));
+      embedded.run(storage, cluster, Role.STORAGE, NodeConfig.defaults());
+      restored = restore.into(admin, cluster, _ -> {});
+      markCreated(storage, draft, cluster);
+    } finally {
+      embedded.close();
+    }
+    Files.move(draft, directory, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel parent = FileChannel.open(draft.resolveSibling("."))) {
+      parent.force(true);
+    }
+    return restored;
+  }
+
+  private static void markCreated(Host storage, Path directory, Cluster cluster)
+      throws IOException {
+    KeyFiles.create(directory, cluster.database());
+    storage.disk().replace(CREATED, new byte[0]);
+  }
+
   private Connection start(Path directory, NodeConfig config, PeerConfig peerConfig) {
     if (Files.exists(directory.resolve("cluster.json"))) {
       throw VarveException.invalid(
@@ -67,8 +110,7 @@ public final class Embedded {
     if (!Files.exists(directory.resolve(CREATED))) {
       Nodes.create(host(node(Role.ADMIN), null), cluster, false);
       try {
-        KeyFiles.create(directory, cluster.database());
-        storage.disk().replace(CREATED, new byte[0]);
+        markCreated(storage, directory, cluster);
       } catch (IOException e) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE, "cannot write to " + directory + ": " + e, e);
