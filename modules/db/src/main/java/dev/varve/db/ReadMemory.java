@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * <p>A large read may grow only while all the others together hold little. So among several that do
  * not fit, the largest finishes and the rest are refused, however often they are sent again. A
- * little more is kept for small reads, which large ones cannot crowd out.
+ * little more is kept for middling reads and for small ones, which larger ones cannot crowd out.
  */
 final class ReadMemory {
   static final long SMALL_READ_BYTES = 1 << 20;
@@ -39,7 +39,9 @@ final class ReadMemory {
     boolean fits =
         wantedBytes <= SMALL_READ_BYTES
             ? othersBytes + wantedBytes <= readBytes + readBytes / 3
-            : othersBytes <= readBytes / 4;
+            : othersBytes <= readBytes / 4
+                || (wantedBytes <= readBytes / 10
+                    && othersBytes + wantedBytes <= readBytes + readBytes / 6);
     if (!fits) {
       refusals.increment();
       throw new VarveException(

@@ -22,10 +22,16 @@ import java.util.function.Supplier;
 final class Budget implements AutoCloseable {
   private static final int STEPS_PER_CHECK = 1024;
   private static final int BYTES_PER_STEP = 256;
-  private static final int STEPS_PER_FETCHED_SCAN = 100;
+  private static final int STEPS_PER_FETCHED_SCAN = 32;
 
   /** Some milliseconds of work. */
   private static final int STEPS_PER_TURN = 1 << 16;
+
+  /**
+   * While every lane is taken a query needs one sooner, or a stream of them would fill the other
+   * cores.
+   */
+  private static final int STEPS_BEFORE_QUEUEING = 1 << 13;
 
   /** What all of a peer's queries share. */
   record Shared(Host host, Lanes lanes, Supplier<Allowance> memory) {}
@@ -131,7 +137,9 @@ final class Budget implements AutoCloseable {
     if (inLane && shared.lanes().isWantedByLighter(steps - STEPS_PER_TURN)) {
       leaveLane();
     }
-    if (inLane || steps < STEPS_PER_TURN) {
+    if (inLane
+        || steps < STEPS_BEFORE_QUEUEING
+        || (steps < STEPS_PER_TURN && !shared.lanes().isFull())) {
       host.giveWay();
       return;
     }

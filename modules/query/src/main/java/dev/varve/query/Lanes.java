@@ -44,6 +44,10 @@ final class Lanes {
     return !waiting.isEmpty() && waiting.element().steps() < steps;
   }
 
+  synchronized boolean isFull() {
+    return free == 0;
+  }
+
   synchronized int waiting() {
     return waiting.size();
   }

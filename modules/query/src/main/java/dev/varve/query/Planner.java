@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Planner {
   private static final int SAMPLE = 3;
+
+  /** A scan that nothing can join with yet only multiplies the rows, so it waits. */
+  private static final double DEAD_END = 1e9;
 
   record Option(Clause clause, Step step) {}
 
@@ -26,7 +30,8 @@ final class Planner {
   private Planner() {}
 
   /** A step that cannot multiply rows goes before any that can. */
-  static Option choose(List<Option> options, List<@Nullable Object[]> rows) {
+  static Option choose(
+      List<Option> options, List<@Nullable Object[]> rows, List<Clause> left, BitSet bound) {
     if (options.size() == 1) {
       return options.getFirst();
     }
@@ -37,7 +42,7 @@ final class Planner {
         best = better(best, new Priced(option, estimate, estimate.cost()));
       }
     }
-    return best != null ? best.option() : leastMultiplying(options, sample(rows));
+    return best != null ? best.option() : leastMultiplying(options, sample(rows), left, bound);
   }
 
   /**
@@ -45,14 +50,18 @@ final class Planner {
    * step's work by n, and passing it over may cost their ratio. Pricing it at n squared takes the
    * smaller risk.
    */
-  private static Option leastMultiplying(List<Option> options, List<@Nullable Object[]> sample) {
+  private static Option leastMultiplying(
+      List<Option> options, List<@Nullable Object[]> sample, List<Clause> left, BitSet bound) {
     Priced selective = null;
     List<Priced> whole = new ArrayList<>();
     for (Option option : options) {
       Step.Estimate estimate = option.step().estimate(sample);
       Priced priced = new Priced(option, estimate, estimate.cost());
-      if (estimate.whole()) {
-        whole.add(priced);
+      if (estimate.whole() && !option.clause().slots().intersects(bound)) {
+        whole.add(
+            leadsOn(option.clause(), left, bound)
+                ? priced
+                : new Priced(option, estimate, priced.cost() * DEAD_END));
       } else {
         selective = better(selective, priced);
       }
@@ -73,6 +82,21 @@ final class Planner {
                   : scan);
     }
     return Objects.requireNonNull(best).option();
+  }
+
+  /** Tells whether some other clause could then run on what a clause binds. */
+  private static boolean leadsOn(Clause clause, List<Clause> left, BitSet bound) {
+    BitSet own = clause.slots();
+    BitSet after = clause.slots();
+    after.or(bound);
+    for (Clause other : left) {
+      if (other.slots().intersects(own)
+          && other.canRun(after)
+          && !other.text().equals(clause.text())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Priced better(@Nullable Priced best, Priced other) {

@@ -116,7 +116,8 @@ final class Stage implements Rows.Sink {
       return null;
     }
     int forced = context.steering().next(options.size());
-    Planner.Option best = forced >= 0 ? options.get(forced) : Planner.choose(options, rows);
+    Planner.Option best =
+        forced >= 0 ? options.get(forced) : Planner.choose(options, rows, left, bound);
     Stage next = after(best.clause());
     return new Choice(best.clause(), best.step(), next, new Rows.Out(context.budget(), next));
   }

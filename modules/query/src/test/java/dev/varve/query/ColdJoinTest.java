@@ -77,6 +77,14 @@ class ColdJoinTest {
         .isEqualTo(22);
   }
 
+  @Test
+  void aSmallScanThatNothingCanJoinYetWaits() {
+    String query =
+        "[:find ?n :where [?d :desk/number ?n] [(get-else $ ?c :claim/adjuster 0) ?d] [?c :claim/days]]";
+    assertThat(Desk.ask(datalog, desk.live.latest(), query).plan().getLast())
+        .startsWith("[?d :desk/number ?n]");
+  }
+
   private long fetchedKeys() {
     return Objects.requireNonNull(desk.host.metrics().counts().get("db_fetched_keys"));
   }
