@@ -32,7 +32,14 @@ different numbers of threads.
 
 ## Bugs found
 
-None in the system. The first 3,000 seeds passed, which was reason to doubt the simulation rather than to trust the system.
+No wrong answer and no lost transaction. The first 3,000 seeds all passed, which was reason to doubt the simulation rather than to
+trust the system, and led to the outages and the edits below. The outages then found one failure of progress.
+
+**Seeds 3000 and 3426 at 2469c39: an indexer that keeps restarting stops indexing for good.** A restarted indexer takes back
+a lease in its own name at once. That changes the catalog, which a standby takes for a sign of life. If each life ends before
+its first flush, nothing is indexed while a healthy standby watches. Dropping the shortcut would have fixed it too, but a lone
+indexer, as in an embedded database, would then idle for a lease after every start. So a standby now takes over when it sees the
+same holder raise the epoch (169f7e1). `anIndexerThatKeepsRestartingMakesWayForTheStandby` fails without that.
 
 Two failures were the simulation's own:
 
@@ -74,6 +81,28 @@ Stale votes need a held reply, an old disk, a full recovery and a late append, i
 copies the record again. Random storms did not produce it. The log's own `RestartTest` scripts it.
 
 A storm always ends, so a system that merely waits for the broken node would pass every one. That is why outages last until the rest have served.
+
+## The sweep
+
+Seeds 1 to 10,000 at 169f7e1 broke no invariant. They took 974 s on 12 threads of a shared 32-core machine.
+
+| | In all | Seeds |
+| --- | --- | --- |
+| Simulated time, steps | 55 hours, 2.0 billion | |
+| Transactions, epochs | 2.1 million, 33,517 | |
+| Each of the 27 faults | 3,871 to 17,324 | 1,862 to 2,914 |
+| Outages | | 2,525 |
+| Requests sent again after they were saved | 562,570 | 9,971 |
+| Merges, collected jobs | 237,983, 660,033 | 9,607, 9,696 |
+| Reads that went on after their runs were collected | 63,220 | 5,091 |
+| Feed gaps, jumps to a root | 726,771, 11,285 | 7,315, 3,700 |
+| Damaged segments found | 18,981 | 1,361 |
+| Nodes replaced after loss, retired | 934, 928 | |
+| Reads shed by a storage node or refused by a peer's database | 0 | 0 |
+
+Every peer had written again within 1 s of the end of 13,563 storms or outages, within 2 s of 2,757 more, 4 s of 1,528, 8 s of 573, 16 s of 7 and 32 s
+of 3. (The first count includes the calm before each outage.) The tail was not traced. Calls lost in a storm wait out time-outs of 4 and 5 s, which
+is the likely cause of most of it. At the start of an outage, 4 of 2,525 took 2 to 4 s and the rest less.
 
 ## Not covered, and seen only by reading
 
