@@ -63,8 +63,7 @@ final class CacheBench implements Callable<Integer> {
   public Integer call() {
     long txsAFlush = (long) TXS_A_SECOND * FLUSH_SECONDS;
     StandardLoad load = StandardLoad.of(new Scale(1, openClaims, LAST_FLUSH * txsAFlush));
-    RunOpener opener = new RunOpener(host, segments, RunConfig.forTransactor());
-    TieredDb source = TieredDb.empty(host, DbConfig.defaults().withCacheBytes(1L << 30));
+    TieredDb source = TieredDb.empty(host, new DbConfig(1L << 30, 0, 1 << 18, 1 << 15, 1 << 17, 1 << 26));
     TxRules rules = new TxRules();
     for (int flush = 1; flush <= LAST_FLUSH; flush++) {
       List<Frame> frames = new ArrayList<>();
@@ -92,7 +91,6 @@ final class CacheBench implements Callable<Integer> {
         }
       }
       index(flush, frames, source.latest().schema());
-      source.adopt(host.await(opener.open(List.copyOf(runs))));
       peers.forEach(peer -> peer.adopt(List.copyOf(runs)));
       if (flush == JOINING_FLUSH) {
         startPeers();
@@ -128,7 +126,6 @@ final class CacheBench implements Callable<Integer> {
     start("default", families, blocks, CachingPeer.OnRoot.EXTEND);
     start("frozen root", families, blocks, CachingPeer.OnRoot.IGNORE);
     start("no extending", families, blocks, CachingPeer.OnRoot.FORGET);
-    start("blocks only", 0, families + blocks, CachingPeer.OnRoot.EXTEND);
     start("families only", families + blocks, 0, CachingPeer.OnRoot.EXTEND);
   }
 

@@ -117,7 +117,10 @@ final class PostgresStore implements Store {
 
   @Override
   public long tidy() throws SQLException {
-    admin.createStatement().execute("vacuum analyze claim, child, txn");
+    // Statistics that say the tables are empty would ruin the plan for loading them.
+    if (!rows(admin.prepareStatement("select tx from txn limit 1")).isEmpty()) {
+      admin.createStatement().execute("vacuum analyze claim, child, txn");
+    }
     return (Long)
         rows(admin.prepareStatement("select pg_database_size('postgres')")).getFirst().getFirst();
   }

@@ -23,7 +23,7 @@ final class BlockCache {
 
   private record Place(SegmentId segment, byte[] firstKey) {}
 
-  private record Name(SegmentId segment, int number) {}
+  record Name(SegmentId segment, int number) {}
 
   private final long limitBytes;
   private final NavigableMap<Place, Block> byKey = new TreeMap<>(BY_PLACE);
@@ -60,9 +60,15 @@ final class BlockCache {
     byKey.put(new Place(segment, block.firstKey()), block);
     bytes += weight(block);
     while (bytes > limitBytes) {
-      Map.Entry<Name, Block> oldest = byUse.pollFirstEntry();
-      byKey.remove(new Place(oldest.getKey().segment(), oldest.getValue().firstKey()));
-      bytes -= weight(oldest.getValue());
+      remove(byUse.firstEntry().getKey());
+    }
+  }
+
+  synchronized void remove(Name name) {
+    Block block = byUse.remove(name);
+    if (block != null) {
+      byKey.remove(new Place(name.segment(), block.firstKey()));
+      bytes -= weight(block);
     }
   }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockStream {
   static final int FIRST_READ_BYTES = 32 << 10;
   static final int LARGEST_READ_BYTES = 256 << 10;
+  private static final int REMEMBERED_BLOCKS = 128;
   private static final int UNKNOWN = -1;
 
   private final BlockFetcher fetcher;
@@ -31,6 +32,7 @@ final class BlockStream {
   private final byte[] from;
   private final byte[] to;
   private final Deque<Block> ready = new ArrayDeque<>(4);
+  private final List<BlockCache.Name> first = new ArrayList<>(4);
   private int current;
   private int nextBlock = UNKNOWN;
   private int readBytes = FIRST_READ_BYTES;
@@ -78,6 +80,11 @@ final class BlockStream {
   /** Tells whether the rest of the stream is in memory, so that reading it cannot block. */
   boolean isFetched() {
     return current == extents.size();
+  }
+
+  /** Takes its first blocks out of the cache, because the reader keeps their rows. */
+  void uncache() {
+    first.forEach(fetcher.cache::remove);
   }
 
   /** Returns the next block, or null at the end. May block. */
@@ -186,6 +193,9 @@ final class BlockStream {
       throw missing();
     }
     ready.add(block);
+    if (first.size() < REMEMBERED_BLOCKS) {
+ first.add(new BlockCache.Name(extents.get(current).segment(job), block.number()));
+ }
     nextBlock = block.number() + 1;
     if (block.number() == extents.get(current).lastBlock()
         || Key.compare(block.lastKey(), to) > 0) {

@@ -40,6 +40,11 @@ final class ReadPlan {
     return !fetchesLater && streams.stream().allMatch(BlockStream::isFetched);
   }
 
+  /** Returns the streams that have been planned, in order. */
+  List<BlockStream> streams() {
+    return streams;
+  }
+
   /** Returns exactly the rows of a read, in history order. */
   Cursor add(Runs.Read read) {
     Scan scan = read.scan();

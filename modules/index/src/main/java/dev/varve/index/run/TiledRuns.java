@@ -1,5 +1,6 @@
 package dev.varve.index.run;
 
+import dev.varve.model.Index;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class TiledRuns implements Runs {
   /** More than a datom takes in EAVT on average, so that a short scan needs one request. */
   private static final long REQUEST_BYTES_PER_DATOM = 32;
+
+  /**
+   * The caller caches what it fetches, so the blocks of a family this large are not kept as well.
+   * That leaves the block cache to look-ups and small entities, where one block serves many reads.
+   */
+  private static final int LARGE_FAMILY_DATOMS = 16;
 
   private static final long ALWAYS_FETCHED_BYTES = 4 << 20;
 
@@ -90,8 +97,19 @@ final class TiledRuns implements Runs {
   @Override
   public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
     ReadPlan plan = plan();
-    List<Cursor> cursors = new ArrayList<>(reads.size());
-    reads.forEach(read -> cursors.add(plan.add(read)));
+    List<Supplier<Fetched>> drains = new ArrayList<>(reads.size());
+    for (Read read : reads) {
+      int first = plan.streams().size();
+      Cursor cursor = plan.add(read);
+      int end = plan.streams().size();
+      drains.add(() -> {
+        Fetched fetched = drain(cursor, maxDatoms);
+        if (read.scan().index() == Index.EAVT && fetched.datoms().size() >= LARGE_FAMILY_DATOMS) {
+          plan.streams().subList(first, end).forEach(BlockStream::uncache);
+        }
+        return fetched;
+      });
+    }
     int firstReadBytes =
         Math.clamp(
             maxDatoms * REQUEST_BYTES_PER_DATOM,
@@ -99,7 +117,7 @@ final class TiledRuns implements Runs {
             BlockStream.LARGEST_READ_BYTES);
     return finish(
         plan.start(firstReadBytes),
-        () -> cursors.stream().map(cursor -> drain(cursor, maxDatoms)).toList());
+        () -> drains.stream().map(Supplier::get).toList());
   }
 
   private static Fetched drain(Cursor cursor, int maxDatoms) {

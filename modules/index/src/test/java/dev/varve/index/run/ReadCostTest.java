@@ -45,6 +45,21 @@ final class ReadCostTest {
   }
 
   @Test
+  void theBlocksOfALargeFamilyAreLeftToItsReaderAndThoseOfALookUpAreKept() {
+    addClaims(300);
+    shelf.flush(history);
+    Runs runs = shelf.open(SMALL);
+    Runs.Read family = all(Scan.all(Index.EAVT).entities(claim(7), claim(27) - 1));
+    Runs.Read lookUp = all(Scan.value(number, "C-7"));
+    shelf.fetch(runs, family);
+    shelf.fetch(runs, lookUp);
+    shelf.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(runs.fetch(List.of(lookUp), 10)).isCompleted();
+    assertThat(cost(() -> shelf.fetch(runs, family))).isNotEqualTo(new Cost(0, 0));
+  }
+
+  @Test
   void aClaimNumberCostsOneBlockAndANewOneNone() {
     for (int i = 0; i < 6; i++) {
       addClaims(300);
