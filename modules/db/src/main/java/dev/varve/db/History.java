@@ -83,6 +83,22 @@ final class History {
 
   /** Returns what holds at t for one entity and one attribute or all, by attribute and value. */
   List<Datom> facts(long e, int a, long t, Schema schema) {
+    Layer.Groups groups = groups(e);
+    if (groups == null) {
+      return List.of();
+    }
+    List<Datom> out = new ArrayList<>(a == Scan.ANY ? 12 : 1);
+    addFacts(groups, a, t, schema, out);
+    return out;
+  }
+
+  /** Opens an entity's attributes as of t, or returns null if it has never had any. */
+  @Nullable Attributes attributes(long e, long t, Schema schema) {
+    Layer.Groups groups = groups(e);
+    return groups == null ? null : new Attributes(groups, t, schema);
+  }
+
+  private Layer.@Nullable Groups groups(long e) {
     Layer.Groups groups = null;
     for (Layer layer : layers) {
       int place = layer.find(e);
@@ -90,12 +106,7 @@ final class History {
         groups = layer.groups(place, groups);
       }
     }
-    if (groups == null) {
-      return List.of();
-    }
-    List<Datom> out = new ArrayList<>(a == Scan.ANY ? 12 : 1);
-    addFacts(groups, a, t, schema, out);
-    return out;
+    return groups;
   }
 
   /** Streams what holds at t for a scan's entities and attribute, in EAVT order. */
@@ -194,47 +205,11 @@ final class History {
 
   private static void addFacts(
       Layer.Groups newest, int only, long t, Schema schema, List<Datom> out) {
-    while (true) {
-      int a = newest.a;
-      for (Layer.Groups groups = newest.older; groups != null; groups = groups.older) {
-        a = Math.min(a, groups.a);
-      }
-      if (a == Layer.Groups.END || (only != Scan.ANY && a > only)) {
-        return;
-      }
-      Attribute attribute = only == Scan.ANY || a == only ? schema.attribute(a) : null;
-      if (attribute != null && attribute.everMany()) {
-        int start = out.size();
-        addChanges(newest, a, t, out);
-        Datoms.keepHolding(out, start);
-      } else if (attribute != null) {
-        addLast(newest, a, t, out);
-      }
-      for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
-        if (groups.a == a) {
-          groups.next();
-        }
-      }
-    }
-  }
-
-  private static void addChanges(Layer.Groups groups, int a, long t, List<Datom> out) {
-    if (groups.older != null) {
-      addChanges(groups.older, a, t, out);
-    }
-    if (groups.a == a) {
-      groups.changes(-1, t, out);
-    }
-  }
-
-  private static void addLast(Layer.Groups newest, int a, long t, List<Datom> out) {
-    for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
-      Datom last = groups.a == a ? groups.last(t) : null;
-      if (last != null) {
-        if (last.added()) {
-          out.add(last);
-        }
-        return;
+    Attributes at = new Attributes(newest, t, schema);
+    for (Attribute attribute;
+        (attribute = at.next()) != null && (only == Scan.ANY || attribute.id() <= only); ) {
+      if (only == Scan.ANY || attribute.id() == only) {
+        at.addFacts(attribute, out);
       }
     }
   }

@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * entity = group*
- * group  = a:varint count:varint entriesLength:varint mark* entry*
+ * group  = a:varint (length * 2 + revised):varint (entry | count:varint lastLength:varint mark* entry*)
  * mark   = t:i64 offset:i32
  * entry  = (t * 2 + added):varint value
  * </pre>
  *
- * <p>Every eighth entry after the first has a mark, so a value as of t is found by binary search
- * however many revisions there were.
+ * <p>Most reads want the last entry, which is found from the end of its group. Every eighth entry
+ * after the first has a mark, so a value as of t is found by binary search however many revisions
+ * there were.
  */
 final class Layer {
   private static final int STRIDE = 8;
@@ -119,7 +120,7 @@ final class Layer {
     out.writeRaw(bytes, starts[place], starts[place + 1] - starts[place]);
   }
 
-  /** Walks one entity's attributes. Each can be read once. */
+  /** Walks one entity's attributes. For one thread. */
   static final class Groups {
     /** The attribute after the last. */
     static final int END = Integer.MAX_VALUE;
@@ -130,10 +131,17 @@ final class Layer {
     private final long e;
     private final ByteReader in;
     private int start;
+    private int bodyStart;
+    private boolean revised;
+    private int end;
+
+    // Set only once a revised group is opened.
     private int count;
     private int marksStart;
     private int entriesStart;
-    private int end;
+
+    /** The stamp of the entry that {@link #seekLast} found. */
+    private long stamp;
 
     private Groups(long e, ByteReader in, @Nullable Groups older) {
       this.e = e;
@@ -144,75 +152,90 @@ final class Layer {
     }
 
     void next() {
-      in.skip(end - in.position());
-      if (in.remaining() == 0) {
+      if (in.moveTo(end).remaining() == 0) {
         a = END;
         return;
       }
-      start = in.position();
+      start = end;
       a = in.readVarInt();
-      count = in.readVarInt();
-      int entriesLength = in.readVarInt();
-      marksStart = in.skip(MARK_BYTES * ((count - 1) / STRIDE));
-      entriesStart = in.position();
-      end = entriesStart + entriesLength;
+      int head = in.readVarInt();
+      revised = (head & 1) != 0;
+      bodyStart = in.position();
+      end = bodyStart + (head >>> 1);
     }
 
-    /** Returns this attribute's last datom up to t, or null. */
-    @Nullable Datom last(long t) {
-      int mark = count <= STRIDE ? 0 : markUpTo(t);
-      ByteReader entries = mark == 0 ? in : entriesFrom(mark);
-      long stamp = entries.readVarLong();
-      if (stamp >>> 1 > t) {
-        return null;
-      }
-      if (count == 1) {
-        return datom(stamp, entries);
-      }
-      int valueStart = entries.position();
-      for (int left = count - mark * STRIDE - 1; left > 0; left--) {
-        ValueCodec.skip(entries);
-        long next = entries.readVarLong();
-        if (next >>> 1 > t) {
-          break;
-        }
-        stamp = next;
-        valueStart = entries.position();
-      }
-      return datom(stamp, new ByteReader(in.buffer(), valueStart, end));
+    /** Finds this attribute's last entry up to t, and tells whether there is one. */
+    boolean seekLast(long t) {
+      in.moveTo(open());
+      stamp = in.readVarLong();
+      return stamp >>> 1 <= t || (revised && seekEarlier(t));
+    }
+
+    /** Returns the value of the entry that was found, or null if that is a retraction. */
+    @Nullable Object value() {
+      return (stamp & 1) == 0 ? null : ValueCodec.read(in);
+    }
+
+    Datom datom(Object value) {
+      return new Datom(e, a, value, stamp >>> 1, (stamp & 1) != 0);
     }
 
     /** Adds this attribute's datoms in ({@code afterT}, {@code upToT}]. */
     void changes(long afterT, long upToT, List<Datom> out) {
-      ByteReader entries = entriesFrom(afterT < 0 ? 0 : markUpTo(afterT));
-      while (entries.remaining() > 0) {
-        long stamp = entries.readVarLong();
+      open();
+      moveToMark(afterT < 0 ? 0 : markUpTo(afterT));
+      while (in.position() < end) {
+        stamp = in.readVarLong();
         if (stamp >>> 1 > upToT) {
           return;
         } else if (stamp >>> 1 > afterT) {
-          out.add(datom(stamp, entries));
+          out.add(datom(ValueCodec.read(in)));
         } else {
-          ValueCodec.skip(entries);
+          ValueCodec.skip(in);
         }
       }
     }
 
+    /** Reads the rest of the header, and returns where the last entry starts. */
+    private int open() {
+      if (!revised) {
+        count = 1;
+        entriesStart = bodyStart;
+        return bodyStart;
+      }
+      count = in.moveTo(bodyStart).readVarInt();
+      int lastStart = end - in.readVarInt();
+      marksStart = in.position();
+      entriesStart = marksStart + MARK_BYTES * ((count - 1) / STRIDE);
+      return lastStart;
+    }
+
+    /** The last entry is after t, so the walk ends within the group. */
+    private boolean seekEarlier(long t) {
+      moveToMark(markUpTo(t));
+      int valueStart = -1;
+      for (long next = in.readVarLong(); next >>> 1 <= t; next = in.readVarLong()) {
+        stamp = next;
+        valueStart = in.position();
+        ValueCodec.skip(in);
+      }
+      in.moveTo(Math.max(0, valueStart));
+      return valueStart >= 0;
+    }
+
     /** Returns the last mark whose entry is up to t, counting the first entry as mark 0. */
     private int markUpTo(long t) {
-      return Search.first((count - 1) / STRIDE, place -> marks(place * MARK_BYTES).readLong() > t);
+      return count <= STRIDE
+          ? 0
+          : Search.first(
+              (count - 1) / STRIDE,
+              place -> in.moveTo(marksStart + place * MARK_BYTES).readLong() > t);
     }
 
-    private ByteReader marks(int offset) {
-      return new ByteReader(in.buffer(), marksStart + offset, entriesStart);
-    }
-
-    private ByteReader entriesFrom(int mark) {
-      int offset = mark == 0 ? 0 : marks(mark * MARK_BYTES - Integer.BYTES).readInt();
-      return new ByteReader(in.buffer(), entriesStart + offset, end);
-    }
-
-    private Datom datom(long stamp, ByteReader value) {
-      return new Datom(e, a, ValueCodec.read(value), stamp >>> 1, (stamp & 1) != 0);
+    private void moveToMark(int mark) {
+      int offset =
+          mark == 0 ? 0 : in.moveTo(marksStart + mark * MARK_BYTES - Integer.BYTES).readInt();
+      in.moveTo(entriesStart + offset);
     }
   }
 
@@ -222,7 +245,9 @@ final class Layer {
     final ByteWriter out;
     private final ByteWriter marks = new ByteWriter(0);
     private final ByteWriter entries = new ByteWriter(64);
+    private final ByteWriter header = new ByteWriter(10);
     private int count;
+    private int lastStart;
 
     Builder(int capacity) {
       out = new ByteWriter(capacity);
@@ -239,11 +264,19 @@ final class Layer {
         marks.writeLong(stamp >>> 1).writeInt(entries.size());
       }
       count++;
+      lastStart = entries.size();
       return entries.writeVarLong(stamp);
     }
 
     void endGroup(int a) {
-      out.writeVarLong(a).writeVarLong(count).writeVarLong(entries.size());
+      header.truncate(0);
+      if (count > 1) {
+        header.writeVarLong(count).writeVarLong(entries.size() - lastStart);
+      }
+      long length = (long) header.size() + marks.size() + entries.size();
+      out.writeVarLong(a)
+          .writeVarLong(length * 2 + (count > 1 ? 1 : 0))
+          .writeRaw(header.buffer(), 0, header.size());
       out.writeRaw(marks.buffer(), 0, marks.size()).writeRaw(entries.buffer(), 0, entries.size());
       marks.truncate(0);
       entries.truncate(0);
@@ -266,7 +299,9 @@ final class Layer {
     }
 
     private void takeEntries(Groups group) {
-      for (ByteReader in = group.entriesFrom(0); in.remaining() > 0; ) {
+      group.open();
+      group.moveToMark(0);
+      for (ByteReader in = group.in; in.position() < group.end; ) {
         long stamp = in.readVarLong();
         int start = in.position();
         ValueCodec.skip(in);

@@ -165,11 +165,8 @@ public final class Pull {
   private @Nullable Row row(Trail trail) {
     PullPlan plan = trail.plan();
     int base = top;
-    List<Datom> all = plan.wildcard ? db.facts(trail.e()) : List.of();
-    boolean exists = !all.isEmpty();
-    if (plan.wildcard) {
-      pushEverything(all, trail);
-    }
+    List<Datom> all = plan.wildcard ? pushEverything(trail) : List.of();
+    boolean exists = !all.isEmpty() || top > base + 2;
     for (PullPlan.Step step : plan.steps) {
       if (isSkipped(step, trail)) {
         continue;
@@ -211,9 +208,40 @@ public final class Pull {
     return start == end ? List.of() : facts.subList(start, end);
   }
 
-  private void pushEverything(List<Datom> facts, Trail trail) {
+  /**
+   * Pushes what a wildcard gives, and returns facts that include those of the selections. Plain
+   * values go straight from a cached history into the row.
+   */
+  private List<Datom> pushEverything(Trail trail) {
     push(PullPattern.ID, trail.e());
-    for (int start = 0, end; start < facts.size(); start = end) {
+    History history =
+        db instanceof Snapshot snapshot ? snapshot.historyOf(trail.e()) : History.GIANT;
+    if (history.isGiant()) {
+      List<Datom> facts = db.facts(trail.e());
+      pushFacts(facts, 0, trail);
+      return facts;
+    }
+    List<Datom> facts = List.of();
+    Attributes at = history.attributes(trail.e(), db.t(), schema);
+    for (Attribute attribute; at != null && (attribute = at.next()) != null; ) {
+      if (attribute.everMany() || attribute.isRef() || trail.plan().selects(attribute.id())) {
+        facts = facts.isEmpty() ? new ArrayList<>() : facts;
+        int first = facts.size();
+        at.addFacts(attribute, facts);
+        pushFacts(facts, first, trail);
+      } else {
+        Object value = at.value();
+        if (value != null) {
+          charge(PAIR_BYTES + Views.heapBytes(value));
+          push(attribute.ident(), value);
+        }
+      }
+    }
+    return facts;
+  }
+
+  private void pushFacts(List<Datom> facts, int from, Trail trail) {
+    for (int start = from, end; start < facts.size(); start = end) {
       Datom first = facts.get(start);
       end = start + 1;
       while (end < facts.size() && facts.get(end).a() == first.a()) {

@@ -145,7 +145,7 @@ final class Snapshot implements Db {
 
   @Override
   public List<Datom> facts(long e, int a) {
-    History history = Objects.requireNonNull(entityHistory(e, true));
+    History history = historyOf(e);
     if (!history.isGiant()) {
       return history.facts(e, a, t, schema);
     }
@@ -310,6 +310,11 @@ final class Snapshot implements Db {
   /** Tells whether there is nothing to prefetch for a scan. */
   boolean isInMemory(Scan scan) {
     return historyOf(scan, false) != null;
+  }
+
+  /** Returns the history that holds an entity, which may be giant. */
+  History historyOf(long e) {
+    return Objects.requireNonNull(entityHistory(e, true));
   }
 
   boolean isInMemory(long e) {

@@ -11,6 +11,8 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Values;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -56,10 +58,18 @@ final class Views {
 
   /** Estimates the heap that a decoded value takes. */
   static int heapBytes(@Nullable Object value) {
+    // A pull asks about every value, and these tests are cheaper than the switch.
+    if (value instanceof String text) {
+      return 40 + 2 * text.length();
+    }
+    if (value instanceof Long) {
+      return 16;
+    }
+    if (value instanceof Instant || value instanceof BigDecimal) {
+      return 40;
+    }
     return switch (value) {
       case null -> 0;
-      case Long _ -> 16;
-      case String text -> 40 + 2 * text.length();
       case Keyword keyword -> 64 + keyword.text().length();
       case Bytes bytes -> 40 + bytes.length();
       case List<?> tuple -> 96 + tuple.stream().mapToInt(Views::heapBytes).sum();

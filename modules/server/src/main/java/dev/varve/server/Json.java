@@ -1,5 +1,7 @@
 package dev.varve.server;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import tools.jackson.core.io.SerializedString;
 import dev.varve.model.Bytes;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
@@ -52,6 +54,11 @@ final class Json {
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.AUTO_CLOSE_CONTENT)
           .recyclerPool(JsonRecyclerPools.newBoundedPool(64))
           .build();
+
+  /** Attributes' names, already encoded: they are half of a reply. */
+  private static final AtomicReferenceArray<@Nullable SerializedString> NAMES = new AtomicReferenceArray<>(4096);
+
+  private static final int MAX_KEPT_NAME_LENGTH = 100;
 
   private final JsonParser in;
   private final Runnable eachValue;
@@ -144,7 +151,11 @@ final class Json {
       case Map<?, ?> map -> {
         out.writeStartObject();
         map.forEach((key, value) -> {
-          out.writeName(key instanceof Keyword keyword ? keyword.text() : String.valueOf(key));
+          if (key instanceof Keyword keyword) {
+            out.writeName(name(keyword.text()));
+          } else {
+            out.writeName(String.valueOf(key));
+          }
           write(out, value);
         });
         out.writeEndObject();
@@ -158,6 +169,19 @@ final class Json {
       }
       default -> throw new IllegalArgumentException("JSON has no form for " + data.getClass());
     }
+  }
+
+  private static SerializedString name(String text) {
+    int place = text.hashCode() & (NAMES.length() - 1);
+    SerializedString name = NAMES.get(place);
+    if (name == null || !name.getValue().equals(text)) {
+      name = new SerializedString(text);
+      if (text.length() <= MAX_KEPT_NAME_LENGTH) {
+        name.asQuotedUTF8();
+        NAMES.set(place, name);
+      }
+    }
+    return name;
   }
 
   /** Drops the parts of Jackson's message that speak of its own settings. */

@@ -4,7 +4,6 @@ import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.TieredDb;
 import dev.varve.index.run.RunConfig;
-import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.RunWriter;
 import dev.varve.memstore.MemorySegments;
@@ -63,7 +62,8 @@ final class CacheBench implements Callable<Integer> {
   public Integer call() {
     long txsAFlush = (long) TXS_A_SECOND * FLUSH_SECONDS;
     StandardLoad load = StandardLoad.of(new Scale(1, openClaims, LAST_FLUSH * txsAFlush));
-    TieredDb source = TieredDb.empty(host, new DbConfig(1L << 30, 0, 1 << 18, 1 << 15, 1 << 17, 1 << 26));
+    TieredDb source =
+        TieredDb.empty(host, new DbConfig(1L << 30, 0, 1 << 18, 1 << 15, 1 << 17, 1 << 26));
     TxRules rules = new TxRules();
     for (int flush = 1; flush <= LAST_FLUSH; flush++) {
       List<Frame> frames = new ArrayList<>();

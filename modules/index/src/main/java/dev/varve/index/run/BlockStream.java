@@ -194,8 +194,8 @@ final class BlockStream {
     }
     ready.add(block);
     if (first.size() < REMEMBERED_BLOCKS) {
- first.add(new BlockCache.Name(extents.get(current).segment(job), block.number()));
- }
+      first.add(new BlockCache.Name(extents.get(current).segment(job), block.number()));
+    }
     nextBlock = block.number() + 1;
     if (block.number() == extents.get(current).lastBlock()
         || Key.compare(block.lastKey(), to) > 0) {

@@ -1,10 +1,10 @@
 package dev.varve.index.run;
 
-import dev.varve.model.Index;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Index;
 import dev.varve.model.Instants;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
@@ -115,9 +115,7 @@ final class TiledRuns implements Runs {
             maxDatoms * REQUEST_BYTES_PER_DATOM,
             BlockStream.FIRST_READ_BYTES,
             BlockStream.LARGEST_READ_BYTES);
-    return finish(
-        plan.start(firstReadBytes),
-        () -> drains.stream().map(Supplier::get).toList());
+    return finish(plan.start(firstReadBytes), () -> drains.stream().map(Supplier::get).toList());
   }
 
   private static Fetched drain(Cursor cursor, int maxDatoms) {

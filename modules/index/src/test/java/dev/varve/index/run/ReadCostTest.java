@@ -48,7 +48,7 @@ final class ReadCostTest {
   void theBlocksOfALargeFamilyAreLeftToItsReaderAndThoseOfALookUpAreKept() {
     addClaims(300);
     shelf.flush(history);
-    Runs runs = shelf.open(SMALL);
+    Runs runs = shelf.open(SMALL.withCaches(1 << 20, 1 << 20));
     Runs.Read family = all(Scan.all(Index.EAVT).entities(claim(7), claim(27) - 1));
     Runs.Read lookUp = all(Scan.value(number, "C-7"));
     shelf.fetch(runs, family);

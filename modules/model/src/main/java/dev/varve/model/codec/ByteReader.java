@@ -38,11 +38,26 @@ public final class ByteReader {
   }
 
   public long readVarLong() {
+    int at = position;
+    if (at < end && bytes[at] >= 0) {
+      position = at + 1;
+      return bytes[at];
+    }
+    return readLongerVarLong();
+  }
+
+  private long readLongerVarLong() {
     long value = 0;
+    int at = position;
     for (int shift = 0; shift < 64; shift += 7) {
-      byte next = bytes[skip(1)];
+      if (at == end) {
+        position = at;
+        throw endsEarly(1);
+      }
+      byte next = bytes[at++];
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
+        position = at;
         return value;
       }
     }
@@ -93,6 +108,15 @@ public final class ByteReader {
     }
     position += length;
     return position - length;
+  }
+
+  /** Moves to an offset in the array, which may be an earlier one. */
+  public ByteReader moveTo(int offset) {
+    if (offset < 0 || offset > end) {
+      throw endsEarly(offset - position);
+    }
+    position = offset;
+    return this;
   }
 
   /** Returns the array that is being read. */
