@@ -1,7 +1,5 @@
 package dev.varve.server;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import tools.jackson.core.io.SerializedString;
 import dev.varve.model.Bytes;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
@@ -22,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -34,6 +33,7 @@ import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
@@ -56,7 +56,8 @@ final class Json {
           .build();
 
   /** Attributes' names, already encoded: they are half of a reply. */
-  private static final AtomicReferenceArray<@Nullable SerializedString> NAMES = new AtomicReferenceArray<>(4096);
+  private static final AtomicReferenceArray<@Nullable SerializedString> NAMES =
+      new AtomicReferenceArray<>(4096);
 
   private static final int MAX_KEPT_NAME_LENGTH = 100;
 
