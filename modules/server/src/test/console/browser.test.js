@@ -8,6 +8,7 @@ import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { chromium } from "playwright-core";
 
+const VARVE = "../../bin/varve";
 const MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>';
 const FORMULA = '=HYPERLINK("x")';
 const LONG = "9223372036854775807";
@@ -25,7 +26,7 @@ let start;
 
 /** @param {string[]} args */
 function varve(...args) {
-  return execFileSync("../../bin/varve", [...args, "--dir", dir], { encoding: "utf8" });
+  return execFileSync(VARVE, [...args, "--dir", dir], { encoding: "utf8" });
 }
 
 /** @param {object} body */
@@ -168,6 +169,12 @@ test("two dates stand side by side, and their differences export", async () => {
     readFileSync(await saved("Differences as CSV"), "utf8"),
     /^4,"2024-05-28T15:30:00.000Z",\d+,"claim\/reserve",4000.00,"retracted","peer-1\/admin","property-desk",/m,
   );
+});
+
+test("the history with proofs checks offline", async () => {
+  const key = join(dir, "credentials", "checkpoint.pub");
+  const args = ["check", await saved("History with proofs"), "--key", key];
+  assert.match(execFileSync(VARVE, args, { encoding: "utf8" }), /Inspection found water damage/);
 });
 
 test("a query runs at a date and leads to its records", async () => {

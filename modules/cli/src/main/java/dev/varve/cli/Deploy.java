@@ -135,8 +135,13 @@ final class Deploy {
 
     @Override
     public Integer call() throws IOException {
-      create(dirOption.get());
-      Console.print("Created database " + dirOption.get().cluster().database());
+      ClusterDir dir = dirOption.get();
+      new Client(dir)
+          .health(dir.nodes(Role.STORAGE)).stream()
+              .filter(health -> health.node().log() && !health.isUp())
+              .forEach(health -> Console.note("Waiting for storage: " + health.problem()));
+      create(dir);
+      Console.print("Created database " + dir.cluster().database());
       return 0;
     }
   }

@@ -27,6 +27,9 @@ public final class Logging extends ContextAwareBase implements Configurator {
     appender.setEncoder(encoder);
     appender.start();
     loggers.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
+    // These report on cipher names and network cards at every start, to no purpose here.
+    loggers.getLogger("io.netty.handler.ssl.ReferenceCountedOpenSslContext").setLevel(Level.WARN);
+    loggers.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     setLevel(loggers, Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }

@@ -34,6 +34,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "member", description = "List, add, remove and replace storage nodes, online.")
 final class Members {
   private static final Duration DRAIN_POLL = Duration.ofMillis(500);
+  private static final String SPREAD =
+      "Copy cluster.json to every host and application, for their next start.";
 
   /** The node that joins. */
   static final class Newcomer {
@@ -90,7 +92,8 @@ final class Members {
       Console.table(rows);
       if (!log.hasQuorum()) {
         throw new VarveException(
-            ErrorCode.UNAVAILABLE, "too few members of the log group are voting");
+            ErrorCode.UNAVAILABLE,
+            "too few members of the log group are voting. Start those that are unreachable: one that is recovering waits for them. If one is gone for good, see \"varve recover --help\"");
       }
       Console.print("\nSEGMENTS");
       admin
@@ -116,6 +119,9 @@ final class Members {
       }
     }
     Console.print(node.name() + " has joined");
+    if (!Server.isLoopback(node.address())) {
+      Console.note(SPREAD);
+    }
   }
 
   @Command(
@@ -171,6 +177,9 @@ final class Members {
         old.name()
             + " has left"
             + (heir == null ? "" : ", and " + heir.name() + " has taken its place"));
+    if (!Server.isLoopback(old.address())) {
+      Console.note("Stop " + old.name() + " on its host." + (heir == null ? "" : " " + SPREAD));
+    }
   }
 
   /** Lists the newcomer and, if it belongs on this machine, starts it. */
@@ -184,7 +193,7 @@ final class Members {
       } else if (!new Client(dir).health(node).isUp()) {
         throw new VarveException(
             ErrorCode.NOT_READY,
-            ("%1$s is listed but not running. Copy cluster.json and %2$s to %3$s, run \"varve storage --dir D"
+            ("%1$s is listed but not running. Copy cluster.json, token-hashes and %2$s to %3$s, run \"varve storage --dir D"
                     + " --name %1$s\" there, then run this again with --name %1$s")
                 .formatted(node.name(), dir.credentials(node.name()), node.address().host()));
       }

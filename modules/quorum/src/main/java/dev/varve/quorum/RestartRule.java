@@ -38,6 +38,10 @@ final class RestartRule {
     return waived;
   }
 
+  List<String> unheard(List<Member> members) {
+    return members.stream().map(Member::name).filter(name -> !latest.containsKey(name)).toList();
+  }
+
   boolean isMet(Store store) {
     // Under load the latest report is always ahead, so an earlier one is kept as the goal.
     latest.forEach((node, report) -> {

@@ -2,6 +2,8 @@ package dev.varve.quorum;
 
 import dev.varve.quorum.Protocol.Report;
 import dev.varve.runtime.Host;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,11 +21,15 @@ final class Standing {
   /** Keeps clear of any epoch that only a node that was given up had heard of. */
   private static final long EPOCHS_SKIPPED_ON_WAIVER = 1000;
 
+  private static final Duration EXPLAIN_AFTER = Duration.ofSeconds(5);
+  private static final Duration EXPLAIN_EVERY = Duration.ofSeconds(30);
+
   private final Host host;
   private final Store store;
   private RestartRule rule = new RestartRule();
   private long incarnation;
   private long generation;
+  private long explainAtNs;
   private boolean recovered;
   private boolean ruleMet;
 
@@ -71,17 +77,34 @@ final class Standing {
   }
 
   void review() {
-    if (!isCatchingUp() || !store.group().includes(host.name()) || !rule.isMet(store)) {
+    if (!isCatchingUp() || !store.group().includes(host.name())) {
+      return;
+    }
+    if (!rule.isMet(store)) {
+      explainWait();
       return;
     }
     if (!rule.waived().isEmpty()) {
       LOG.warn("{} goes on without {}, as an operator asked", host.name(), rule.waived());
       store.promise(store.promised() + EPOCHS_SKIPPED_ON_WAIVER);
     }
-    LOG.info("{} has caught up to {} and votes", host.name(), store.chain().mark());
+    LOG.info("{} has caught up to t = {} and votes", host.name(), store.chain().mark().t());
     recovered = true;
     ruleMet = true;
     store.healed();
+  }
+
+  private void explainWait() {
+    if (!recovered && host.nowNs() - explainAtNs >= 0) {
+      List<String> silent = rule.unheard(store.group().members());
+      LOG.warn(
+          "{} does not vote yet: {}",
+          host.name(),
+          silent.isEmpty()
+              ? "it is catching up, from t = " + store.chain().mark().t()
+              : "it has not heard from " + silent + " since it started");
+      explainAtNs = host.nowNs() + EXPLAIN_EVERY.toNanos();
+    }
   }
 
   private boolean isCatchingUp() {
@@ -99,6 +122,7 @@ final class Standing {
     incarnation = (count + 1) << 32 | host.random().nextLong(1L << 32);
     store.learnIncarnations(Map.of(host.name(), incarnation));
     rule = new RestartRule();
+    explainAtNs = host.nowNs() + EXPLAIN_AFTER.toNanos();
     recovered = false;
     ruleMet = false;
   }

@@ -13,6 +13,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.security.cert.CertPathBuilderException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Objects;
@@ -117,6 +118,9 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Returns the innermost explanation of a network failure. */
   static String reason(Throwable failure) {
+    if (failure instanceof CertPathBuilderException) {
+      return "the two ends hold credentials from different clusters";
+    }
     Throwable cause = failure.getCause();
     return cause != null
         ? reason(cause)

@@ -123,7 +123,7 @@ final class Search<Q, R extends Answer> {
     String causes;
     synchronized (this) {
       found = List.copyOf(answers.values());
-      causes = String.join("; ", failures);
+      causes = String.join("; ", failures.stream().sorted().toList());
     }
     if (found.isEmpty()) {
       result.completeExceptionally(
