@@ -97,14 +97,19 @@ public final class Backup {
         backup.findings.problems());
   }
 
-  private static @Nullable BackupManifest previous(Disk target, UUID database) throws IOException {
-    BackupManifest previous = BackupManifest.read(target);
-    List<String> others =
-        target.list("").stream().filter(name -> !OWN_FILES.contains(name)).toList();
-    if (previous == null && !others.isEmpty()) {
+  /** Throws unless a directory is empty, or holds a backup or the start of one. */
+  public static void checkTarget(Disk target) throws IOException {
+    List<String> names = target.list("");
+    List<String> others = names.stream().filter(name -> !OWN_FILES.contains(name)).toList();
+    if (!names.contains(BackupManifest.FILE) && !others.isEmpty()) {
       throw VarveException.invalid(
-          "the directory is neither empty nor a backup: it holds " + others.getFirst());
+          "the directory is neither empty nor a backup: it holds \"" + others.getFirst() + "\"");
     }
+  }
+
+  private static @Nullable BackupManifest previous(Disk target, UUID database) throws IOException {
+    checkTarget(target);
+    BackupManifest previous = BackupManifest.read(target);
     if (previous != null && !previous.database().equals(database)) {
       throw VarveException.invalid(
           "the directory holds a backup of database "

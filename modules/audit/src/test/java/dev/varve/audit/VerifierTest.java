@@ -64,7 +64,7 @@ class VerifierTest {
   }
 
   @Test
-  void aRunningNodeReportsAChangedByteAndThenMendsIt() {
+  void aRunningNodeReportsAChangedByteOrALostFileAndThenMendsIt() throws IOException {
     rig.settle();
     String path = "segments/" + SegmentFolder.fileName(firstOfLog());
     rig.world.disk("storage-3").flipByte(path, 200);
@@ -74,6 +74,9 @@ class VerifierTest {
         .startsWith("storage-3: " + path + " is damaged");
     rig.settle();
     assertThat(Rig.problems(rig.running())).isEmpty();
+    rig.host("storage-2").disk().delete(path);
+    assertThat(Rig.problems(rig.running())).containsExactly("storage-2: " + path + " is missing");
+    rig.settle();
     String journal = rig.world.disk("storage-1").files().keySet().iterator().next();
     rig.world.disk("storage-1").flipByte(journal, 50);
     assertThat(Rig.problems(rig.running()))

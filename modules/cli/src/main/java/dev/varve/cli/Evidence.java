@@ -35,6 +35,9 @@ final class Evidence {
   }
 
   private static <T> T read(Path file, Function<String, T> parse) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw VarveException.invalid(file + " is a directory, not a file");
+    }
     try {
       return parse.apply(Format.decode(Files.readAllBytes(file)));
     } catch (VarveException e) {

@@ -80,7 +80,11 @@ final class Stores {
       return BackupSource.of(host(), read(directory));
     }
 
-    Disk write(Path directory) {
+    /** Looks first, so that a directory given by mistake is not left with a lock file. */
+    Disk target(Path directory) throws IOException {
+      try (DirectoryDisk look = DirectoryDisk.forReading(directory)) {
+        Backup.checkTarget(look);
+      }
       return keep(DirectoryDisk.forWriting(directory));
     }
 
@@ -223,7 +227,7 @@ final class Stores {
     public Integer call() throws IOException {
       try (Opened opened = new Opened()) {
         Backup.Result result =
-            Backup.run(opened.database(dir.get()), opened.write(to), Console::note);
+            Backup.run(opened.database(dir.get()), opened.target(to), Console::note);
         result.replaced().forEach(damage -> Console.note("Copied again, because " + damage));
         Console.print(
             "%s holds database %s up to t = %d. Copied %d of its %d segments, %,d bytes"

@@ -14,6 +14,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DatabindException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -93,6 +94,11 @@ final class ExportJson {
           file.entity,
           transactions,
           growth == null ? null : new Export.Consistency(growth.since, hashes(growth.proof)));
+    } catch (DatabindException e) {
+      throw new VarveException(
+          ErrorCode.INVALID,
+          "this is not an export: it has other fields, or other types in them",
+          e);
     } catch (JacksonException e) {
       throw new VarveException(
           ErrorCode.INVALID, "this is not an export: " + e.getOriginalMessage(), e);

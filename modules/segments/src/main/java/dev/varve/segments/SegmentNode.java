@@ -260,16 +260,19 @@ public final class SegmentNode implements AutoCloseable {
     return new Holdings(keepers, holdings);
   }
 
-  /** A file that has vanished is mended too, since the shelf still lists it. */
+  /** Whatever is damaged, or has vanished while the shelf lists it, is reported and then mended. */
   private SegmentFolder.Copies inspect(List<SegmentId> ids) {
     List<SegmentFolder.Copy> copies =
-        new SegmentFolder(host.disk(), Shelf.DIRECTORY, cluster.database()).inspect(ids);
+        new ArrayList<>(
+            new SegmentFolder(host.disk(), Shelf.DIRECTORY, cluster.database()).inspect(ids));
     for (SegmentId id : ids) {
-      if (shelf.has(id)
-          && copies.stream().noneMatch(copy -> copy.id().equals(id) && copy.hash() != null)) {
-        mender.damaged(id, "an inspection found no sound file");
+      if (shelf.has(id) && copies.stream().noneMatch(copy -> copy.id().equals(id))) {
+        copies.add(new SegmentFolder.Copy(id, null, Shelf.path(id) + " is missing"));
       }
     }
+    copies.stream()
+        .filter(copy -> copy.hash() == null)
+        .forEach(copy -> mender.damaged(copy.id(), copy.damage()));
     return new SegmentFolder.Copies(copies);
   }
 

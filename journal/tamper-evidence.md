@@ -1,0 +1,87 @@
+# Tamper evidence and verification
+
+## The problem
+
+Checksums show that bytes are the ones that were written. They say nothing against an operator who writes
+other bytes. An auditor needs something kept outside, and a third party needs to check one claim without the
+database. Options without a figure were reasoned about and not built.
+
+## Who signs
+
+| Option | Why not |
+| --- | --- |
+| An operator's command, with the key offline | The safest key, but the console and HTTP could export only up to the last time someone ran it |
+| The transactor | It does not compute the tree, and hashing would join the commit path |
+| The indexer at each flush, stored in the catalog | An export would wait up to 3 s for a flush, and 500 peers would fetch a signature that they never use |
+| **Any indexer, on request, for any t** | Chosen. Nothing is stored and no format changed |
+
+Ed25519 is deterministic, so a checkpoint is a function of t, and an export as of t is the same bytes for ever. A
+test compares them before and after sealing and merging. The signer reads the root from storage, so a peer's
+credentials cannot get a false one signed.
+
+The checkpoint specification says that a log must never sign two inconsistent checkpoints. The signer holds to
+that only while it runs: indexers have no disk, and a memory kept in storage would be rewritten with the rest.
+A test shows a restarted signer signing a forged log, and a kept checkpoint catching it.
+
+The format is C2SP's signed note and checkpoint, written from the specifications. A test reproduces the signature
+in the documentation of Go's `sumdb/note`. No witness has been tried. The current text of the checkpoint
+specification recommends ML-DSA-44; Ed25519 is allowed, and a checker for it is 30 lines of Python.
+
+## What an export holds
+
+Only evidence. The first sketch had readable rows beside the frames, but a person would read the rows and a careless
+checker would check only the frames. The checker prints rows from checked bytes instead, and refuses unknown and
+repeated fields. Attribute names are proved too, by including the transactions that gave them.
+
+Inclusion and consistency are the same document with other fields filled, so there is one call and one checker.
+Each transaction has its own standard proof. A shared multiproof would be smaller, but no outside tool reads one.
+
+Two limits follow from a transaction being the leaf. Neighbouring facts are revealed, which a tree of salted facts
+inside each leaf would avoid at the price of a hash for every fact. And omission goes unseen, which needs a second
+tree, by entity. A test asserts that an incomplete export passes, so that nobody comes to believe otherwise.
+
+The sealed log's first prover fetched a block for every hash. The hashes to a leaf's left are exactly the peaks of the
+frontier before it, so they now come with its own block. The rest are sorted, shared between proofs, and computed in
+one walk of each block. The unsealed tail is hashed on from the catalog's frontier.
+
+## Verifying a stopped cluster
+
+| Option | Why not |
+| --- | --- |
+| Refuse | A stopped cluster is just what one has after a scare |
+| Start the storage nodes | Starting cuts torn tails, mends copies and deletes dead files, which destroys evidence |
+| **Read the folders** | Chosen. It cost a read-only replay of the journal and a reader of segment files, which the backup needed anyway |
+
+With every member's disk in view nothing needs a vote: the greatest log holds all that was acknowledged.
+
+## Every copy, without reading everything three times
+
+Reads go to whichever copy answers, so a forged copy with right checksums could hide behind two good ones. Each node
+hashes its own files. The encoding is deterministic, so copies must be identical, and the content is then checked once.
+Copies come first, because a running node mends a copy as soon as a read meets damage in it.
+
+A file that had vanished from a running node was at first mended while verify waited for "the third copy", and never
+reported. The node now reports it.
+
+## What is weak
+
+Runs are held against the log by the sum of 64-bit non-cryptographic hashes that the indexer uses. Someone who can
+write segments could craft false facts with the same sum, and reads would be wrong while verify passed. The fix is a
+keyed hash with a fresh key for each verification, on both sides. It is not built.
+
+## Figures
+
+One run of each, on a `varve up` cluster holding 400,001 imported transactions and 8 million facts, on a 32-core
+machine that was shared and at a load of about 90. They show the order of size and no more. A command's time
+includes about 2 s that it also takes on six transactions.
+
+| | Seconds | Size |
+| --- | --- | --- |
+| Export over HTTP, 11 transactions, first and second call | 0.77, 0.30 | 15 kB |
+| 68 transactions | 0.63, 0.46 | 89 kB |
+| 1,252 transactions | 2.2, 1.8 | 1.6 MB |
+| Verify, running | 6.0 | 444 files |
+| Verify, stopped | 5.7 | The same |
+
+Nothing larger was tried. In a log of billions a claim's transactions share fewer blocks, so an export will fetch more.
+The effect of a verification or an export on the main read was not measured, and a node hashes its files at full speed.

@@ -1,0 +1,117 @@
+package dev.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.node.KeyFiles;
+import dev.varve.peer.PeerConfig;
+import dev.varve.peer.Varve;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A stored backup through real processes: restored, proved, backed up again, and damaged. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StoresTest {
+  private static final Path FIXTURE = Path.of("../node/src/test/fixtures/01").toAbsolutePath();
+
+  @Test
+  void aDatabaseIsRestoredTwiceAndItsDamageIsNamed(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    String from = FIXTURE.resolve("backup").toString();
+    assertThat(varve.ok("restore", "--from", from, "--storage", "1", "--port", "0").out())
+        .contains("as the new database " + dir.cluster().database(), "are lost");
+    assertThat(varve.run("restore", "--from", from).err()).contains("already holds a database");
+
+    // A cluster as "varve init" leaves it, whose nodes someone else starts.
+    Shell second = new Shell(Files.createDirectory(home.resolve("second")));
+    ClusterDir next = new ClusterDir(home.resolve("second/db"));
+    String port = Integer.toString(new Ports(0, dir.nodes()).take().port());
+    second.ok(
+        "init",
+        "--storage",
+        "127.0.0.1",
+        "--transactors",
+        "127.0.0.1",
+        "--indexers",
+        "127.0.0.1",
+        "--port",
+        port);
+    try {
+      varve.ok("up", "--transactors", "1", "--peers", "1");
+      Files.writeString(home.resolve("kept"), varve.ok("checkpoint").out());
+      Files.writeString(home.resolve("t.edn"), "[{:claim/number \"C-1\" :is/long 99}]");
+      varve.ok("transact", "t.edn");
+      Files.writeString(
+          home.resolve("export"), varve.ok("export", "claim/number=C-1", "--since", "kept").out());
+      assertThat(check(home, dir.credentials().resolve(KeyFiles.PUBLIC))).isZero();
+      assertThat(check(home, next.credentials().resolve(KeyFiles.PUBLIC))).isOne();
+      assertThat(
+              varve
+                  .ok("verify", "--checkpoint", "kept", FIXTURE.resolve("checkpoint").toString())
+                  .out())
+          .contains("2 checkpoints");
+      varve.ok("backup", "--to", "b");
+      varve.ok("down");
+
+      second.ok("start", "storage-1");
+      second.ok("restore", "--from", "../b");
+      assertThat(second.run("create").err()).contains("already been created");
+      second.ok("verify", "--checkpoint", "../kept");
+      PeerConfig brief = PeerConfig.defaults().withConnectTimeout(Duration.ofSeconds(1));
+      ClusterFile.write(
+          home.resolve("old.json"), new Cluster(dir.cluster().database(), next.nodes()));
+      assertThatThrownBy(
+              () -> Varve.connect(home.resolve("old.json"), next.credentials("peer"), brief))
+          .hasMessageContaining("database " + next.cluster().database());
+      assertThatThrownBy(() -> Varve.connect(next.clusterFile(), dir.credentials("peer"), brief))
+          .hasMessageContaining("could not open");
+    } finally {
+      varve.run("down");
+      second.run("down");
+    }
+
+    varve.ok("verify");
+    String segment = flipAByte(dir.data("storage-1").resolve("segments"));
+    Shell.Result damaged = varve.run("verify");
+    assertThat(damaged.status()).isOne();
+    assertThat(damaged.out()).contains("storage-1: segments/" + segment + " is damaged");
+
+    String piece = flipAByte(home.resolve("b/pieces"));
+    Shell.Result refused =
+        new Shell(Files.createDirectory(home.resolve("third"))).run("restore", "--from", "../b");
+    assertThat(refused.status()).isOne();
+    assertThat(refused.err()).contains("nothing was restored", piece);
+    assertThat(home.resolve("third")).isEmptyDirectory();
+  }
+
+  private static int check(Path home, Path key) {
+    return Main.run(
+        "check",
+        home.resolve("export").toString(),
+        "--key",
+        key.toString(),
+        "--checkpoint",
+        home.resolve("kept").toString());
+  }
+
+  private static String flipAByte(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      Path file =
+          files.filter(path -> path.toString().endsWith(".seg")).sorted().findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+      return file.getFileName().toString();
+    }
+  }
+}
