@@ -46,9 +46,23 @@ All are pinned on both systems, and a test holds the manual's table to those cas
 - Type hints and `#"…"`, which real queries carry, did not parse.
 - A speculation accepted `db/txInstant` on a live database, which the transactor refuses.
 - One query of eleven clauses took more than 5 s on a tiny database (seed 139), apparently by joining
-  three `db/ident` patterns before the clauses that bind them.
+  three `db/ident` patterns before the clauses that bind them. The seed passes since the planner was revised.
 
-It found no wrong row in a join, a rule, a negation or an aggregate, and no wrong fact in a transaction.
+## The long run
+
+`bin/compare-datomic 100000 1 32` at b3b46fc took 6 minutes and 35 minutes of CPU on a shared machine.
+It compared 117,916 queries (94.2% non-empty), 14,039 transactions (69.5% saved), 11,211 pulls, as many
+entities, and 13,028 each of datom scans and index ranges. No shuffled order changed an answer. It ended
+with 15 mismatches, sorted here by reading them, not by cutting them down.
+
+| Seeds | Mismatch | Standing |
+| --- | --- | --- |
+| 28, 88 | `datomic.api` was not yet loaded; an enumeration's id was not translated | Faults of the test, changed since |
+| 6, 34, 51, and 31 twice | `[(= ?v x)]` after a rule, an `or` or a tuple: Datomic has no row, and Varve's row has that value | Looks like Datomic's fault with `=`, in shapes that the generator does not avoid |
+| 52, and 46 twice | A pulled list of tuples that hold refs is in another order. The second in 46 was not read to its cause | The order of ids. The test should compare these lists as bags |
+| 37, 57 | Datomic finds a unique conflict on a ref, and on a many-valued identity. Varve accepts | Open |
+| 53, 70 | Two identity values name two entities. Varve refuses and Datomic accepts | Open |
+| 92 | `db/retractEntity` beside a retraction of a value that is not held. Datomic refuses | Open |
 
 ## What it found in Datomic
 

@@ -37,6 +37,11 @@ final class Translator {
       Pattern.compile("(?<![\\w.\\-\"])\\d{7,16}(?![\\w.\\-\"])");
   private static final IFn READ_EDN = function("clojure.core", "read-string");
 
+  static {
+    // Queries call into this namespace, which two threads must not load at once.
+    function("datomic.api", "ident");
+  }
+
   private final Map<Long, Long> datomicIds = new HashMap<>();
   private final Map<Long, Long> varveIds = new HashMap<>();
 

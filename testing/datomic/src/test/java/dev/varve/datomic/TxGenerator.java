@@ -132,7 +132,9 @@ final class TxGenerator {
   private void movePart() {
     Fact link = dice.pick(view.facts(), one -> isPart(view.attribute(one)));
     if (link != null && !features.contains("move a component")) {
-      add("move a component", List.of(RETRACT, link.e(), link.a(), link.v()));
+      Keyword ident = view.varve().schema().ident(link.e());
+      Object parent = ident == null ? (Object) link.e() : ident;
+      add("move a component", List.of(RETRACT, parent, link.a(), link.v()));
       data.add(Map.of(link.a(), link.v(), Twins.SERIAL, serials.decrementAndGet()));
     }
   }
