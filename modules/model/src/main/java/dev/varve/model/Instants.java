@@ -1,23 +1,16 @@
 package dev.varve.model;
 
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
-import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Instants as Varve keeps them: whole microseconds since 1970, in the years 0 to 9999. */
 public final class Instants {
   private static final Instant FIRST = Instant.parse("0000-01-01T00:00:00Z");
   private static final Instant END = Instant.parse("+10000-01-01T00:00:00Z");
-  private static final DateTimeFormatter MILLIS =
-      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
-          .withZone(ZoneOffset.UTC);
-  private static final DateTimeFormatter MICROS =
-      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'", Locale.ROOT)
-          .withZone(ZoneOffset.UTC);
 
   private static final Pattern BASIC_OFFSET = Pattern.compile("([+-]\\d\\d)(\\d\\d)$");
 
@@ -55,6 +48,24 @@ public final class Instants {
 
   /** Writes UTC with three decimals, or six when the instant needs them. */
   public static String format(Instant instant) {
-    return (toMicros(instant) % 1000 == 0 ? MILLIS : MICROS).format(instant);
+    boolean millis = toMicros(instant) % 1000 == 0;
+    LocalDateTime time = LocalDateTime.ofEpochSecond(instant.getEpochSecond(), 0, ZoneOffset.UTC);
+    // By hand, because a DateTimeFormatter took a fifth of the time of writing a claim as JSON.
+    char[] text =
+        (millis ? "0000-00-00T00:00:00.000Z" : "0000-00-00T00:00:00.000000Z").toCharArray();
+    digits(text, 4, time.getYear());
+    digits(text, 7, time.getMonthValue());
+    digits(text, 10, time.getDayOfMonth());
+    digits(text, 13, time.getHour());
+    digits(text, 16, time.getMinute());
+    digits(text, 19, time.getSecond());
+    digits(text, text.length - 1, instant.getNano() / (millis ? 1_000_000 : 1000));
+    return new String(text);
+  }
+
+  private static void digits(char[] text, int end, int number) {
+    for (int at = end - 1, left = number; left > 0; at--, left /= 10) {
+      text[at] = (char) ('0' + left % 10);
+    }
   }
 }

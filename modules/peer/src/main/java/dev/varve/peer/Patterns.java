@@ -3,22 +3,74 @@ package dev.varve.peer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.varve.db.PullPattern;
+import dev.varve.model.Keyword;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Parses pull patterns, remembering them because applications use a few again and again. */
 final class Patterns {
-  private static final int MAX_CHARACTERS = 1 << 20;
+  private static final int MAX_CHARACTERS = 1 << 18;
+  private static final int MAX_SPELLED_DEPTH = 32;
+  private static final Keyword DEFAULT = new Keyword("default");
 
-  private final Cache<String, PullPattern> parsed =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAX_CHARACTERS)
-          .<String, PullPattern>weigher((text, _) -> text.length())
-          .build();
+  private final Cache<String, PullPattern> parsed = cache();
+  private final Cache<String, PullPattern> spelled = cache();
 
   /** Takes EDN text, lists and maps, or a pattern that is already parsed. */
   PullPattern parse(Object pattern) {
-    return pattern instanceof String edn
-        ? parsed.get(edn, PullPattern::parse)
+    if (pattern instanceof String edn) {
+      return parsed.get(edn, PullPattern::parse);
+    }
+    StringBuilder key = new StringBuilder(256);
+    return spell(pattern, key, 0)
+        ? spelled.get(key.toString(), _ -> PullPattern.parse(pattern))
         : PullPattern.parse(pattern);
+  }
+
+  /**
+   * Writes a text that only equal data has, or returns false if it is not simple enough for that.
+   */
+  private static boolean spell(@Nullable Object data, StringBuilder key, int depth) {
+    if (depth > MAX_SPELLED_DEPTH) {
+      return false;
+    }
+    switch (data) {
+      case String text -> key.append('"').append(text.length()).append(' ').append(text);
+      case Keyword name ->
+          key.append(':').append(name.text().length()).append(' ').append(name.text());
+      case Long number -> key.append('#').append(number);
+      case List<?> items -> {
+        key.append('[');
+        for (Object item : items) {
+          if (!spell(item, key, depth + 1)) {
+            return false;
+          }
+        }
+        key.append(']');
+      }
+      case Map<?, ?> map -> {
+        key.append('{');
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+          if (!spell(entry.getKey(), key, depth + 1) || !spell(entry.getValue(), key, depth + 1)) {
+            return false;
+          }
+        }
+        key.append('}');
+      }
+      case null, default -> {
+        return false;
+      }
+    }
+    // A default is handed back as the caller's own object, which may be a list that changes.
+    return !"default".equals(data) && !":default".equals(data) && !DEFAULT.equals(data);
+  }
+
+  private static Cache<String, PullPattern> cache() {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumWeight(MAX_CHARACTERS)
+        .<String, PullPattern>weigher((text, _) -> text.length())
+        .build();
   }
 }

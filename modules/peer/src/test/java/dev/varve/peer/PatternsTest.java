@@ -1,0 +1,30 @@
+package dev.varve.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PatternsTest {
+  private final Patterns patterns = new Patterns();
+
+  @Test
+  void equalDataIsParsedOnceAndAChangedListAgain() {
+    List<Object> pattern =
+        new ArrayList<>(List.of("*", Map.of("claim/party", List.of("party/name"))));
+    Object first = patterns.parse(pattern);
+
+    assertThat(patterns.parse(List.copyOf(pattern))).isSameAs(first);
+    pattern.add("claim/status");
+    assertThat(patterns.parse(pattern)).isNotSameAs(first);
+  }
+
+  @Test
+  void aPatternWithADefaultIsNotShared() {
+    List<Object> pattern = List.of(List.of("claim/tags", "default", new ArrayList<>()));
+
+    assertThat(patterns.parse(pattern)).isNotSameAs(patterns.parse(pattern));
+  }
+}
