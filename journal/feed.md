@@ -18,7 +18,7 @@ Only the second was built. The first was judged on paper.
 
 ## Choice
 
-Pull, because the follower then sets its own pace. It asks every 15 ms, and at once when a read or an
+Pull, because the follower then sets its own pace. It asks every 30 ms (at first 15: see `read-path.md`), and at once when a read or an
 acknowledgment is waiting. So the cost of following and the wait for one's own write are no longer one
 knob. A server that has failed, one that has been left behind and a gap are all met the same way: ask
 someone else, and last of all the log.

@@ -28,7 +28,7 @@ public record FeedConfig(
         1 << 20,
         Duration.ofMillis(100),
         Duration.ofMillis(400),
-        Duration.ofMillis(15),
+        Duration.ofMillis(30),
         Duration.ofSeconds(1),
         192 << 20);
   }
