@@ -5,31 +5,18 @@ import { call } from "./api.js";
 import { changesCsv } from "./csv.js";
 import { count, form, h, labelled, saveButton, table } from "./dom.js";
 import { go } from "./place.js";
-import { causeCell, momentInput, readRows, recordRow, resolve } from "./record.js";
+import { causeCell, momentInput, onlyChanges, readRows, recordRow, resolve } from "./record.js";
 import { differences } from "./rows.js";
 
 /** @type {View["controls"]} */
 function controls({ e, steps }, params) {
-  const submit = (/** @type {Event & {target: HTMLInputElement}} */ event) =>
-    event.target.form?.requestSubmit();
   return form(
     { class: "controls" },
     (fields) => go("compare", { e, ...fields }),
     labelled("Earlier", momentInput("from", params.from ?? String(steps[0].first.t))),
     labelled("Later", momentInput("to", params.to)),
     h("button", { class: "primary" }, "Compare"),
-    h(
-      "label",
-      { class: "check" },
-      h("input", {
-        type: "checkbox",
-        id: "only",
-        name: "only",
-        checked: "only" in params,
-        change: submit,
-      }),
-      "Only differences",
-    ),
+    onlyChanges("Only differences", params),
   );
 }
 

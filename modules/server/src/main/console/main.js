@@ -137,7 +137,9 @@ function menu(current) {
 
 addEventListener("hashchange", show);
 addEventListener("keydown", (event) => {
-  const typing = event.target instanceof Element && event.target.matches("input, textarea, select");
+  const typing =
+    event.target instanceof Element &&
+    event.target.matches("input:not([type=checkbox]), textarea, select");
   if (
     !typing &&
     !event.altKey &&

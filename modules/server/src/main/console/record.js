@@ -89,6 +89,13 @@ export function momentInput(name, value) {
   });
 }
 
+/** @param {string} label @param {Record<string, string>} params */
+export function onlyChanges(label, params) {
+  const box = h("input", { type: "checkbox", id: "only", name: "only", checked: "only" in params });
+  box.addEventListener("change", () => box.form?.requestSubmit());
+  return h("label", { class: "check" }, box, label);
+}
+
 /**
  * Reads an entity at two bases, and returns its rows with the means to draw their values.
  * @param {number} e

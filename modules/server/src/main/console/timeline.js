@@ -4,8 +4,9 @@
 /** @import { Story } from "./record.js" */
 import { basis } from "./api.js";
 import { count, form, h, labelled, table } from "./dom.js";
-import { go, link } from "./place.js";
-import { causeCell, momentInput, readRows, recordRow, resolve } from "./record.js";
+import { go, here, link } from "./place.js";
+import { causeCell, momentInput, onlyChanges, readRows, recordRow, resolve } from "./record.js";
+import { differences } from "./rows.js";
 import { text, when, who } from "./values.js";
 
 const NEIGHBOURS = 100;
@@ -17,9 +18,10 @@ export const timeline = {
   controls: ({ e }, params) =>
     form(
       { class: "controls" },
-      ({ at }) => go("timeline", { e, at }),
+      (fields) => go("timeline", { e, ...fields }),
       labelled("As it stood on", momentInput("at", params.at)),
       h("button", { class: "primary" }, "Show"),
+      onlyChanges("Only what changed", params),
     ),
 
   async body(story, newest, params) {
@@ -43,21 +45,25 @@ export const timeline = {
       );
     }
     const { rows, before, after } = await readRows(story.e, await basis(last.t - 1), moment);
-    const record = table("record", ["Attribute", "Value", "Recorded"], rows, (row) =>
-      recordRow(
-        row,
-        h(
-          "td",
-          {},
-          row.changed
-            ? [
-                row.before !== undefined && h("del", {}, before(row)),
-                row.after !== undefined && h("ins", {}, after(row)),
-              ]
-            : after(row),
+    const record = table(
+      "record",
+      ["Attribute", "Value", "Recorded"],
+      "only" in params ? differences(rows) : rows,
+      (row) =>
+        recordRow(
+          row,
+          h(
+            "td",
+            {},
+            row.changed
+              ? [
+                  row.before !== undefined && h("del", {}, before(row)),
+                  row.after !== undefined && h("ins", {}, after(row)),
+                ]
+              : after(row),
+          ),
+          causeCell(story, story.cause(row, moment.t), false),
         ),
-        causeCell(story, story.cause(row, moment.t), false),
-      ),
     );
     const notice = h(
       "p",
@@ -79,9 +85,14 @@ export const timeline = {
   },
 };
 
+/** @param {number} t */
+function linkAt(t) {
+  return link("timeline", { ...here().params, at: t });
+}
+
 /** @param {Story} story @param {number} index @param {string} label @param {string} [key] */
-function stepLink({ e, steps }, index, label, key) {
-  const href = steps[index] && link("timeline", { e, at: steps[index].first.t });
+function stepLink({ steps }, index, label, key) {
+  const href = steps[index] && linkAt(steps[index].first.t);
   return h("a", { id: key, class: "button", href, "aria-keyshortcuts": key }, label);
 }
 
@@ -101,7 +112,7 @@ function steps(story, index) {
           "a",
           {
             class: "step",
-            href: link("timeline", { e: story.e, at: first.t }),
+            href: linkAt(first.t),
             "aria-current": from + i === index && "step",
           },
           when(first),

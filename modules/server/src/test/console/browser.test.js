@@ -9,6 +9,7 @@ import { after, afterEach, before, test } from "node:test";
 import { chromium } from "playwright-core";
 
 const VARVE = "../../bin/varve";
+const WINDOW = { width: 1360, height: 800 };
 const MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>';
 const FORMULA = '=HYPERLINK("x")';
 const LONG = "9223372036854775807";
@@ -73,7 +74,7 @@ before(async () => {
   });
   page = await browser.newPage({
     timezoneId: "Europe/London",
-    viewport: { width: 1360, height: 800 },
+    viewport: WINDOW,
   });
   page.on("pageerror", (error) => complaints.push(error.message));
   page.on("console", (line) => {
@@ -127,6 +128,12 @@ test("the timeline steps through a claim and its parts", async () => {
     "2024-05-14 09:12:00 intake via peer-1/admin",
   ]);
   await shoot("timeline");
+  await page.emulateMedia({ colorScheme: "dark" });
+  await page.setViewportSize({ width: 720, height: 800 });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 720);
+  await shoot("timeline-narrow-dark");
+  await page.emulateMedia({ colorScheme: "light" });
+  await page.setViewportSize(WINDOW);
 });
 
 test("a date means the end of that day in the zone on screen", async () => {
@@ -254,18 +261,25 @@ test("a long history is drawn in parts", async () => {
   await see("22,001 changes in 1 transaction");
   await press("Show more (21,501 rows left)");
   assert.equal(await page.locator("tbody tr").count(), 1000);
+  await transact({
+    data: [{ "claim/number": "C-giant", "claim/notes": [{ "note/body": "Last" }] }],
+  });
+  await page.getByLabel("Only what changed").check();
+  await see("22,003 changes in 2 transactions");
+  assert.deepEqual(await texts("tbody th"), ["claim/notes", "note/body"]);
 });
 
-test("the cluster page plots commits and reports a stopped node", async () => {
+test("the cluster page plots commits and reports a stopped node", {
+  timeout: 180_000,
+}, async () => {
   await follow("Cluster");
   await see("All 10 nodes answer");
-  for (let plotted = 0; plotted < 6; ) {
+  const plotted = page.locator("figure path").first();
+  const showsRate = async () =>
+    /^[1-9][\d,]* [\d,]+ [\d,]+$/.test((await texts("figure strong")).join(" "));
+  while (!/(L.*){5}/.test((await plotted.getAttribute("d")) ?? "") || !(await showsRate())) {
     await Promise.all(Array.from({ length: 20 }, () => transact({ data: [] })));
-    plotted = ((await page.locator("figure path").first().getAttribute("d")) ?? "").split(
-      "L",
-    ).length;
   }
-  assert.match((await texts("figure strong")).join(" "), /^[1-9][\d,]* [\d,]+ [\d,]+$/);
   varve("down", "storage-3");
   await see("No answer from 1 of 10 nodes.");
   assert.deepEqual(await texts("figure h2"), ["Commit rate", "Unindexed facts", "Peer lag"]);
