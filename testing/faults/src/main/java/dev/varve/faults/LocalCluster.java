@@ -122,12 +122,18 @@ final class LocalCluster implements Closeable {
 
   /** Says whether a transactor is a standby that has read the database. */
   boolean isFollowing(String transactor) {
+    return health(transactor)
+        .filter(
+            health -> !health.required("active").asBoolean() && health.required("t").asLong() > 0)
+        .isPresent();
+  }
+
+  private Optional<JsonNode> health(String name) {
     try (InputStream in =
-        URI.create(Server.url(cluster.node(transactor).http()) + "/health").toURL().openStream()) {
-      JsonNode health = JsonMapper.shared().readTree(in);
-      return !health.required("active").asBoolean() && health.required("t").asLong() > 0;
+        URI.create(Server.url(cluster.node(name).http()) + "/health").toURL().openStream()) {
+      return Optional.of(JsonMapper.shared().readTree(in));
     } catch (IOException _) {
-      return false;
+      return Optional.empty();
     }
   }
 
@@ -177,6 +183,10 @@ final class LocalCluster implements Closeable {
     nodes.add(new Cluster.Node(name, Role.STORAGE, freeAddress(), freeAddress(), false, false));
     list(nodes);
     start(name);
+    // "varve member" would start a second process for a node that is not running yet.
+    if (!Workload.eventually(() -> health(name).isPresent())) {
+      throw new IOException(name + " did not start");
+    }
     return name;
   }
 
