@@ -20,6 +20,8 @@ What changed:
 - **The estimate of a common value was wrong.** It took assertions less retractions, which in a steady
   state is about nothing for each run. A scan of a million datoms looked free, and a warm query took 11
   to 21 ms in place of 0.3. It now counts what the scan walks.
+- **A scan could beat 125 seeks on paper**, but seeks are cached and scans are not. On a small store a warm
+  query as of the past took 4.5 times one about now. A scan must now save more than a batch of seeks, and the two are level.
 - **A prefetch was not a promise.** A full cache may refuse what was just fetched, and each row would then
   cost a round trip. Joins now pin their batch, and a test counts round trips with a cache of no bytes.
 

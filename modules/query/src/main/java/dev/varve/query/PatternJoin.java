@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * fetching what is cold together, or walks the attribute once and finds the rows by hash.
  */
 final class PatternJoin implements Step {
-  /** What one seek costs, and what starting a walk costs, in datoms walked. */
+  /** What one seek costs, in datoms walked. */
   static final int SEEK_COST = 20;
 
-  private static final int WALK_COST = 2000;
+  /** A walk is not cached, so it must save more than one batch of seeks, which are. */
+  private static final int WALK_COST = 256 * SEEK_COST;
 
   /**
    * So many seeks at once are unlikely to be cached, or worth caching, and cost ten times as much.
