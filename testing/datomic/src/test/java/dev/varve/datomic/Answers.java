@@ -2,6 +2,7 @@ package dev.varve.datomic;
 
 import dev.varve.api.Fact;
 import dev.varve.model.Bytes;
+import dev.varve.model.Ids;
 import dev.varve.model.text.Edn;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes answers so that equal ones have equal text, types and scales included. */
 final class Answers {
@@ -52,7 +54,7 @@ final class Answers {
     return List.of(fact.e(), fact.a(), fact.v(), fact.t(), fact.added());
   }
 
-  /** Makes a bag of each list of entities in a pulled tree. */
+  /** Makes a bag of each list of entities, or of tuples with entities, in a pulled tree. */
   static Object unordered(Object answer) {
     return rewrite(
         answer,
@@ -64,11 +66,16 @@ final class Answers {
           map.forEach((key, value) ->
               copy.put(
                   key,
-                  value instanceof List<?> items && items.stream().allMatch(Map.class::isInstance)
-                      ? new Bag(items)
-                      : value));
+                  value instanceof List<?> items && followsIds(items) ? new Bag(items) : value));
           return copy;
         });
+  }
+
+  private static boolean followsIds(List<?> items) {
+    return items.stream().allMatch(Map.class::isInstance)
+        || items.stream()
+            .flatMap(item -> item instanceof List<?> slots ? slots.stream() : Stream.empty())
+            .anyMatch(slot -> slot instanceof Long id && id >= Ids.FIRST_USER_MEMBER);
   }
 
   /** Applies a change to every node, leaves first. */

@@ -8,8 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -68,7 +71,11 @@ final class QueryComparison {
       }
       UnaryOperator<Object> bag = answer -> new Answers.Bag((Collection<?>) answer);
       Outcome varve = whole.askVarve();
-      report.judge(origin + " " + whole, all.map(bag), varve.map(bag));
+      judge(
+          whole,
+          all.map(bag),
+          varve.map(bag),
+          () -> whole.withoutEquals().askDatomic(translator).map(bag));
       finish(whole, varve, longer.features, "relation", !found.isEmpty());
       if (!found.isEmpty() || dice.percent(10)) {
         draft = longer;
@@ -140,29 +147,57 @@ final class QueryComparison {
     boolean single = form.equals("scalar") || form.equals("tuple");
     UnaryOperator<Object> comparable =
         answer -> Answers.unordered(single ? answer : new Answers.Bag((Collection<?>) answer));
-    Outcome reference = datomic;
-    if (single
-        && !datomic.refused()
-        && !varve.refused()
-        && !same(datomic.map(comparable), varve.map(comparable))) {
-      // Either may give any one row, so Varve's has to be among all of Datomic's.
-      Outcome all = draft.ask(view, find + with).askDatomic(translator);
-      reference = all.refused() ? all : datomic;
-      for (Object row : all.refused() ? List.of() : (List<?>) all.answer()) {
-        Outcome candidate =
-            new Outcome(form.equals("scalar") ? ((List<?>) row).getFirst() : row, null);
-        if (same(candidate.map(comparable), varve.map(comparable))) {
-          reference = candidate;
-          report.difference(Difference.ANY_ROW);
-          break;
-        }
-      }
-    }
-    report.judge(origin + " " + question, reference.map(comparable), varve.map(comparable));
+    Outcome ours = varve.map(comparable);
+    Question everyRow = draft.ask(view, find + with);
+    BiFunction<Outcome, Question, Outcome> closest =
+        (first, all) ->
+            single && !first.refused() && !ours.refused() && !same(first.map(comparable), ours)
+                ? findRow(all, form, comparable, ours).orElse(first.map(comparable))
+                : first.map(comparable);
+    judge(
+        question,
+        closest.apply(datomic, everyRow),
+        ours,
+        () ->
+            closest.apply(
+                question.withoutEquals().askDatomic(translator), everyRow.withoutEquals()));
     if (!with.isEmpty()) {
       draft.features.add(":with");
     }
     finish(question, varve, draft.features, form, !datomic.refused() && !rows.isEmpty());
+  }
+
+  /** Either may give any one row, so Varve's has to be among all of Datomic's. */
+  private Optional<Outcome> findRow(
+      Question everyRow, String form, UnaryOperator<Object> comparable, Outcome varve) {
+    Outcome all = everyRow.askDatomic(translator);
+    if (all.refused()) {
+      return Optional.of(all);
+    }
+    Optional<Outcome> found =
+        ((List<?>) all.answer())
+            .stream()
+                .map(row ->
+                    new Outcome(form.equals("scalar") ? ((List<?>) row).getFirst() : row, null)
+                        .map(comparable))
+                .filter(row -> same(row, varve))
+                .findFirst();
+    found.ifPresent(_ -> report.difference(Difference.ANY_ROW));
+    return found;
+  }
+
+  /** Excuses Datomic's {@code =} only if Datomic gives Varve's answer to the query without it. */
+  private void judge(
+      Question question, Outcome datomic, Outcome varve, Supplier<Outcome> withoutEquals) {
+    Outcome reference = datomic;
+    if (!datomic.refused() && !varve.refused() && !same(datomic, varve)) {
+      Outcome again = withoutEquals.get();
+      if (!again.refused() && same(again, varve)) {
+        report.difference(Difference.EQUALS_LOSES_ROWS);
+        reference = again;
+      }
+    }
+    report.judge(origin + " " + question, reference, varve);
   }
 
   /** Requires the identical answer from the clauses in another order, and counts the query. */

@@ -6,10 +6,14 @@ import dev.varve.model.text.EdnList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A query with its arguments, which can be put to either system. */
 record Question(View view, String query, List<Object> arguments) {
+  private static final Pattern EQUALS = Pattern.compile("\\[\\(= ([^)]+)\\)\\]");
+
   /** An argument that is EDN text: rules, or a pull pattern. */
   record Text(String edn) {}
 
@@ -39,6 +43,17 @@ record Question(View view, String query, List<Object> arguments) {
     } catch (RuntimeException e) {
       throw new IllegalStateException(e + " in " + this, e);
     }
+  }
+
+  /** Writes each {@code =} predicate as a double negation, in which Datomic loses no rows. */
+  Question withoutEquals() {
+    UnaryOperator<String> restate = edn -> EQUALS.matcher(edn).replaceAll("(not [(!= $1)])");
+    return new Question(
+        view,
+        restate.apply(query),
+        Translator.each(
+            arguments,
+            one -> one instanceof Text(String edn) ? new Text(restate.apply(edn)) : one));
   }
 
   /** Returns the same question with every list of clauses, branches and rules in another order. */

@@ -1,10 +1,11 @@
 package dev.varve.datomic;
 
+import dev.varve.api.Database;
+import dev.varve.api.Fact;
+import dev.varve.datomic.Restater.Restated;
 import dev.varve.model.Attribute;
-import dev.varve.model.Keyword;
+import dev.varve.model.Index;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,17 +71,32 @@ final class Trial {
     String request = origin + " after t " + twins.t() + " transact " + Answers.text(data);
     Outcome datomic = twins.tryInDatomic(data);
     Outcome varve = twins.tryInVarve(data);
-    boolean excused =
-        datomic.refused()
-            && !varve.refused()
-            && datomic.refusal().contains("-conflict")
-            && sharesAnIdentity(data);
-    if (excused) {
-      report.difference(Difference.SHARED_IDENTITY);
+    Restated forDatomic = new Restated(data, Map.of());
+    if (datomic.refused() && !varve.refused()) {
+      boolean retracts = Restater.isBetweenRetractions(datomic.refusal());
+      Restater restater = new Restater(twins, data);
+      Restated plainer =
+          retracts ? restater.withoutIdleRetractions(datomic.refusal()) : restater.withoutUpserts();
+      if ((retracts || datomic.refusal().contains("unique-conflict"))
+          && !restater.namesTwoEntities()
+          && !twins.tryInDatomic(plainer.data()).refused()) {
+        // Both are saved below, and have to become the same facts.
+        report.difference(retracts ? Difference.IDLE_RETRACTION : Difference.MISSED_UPSERT);
+        forDatomic = plainer;
+        datomic = varve;
+      }
     }
-    boolean saved = !excused && report.judge(request, datomic, varve) && !varve.refused();
+    boolean ambiguous =
+        !datomic.refused()
+            && varve.refused()
+            && varve.refusal().contains("another value identifies the same tempid")
+            && new Restater(twins, data).namesTwoEntities();
+    if (ambiguous) {
+      report.difference(Difference.TWO_IDENTITIES);
+    }
+    boolean saved = !ambiguous && report.judge(request, datomic, varve) && !varve.refused();
     if (saved) {
-      Twins.Saved facts = twins.save(data);
+      Twins.Saved facts = twins.save(data, forDatomic);
       Set<Object> theirs = new HashSet<>(facts.datomic());
       Set<Object> ours = new HashSet<>(facts.varve());
       inStep = facts.paired() && theirs.equals(ours);
@@ -96,34 +112,25 @@ final class Trial {
       report.mismatch(request, "(Varve's with) " + varve, "saved by the transactor");
       inStep = false;
     }
+    checkUniqueValues(request);
     report.count(TRANSACTIONS, saved);
     features.forEach(feature -> report.count("transaction: " + feature, saved));
   }
 
-  /**
-   * Tells whether two maps give one value of an identity attribute, and one has another as well.
-   */
-  private boolean sharesAnIdentity(List<?> data) {
-    List<Keyword> names =
-        twins.varve().schema().attributes().stream()
-            .filter(one -> one.uniqueness() == Attribute.Uniqueness.IDENTITY)
-            .map(Attribute::ident)
-            .toList();
-    List<List<?>> identities = new ArrayList<>();
-    Answers.rewrite(
-        data,
-        node -> {
-          if (node instanceof Map<?, ?> map) {
-            identities.add(
-                map.entrySet().stream().filter(entry -> names.contains(entry.getKey())).toList());
+  /** Scans by entity, so as not to rely on the index that enforces uniqueness. */
+  private void checkUniqueValues(String request) {
+    Database db = twins.varve();
+    Set<Object> held = new HashSet<>();
+    for (Attribute attribute : db.schema().attributes()) {
+      if (attribute.isUnique()) {
+        for (Fact fact : db.datoms(Index.AEVT, attribute.ident())) {
+          if (!held.add(List.of(fact.a(), fact.v()))) {
+            report.mismatch(request, "one holder of a unique value", "another: " + fact);
           }
-          return node;
-        });
-    return identities.stream()
-        .anyMatch(one ->
-            one.size() > 1
-                && identities.stream().filter(other -> !Collections.disjoint(one, other)).count()
-                    > 1);
+        }
+      }
+    }
+    report.count("checks of every unique value", !held.isEmpty());
   }
 
   private void read(View view, View other) {

@@ -84,11 +84,15 @@ final class Twins implements AutoCloseable {
 
   /** Saves a transaction that both accept. */
   Saved save(List<?> data) {
+    return save(data, new Restater.Restated(data, Map.of()));
+  }
+
+  /** Saves a transaction in Varve, and another form of it in Datomic. */
+  Saved save(List<?> data, Restater.Restated restated) {
+    List<?> theirs = (List<?>) translator.toDatomic(restated.data());
     TxResult result = varve.transact(data);
     Map<?, ?> report =
-        (Map<?, ?>)
-            Outcome.ofDatomic(() -> reference.transact((List<?>) translator.toDatomic(data)).get())
-                .answer();
+        (Map<?, ?>) Outcome.ofDatomic(() -> reference.transact(theirs).get()).answer();
     datomic.Database after = (datomic.Database) report.get(datomic.Connection.DB_AFTER);
     values.add(after);
     List<Fact> facts =
@@ -101,6 +105,7 @@ final class Twins implements AutoCloseable {
 
     boolean paired = translator.pair(Ids.transaction(result.t()), (Long) Peer.toTx(after.basisT()));
     Map<Object, Object> tempids = new HashMap<>((Map<?, ?>) report.get(datomic.Connection.TEMPIDS));
+    tempids.putAll(restated.upserts());
     for (Map.Entry<String, Long> tempid : result.tempids().entrySet()) {
       // An entity that ends up with no facts is in neither's datoms.
       paired &=
