@@ -119,6 +119,9 @@ public final class WriterClient {
     private final Set<Address> waitingOn = new HashSet<>();
     private boolean uncertain;
 
+    /** Set with a verdict, under the lock, since the answer is completed only after leaving it. */
+    private boolean decided;
+
     /** The transactor that last had no answer for this request, and when to ask it again. */
     private @Nullable Address struggling;
 
@@ -161,7 +164,7 @@ public final class WriterClient {
       Address target = writer;
       synchronized (this) {
         boolean resting = target.equals(struggling) && host.nowNs() - restedNs < 0;
-        if (answer.isDone() || remainingNs() <= 0 || resting || !waitingOn.add(target)) {
+        if (decided || answer.isDone() || remainingNs() <= 0 || resting || !waitingOn.add(target)) {
           return;
         }
       }
@@ -206,6 +209,7 @@ public final class WriterClient {
               case INTERNAL -> key == null ? failure : unknownOutcome();
               default -> mayBeSaved() && !isKeyReused(failure) ? unknownOutcome() : failure;
             };
+        decided |= verdict != null;
       }
       if (verdict != null) {
         answer.completeExceptionally(verdict);

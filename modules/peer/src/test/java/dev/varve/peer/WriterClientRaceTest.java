@@ -1,0 +1,93 @@
+package dev.varve.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Network;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Timer;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+/** Runs on real threads, since a simulated one never stops between two statements. */
+class WriterClientRaceTest {
+  private static final Address WRITER = new Address("a", 1);
+  private static final Cluster CLUSTER =
+      new Cluster(
+          new UUID(0, 1),
+          List.of(new Cluster.Node("a", Role.TRANSACTOR, WRITER, WRITER, false, false)));
+
+  private final List<CompletableFuture<?>> attempts = new CopyOnWriteArrayList<>();
+  private final AtomicLong nowNs = new AtomicLong();
+  private final Random random = new Random(1);
+  private volatile Runnable timer = () -> {};
+
+  @Test
+  void aTimerThatRacesWithARefusalDoesNotSendTheRequestAgain() throws InterruptedException {
+    WriterClient client = new WriterClient(host(), CLUSTER);
+    for (int round = 0; round < 2000; round++) {
+      attempts.clear();
+      CompletableFuture<TxResult> answer =
+          client.transact(TxRequest.of(List.of()).withKey("k"), null, Duration.ofDays(10_000));
+      Thread timers =
+          Thread.ofPlatform()
+              .start(() -> {
+                while (!answer.isDone()) {
+                  timer.run();
+                }
+              });
+      long startedNs = nowNs.get();
+      while (nowNs.get() == startedNs) {
+        LockSupport.parkNanos(1000);
+      }
+      attempts.getFirst().completeExceptionally(VarveException.invalid("refused"));
+      timers.join();
+      assertThat(VarveException.from(answer.exceptionNow()).code()).isEqualTo(ErrorCode.INVALID);
+      assertThat(attempts).as("attempts in round %d", round).hasSize(1);
+    }
+  }
+
+  /** A second passes whenever its clock is read, so no rest is long enough to hide the race. */
+  private Host host() {
+    Network network =
+        fake(
+            Network.class,
+            (_, _, _) -> {
+              CompletableFuture<?> reply = new CompletableFuture<>();
+              attempts.add(reply);
+              return reply;
+            });
+    return fake(
+        Host.class,
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "nowNs" -> nowNs.addAndGet(1_000_000_000);
+              case "random" -> random;
+              case "network" -> network;
+              case "schedule" -> {
+                timer = (Runnable) arguments[1];
+                yield (Timer) () -> {};
+              }
+              default -> throw new UnsupportedOperationException(method.getName());
+            });
+  }
+
+  private static <T> T fake(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+}
