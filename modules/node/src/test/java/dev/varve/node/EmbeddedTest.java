@@ -10,6 +10,8 @@ import dev.varve.api.Database;
 import dev.varve.api.Entity;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
 import dev.varve.api.Provenance;
 import dev.varve.api.Subscription;
 import dev.varve.api.Transaction;
@@ -73,6 +75,16 @@ class EmbeddedTest {
   @AfterEach
   void close() {
     varve.close();
+  }
+
+  @Test
+  void theNewestBasisIncludesItsOwnImport() {
+    for (int i = 0; i < 20; i++) {
+      TxRequest request = TxRequest.of(List.of(Map.of("claim/number", "I-" + i)));
+      Import job = Import.of("job-" + i, List.<ImportItem>of(() -> request).iterator());
+      long savedT = varve.importAll(job).t();
+      assertThat(varve.db().t()).isEqualTo(savedT);
+    }
   }
 
   @Test

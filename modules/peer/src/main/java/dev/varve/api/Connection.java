@@ -68,7 +68,7 @@ public interface Connection extends AutoCloseable {
   /**
    * Commits many transactions in order, far faster than one call each could, and blocks until all
    * are saved. It carries on across failovers. Running it again after any crash saves exactly those
-   * that are missing. This peer may take a moment longer to hold them.
+   * that are missing. From then on {@link #db()} includes them.
    *
    * @throws dev.varve.model.VarveException the refusal of the first bad transaction, with its
    *     place. All before it are saved, and none after it

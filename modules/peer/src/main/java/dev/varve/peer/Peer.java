@@ -179,7 +179,13 @@ public final class Peer implements Connection {
   @Override
   public Import.Progress importAll(Import job) {
     requireOpen();
-    return Importer.run(host, cluster, job);
+    return Importer.run(
+        host,
+        cluster,
+        job.withListener(progress -> {
+          bases.acknowledged(progress.t());
+          job.listener().accept(progress);
+        }));
   }
 
   @Override
