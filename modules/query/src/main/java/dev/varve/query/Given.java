@@ -116,6 +116,9 @@ record Given(Object raw) {
     return switch (written) {
       case null -> null;
       case Integer _, Short _, Byte _ -> ((Number) written).longValue();
+      // No stored value is a negative zero, which would sort below zero.
+      case Double number -> number + 0.0;
+      case Float number -> number + 0.0f;
       case Date _, OffsetDateTime _, ZonedDateTime _ -> Coercion.to(ValueType.INSTANT, written);
       case byte[] bytes -> Bytes.copyOf(bytes);
       case BigDecimal number -> Coercion.to(ValueType.BIGDEC, number);
