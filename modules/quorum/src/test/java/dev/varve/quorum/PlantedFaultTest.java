@@ -13,6 +13,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -98,7 +99,14 @@ class PlantedFaultTest {
 
   /** Every sixth seed is a fixed group of three, which is the quickest to run. */
   private static void caught(UnaryOperator<Host> plant) {
-    assertThat(LongStream.range(0, 100).anyMatch(n -> breaksAnInvariant(6 * n, plant))).isTrue();
+    OptionalLong seed =
+        LongStream.range(0, 100)
+            .map(n -> 6 * n)
+            .filter(n -> breaksAnInvariant(n, plant))
+            .findFirst();
+    assertThat(seed).isPresent();
+    // Without the plant the same seed must pass, or something else was caught.
+    SimulationTest.simulate(seed.getAsLong(), UnaryOperator.identity());
   }
 
   /** A run that only fails to make progress does not count. */

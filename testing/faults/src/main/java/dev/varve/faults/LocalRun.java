@@ -17,7 +17,11 @@ import org.slf4j.LoggerFactory;
 final class LocalRun {
   private static final Logger LOG = LoggerFactory.getLogger(LocalRun.class);
   private static final Duration WARM_UP = Duration.ofSeconds(20);
-  private static final Duration SETTLING = Duration.ofSeconds(3);
+  private static final Duration SETTLING = Duration.ofSeconds(5);
+
+  /** Keeps the next trial's stop, which begins just before its fault, out of this one's window. */
+  private static final Duration BETWEEN_TRIALS = Duration.ofSeconds(1);
+
   private static final Duration HELD = Duration.ofSeconds(3);
 
   /** What happens to the writer in a trial. */
@@ -108,7 +112,7 @@ final class LocalRun {
     }
     Thread.sleep(SETTLING);
     Stall window = new Stall(fromNs, workload.nowNs());
-    Thread.sleep(SETTLING);
+    Thread.sleep(BETWEEN_TRIALS);
     return window;
   }
 
