@@ -75,7 +75,15 @@ record Audit(
         .collect(Collectors.groupingBy(Audit::label, TreeMap::new, Collectors.counting()))
         .forEach((label, count) -> text.append("%,12d  %s%n".formatted(count, label)));
     List<Stall> ofPeers = stallsOfEachPeer(NOTABLE_STALL);
-    for (Stall stall : Stall.find(calls.stream(), NOTABLE_STALL)) {
+    long loadEndNs =
+        calls.stream()
+            .filter(call ->
+                call instanceof Call.Swap swap && !Subjects.REGISTERS.contains(swap.subject()))
+            .mapToLong(Call::sentNs)
+            .max()
+            .orElse(0);
+    for (Stall stall :
+        Stall.find(calls.stream().filter(call -> call.sentNs() <= loadEndNs), NOTABLE_STALL)) {
       text.append(
           "Writes stopped at %s for %d ms, and on the slowest peer for %d ms%n"
               .formatted(
