@@ -129,7 +129,8 @@ final class Readers {
   boolean read(String kind, Rig.Client client, Basis basis, Question question) {
     long shownT = rig.ledger.shownT();
     boolean past = basis.asOfT() != null || basis.asOfInstant() != null;
-    long minT = Math.max(basis.minT(), past ? 0 : client.acknowledgedT().get());
+    long minT =
+        Math.max(basis.minT(), past ? 0 : Math.max(client.acknowledgedT().get(), client.t()));
     Position goal =
         new Position(
             Math.max(minT, Objects.requireNonNullElse(basis.asOfT(), 0L)),
