@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 record Pull(Snapshot db, Snapshot today) {
   private static final List<String> EVERYTHING = List.of("*");
 
-  /** Pulls an entity, below others that were pulled whole and so are not expanded again. */
+  /**
+   * Pulls an entity. Only the unbroken line of whole entities that contain it is not expanded
+   * again.
+   */
   Map<String, Object> entity(List<?> pattern, long e, Set<Long> above) {
     Map<String, Object> result = new TreeMap<>();
     Set<Long> path = new HashSet<>(above);
@@ -59,7 +62,7 @@ record Pull(Snapshot db, Snapshot today) {
       if (!attribute.isRef()) {
         values.add(value);
       } else if (inner != null) {
-        values.add(entity(inner, (Long) value, path));
+        values.add(entity(inner, (Long) value, Set.of()));
       } else if (attribute.component() && !reverse && !path.contains((Long) value)) {
         values.add(entity(EVERYTHING, (Long) value, path));
       } else {
