@@ -38,4 +38,17 @@ class ComparisonTest {
 
     assertThat(report.mismatches()).hasSize(wrong.size() + 1);
   }
+
+  @Test
+  void onlyListsOfTuplesWithEntitiesLoseTheirOrder() {
+    assertThat(pulled("{:a [[2 2097152] [1 1048576]]}"))
+        .isEqualTo("{:a [[1 1048576] [2 2097152]]}");
+    assertThat(pulled("{:a [[2097152 2]]}")).isEqualTo("{:a [[2097152 2]]}");
+    assertThat(pulled("{:a [2097152 1048576]}")).isEqualTo("{:a [2097152 1048576]}");
+    assertThat(pulled("{:a [[2 5] [1 5]]}")).isEqualTo("{:a [[2 5] [1 5]]}");
+  }
+
+  private static String pulled(String edn) {
+    return Answers.text(Answers.unordered(Edn.parse(edn)));
+  }
 }
