@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,9 @@ final class ReplyBuffer extends OutputStream {
       }
       reserved += bytes;
     }
-    chunks.add(ByteBufAllocator.DEFAULT.ioBuffer(bytes, bytes));
+    // A pool would keep the memory of a giant reply for good, in each thread that has written one.
+    ByteBufAllocator allocator =
+        size < LARGEST_CHUNK_BYTES ? ByteBufAllocator.DEFAULT : UnpooledByteBufAllocator.DEFAULT;
+    chunks.add(allocator.directBuffer(bytes, bytes));
   }
 }
