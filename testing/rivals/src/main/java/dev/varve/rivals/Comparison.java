@@ -11,7 +11,7 @@ import java.util.List;
  */
 public final class Comparison {
   static final int WINDOWS = 3;
-  static final int WINDOW_MS = Integer.getInteger("windowMs", 600);
+  static final int WINDOW_MS = Integer.getInteger("windowMs", 400);
 
   private Comparison() {}
 
@@ -24,7 +24,7 @@ public final class Comparison {
       run(
           name,
           store,
-          Integer.getInteger("claims", name.equals("xtdb") ? 8000 : 30_000),
+          Integer.getInteger("claims", name.equals("xtdb") ? 6000 : 20_000),
           Integer.getInteger(
               "revisions", name.equals("datomic") || name.equals("xtdb") ? 10_000 : 100_000));
     } catch (Exception | AssertionError e) {

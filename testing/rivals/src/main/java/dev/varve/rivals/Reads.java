@@ -20,6 +20,7 @@ import java.util.function.ToIntFunction;
  */
 final class Reads {
   private static final int THREADS = 8;
+  private static final int COMPILING_MS = 4000;
   private static final int CHECKED_CLAIMS = 40;
   private static final int CHECKED_WORKLISTS = 2;
 
@@ -60,6 +61,7 @@ final class Reads {
       for (Workload.Claim claim : workload.claims) {
         first.claim(claim.number(), Store.NOW);
       }
+      window(way, claims(workload::popular, true), THREADS, COMPILING_MS, CHECKED_CLAIMS);
       time(way, "small now", claims(random -> random.nextInt(claims), false), CHECKED_CLAIMS);
       time(way, "small as-of", claims(random -> random.nextInt(claims), true), CHECKED_CLAIMS);
       time(way, "large now", claims(workload::popular, false), CHECKED_CLAIMS);
@@ -107,7 +109,8 @@ final class Reads {
   }
 
   private void time(String way, String label, Read read, int checked) throws Exception {
-    window(way, read, THREADS, 3 * Comparison.WINDOW_MS, checked);
+    int warmUpMs = label.equals("worklist") ? COMPILING_MS : 2 * Comparison.WINDOW_MS;
+    window(way, read, THREADS, warmUpMs, checked);
     Figure alone = new Figure();
     Figure aCore = new Figure();
     for (int i = 0; i < Comparison.WINDOWS; i++) {
