@@ -100,4 +100,5 @@ ref, with its t, and the family bitmaps would prove that it is still current.
 Checked against Datomic 1.0.7622 as a black box. The first version returned only `db/id` for an entity that a
 recursion had seen. Datomic pulls it once more without recursing, and does not count the root as seen, so Varve
 now does the same. It agrees on dropping nested entities that match nothing, on defaults and on transforms.
-The deliberate differences are in `docs/pull.md`.
+The rule about the root was a wrong guess, which [the comparison](datomic-comparison.md#what-it-found-in-varve)
+later corrected. The deliberate differences are in [the manual](../docs/datomic.md).

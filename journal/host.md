@@ -13,8 +13,8 @@ These were weighed on paper. Only the third was built.
 
 1. **Sans-I/O state machines everywhere**, as in etcd's raft. Right for the acceptor, and its rules
    are written so. For pull, merge and Datalog it would turn every loop into a hand-made coroutine.
-2. **Simulate only the protocols**, with fakes for the index and caches. The races that the design
-   worries about most are in the caches, so this would leave them out.
+2. **Simulate only the protocols**, with fakes for the index and caches. The races that
+   matter most are in the caches, so this would leave them out.
 3. **Let code block, but only in `Host.await` and disk calls.** In production those park a thread. In
    the simulation they suspend a fiber, and one fiber runs at a time.
 

@@ -42,6 +42,6 @@ that was not shown. PostgreSQL was not run beside it.
   peer out of heap. Values are now charged as they are parsed.
 - Stopping first waited for calls to finish, which is before their replies are written, and a test lost a
   reply. It now waits for each connection to close itself.
-- Still open: nothing bounds the heap of results that are being built. One pull of an entity with 400,000
+- At first nothing bounded the heap of results that were being built. One pull of an entity with 400,000
   components succeeded (16 MB, in 27 s), and six at once ran the peer out of heap. The budget for replies
-  starts only at encoding, so the pull itself has to be charged.
+  starts only at encoding, so a pull is now charged as it grows, to [memory that all reads share](../docs/pull.md#memory).

@@ -11,7 +11,7 @@ With `varve.jar`, the jar of `testing/bench`, HdrHistogram and MicroRaft in `lib
 
 ```sh
 javac -cp 'lib/*' -d out RaftLog.java OldDisk.java
-java -cp 'lib/*:out' dev.varve.bench.log.LogBench /tmp/quorum-run
-java -cp 'lib/*:out' dev.varve.bench.log.LogBench /tmp/raft-run RaftLog
+java -cp 'lib/*:out' dev.varve.bench.log.LogBench quorum-run
+java -cp 'lib/*:out' dev.varve.bench.log.LogBench raft-run RaftLog
 java -cp 'lib/*:out' OldDisk
 ```

@@ -1,6 +1,6 @@
 # Experiments on the format of runs
 
-These apply to commit 7e047b5. `../../run-format.md` has the results.
+These apply to commit 7e047b5. [run-format.md](../../run-format.md) has the results.
 
 | File | What it is |
 | --- | --- |

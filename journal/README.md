@@ -1,0 +1,54 @@
+# Journal
+
+One entry for each design decision: the problem, the options, their figures and the wrong guesses. An
+entry describes the code as it was when the decision was made, and most figures come from a shared,
+overloaded machine. The [manual](../docs/architecture.md) describes Varve as it is, and
+[Performance](../docs/performance.md) has the current figures.
+
+## Writing
+
+| Entry | Subject |
+| --- | --- |
+| [Log replication](log-replication.md) | Why the writer appends straight to a quorum, not through Raft, and how that survives an old disk |
+| [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
+| [The feed](feed.md) | Why peers pull new transactions |
+
+## Storing
+
+| Entry | Subject |
+| --- | --- |
+| [The format of runs](run-format.md) | Block size, compression, sorting and filters for the four indexes |
+| [Tiering](tiering.md) | Which runs to merge, and why six at a time |
+| [The sealed log](sealed-log.md) | Keeping every transaction and its proof for ever, under a catalog of a few KB |
+| [Segment placement](segment-placement.md) | Placing, repairing and serving segments, and knowing when one is gone |
+
+## Reading
+
+| Entry | Subject |
+| --- | --- |
+| [Novelty](novelty.md) | Keeping unindexed transactions as the frames that arrived, with hash links |
+| [The family cache](family-cache.md) | Packed histories that answer at any t and outlive a new root |
+| [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |
+
+## Auditing and operating
+
+| Entry | Subject |
+| --- | --- |
+| [Tamper evidence](tamper-evidence.md) | Who signs checkpoints, what an export proves, and where verification is weak |
+| [Backup and restore](backup.md) | What to copy, and why a restored database is a new one |
+| [The HTTP server](http-server.md) | Whole replies and bounded memory on a small heap |
+| [The console](console.md) | Exact numbers and dates in a browser, and operating a cluster from the manual |
+| [Local processes](local-processes.md) | Keeping track of ten processes with no supervisor |
+
+## Testing
+
+| Entry | Subject |
+| --- | --- |
+| [One `Host`](host.md) | Letting blocking code run under a seeded scheduler, and which TLS |
+| [Simulation](simulation.md) | Learning the truth from the wire and the disks, and what the seeds found and miss |
+| [Checking answers](checking-answers.md) | Checking every answer of a benchmark without a copy of the store |
+| [Comparing with Datomic](datomic-comparison.md) | Random queries on both systems, and what they found in each |
+| [The baseline](baseline.md) | The first whole system under the standard load |
+
+[`experiments/`](experiments/) holds the options that lost, and the programs that measured them, outside
+the build. Each folder's README names the commit that it applies to.
