@@ -1,6 +1,6 @@
 package dev.varve.sim;
 
-/** What must hold. The numbers are those of the promises. */
+/** What must hold. The numbers are those in docs/promises.md. */
 public enum Invariant {
   /** 1: a transaction is synced on a majority of the log group before it is acknowledged. */
   ACKNOWLEDGED_IS_DURABLE,
@@ -8,9 +8,9 @@ public enum Invariant {
   PEERS_HEAR_ONLY_OF_COMMITS,
   /** 1, 8: a number that has been shown with one transaction never gets another. */
   ONE_HISTORY,
-  /** 1: a transaction is numbered after all that were shown before it was first sent. */
+  /** 9: a transaction is numbered after all that were shown before it was first sent. */
   REAL_TIME_ORDER,
-  /** 1: a write that was only ever refused is not in the log. */
+  /** 10: a write that was only ever refused is not in the log. */
   REFUSED_MEANS_NOT_SAVED,
   /** 2: the log and subscriptions give every transaction once and in order. */
   GAP_FREE_LOG,
@@ -18,13 +18,13 @@ public enum Invariant {
   ONE_WRITER_AN_EPOCH,
   /** 2: a transaction has the effect that its request has on the model, at its place in the log. */
   SERIAL_EFFECTS,
-  /** 2: a conflict is one that the request met at some moment during its call. */
+  /** 9: a conflict is one that the request met at some moment during its call. */
   CONFLICTS_ARE_REAL,
   /** 2, 5: every answer as of t is the model's, on any peer, at any later time. */
   UNCHANGING_PAST_ANSWERS,
   /** 3: a read is never older than its minT, its peer's own writes or its peer's last basis. */
   NEVER_OLDER_THAN_ASKED,
-  /** 3: a synced read covers everything that anyone was shown before it began. */
+  /** 9: a synced read covers everything that anyone was shown before it began. */
   SYNC_IS_CURRENT,
   /**
    * 4: while only transactors fail, or nodes that can be spared, no read at a known basis fails.
@@ -38,6 +38,6 @@ public enum Invariant {
   AT_MOST_ONCE,
   /** 8: nothing throws but the failures that the interface names, and no task dies. */
   NO_INTERNAL_ERROR,
-  /** 8: a majority serves on its own, and once faults stop all recover with no operator. */
+  /** 11: a majority serves on its own, and once faults stop all recover with no operator. */
   PROGRESS
 }
