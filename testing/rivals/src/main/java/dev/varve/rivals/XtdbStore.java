@@ -65,12 +65,9 @@ final class XtdbStore implements Store, Store.Reader {
          :xtdb/document-store {:kv-store %s :document-cache {:cache-size 4194304}}
          :xtdb/index-store {:kv-store %s :cav-cache {:cache-size 2097152}
                             :canonical-buffer-cache {:cache-size 2097152}}}\
-        """.formatted(kv("log", true), kv("docs", true), kv("index", false));
-    node =
-        api("start-node")
-            .invoke(
-                Clojure.read(
-                    settings));
+        """
+            .formatted(kv("log", true), kv("docs", true), kv("index", false));
+    node = api("start-node").invoke(Clojure.read(settings));
   }
 
   @Override
