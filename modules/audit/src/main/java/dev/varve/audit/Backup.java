@@ -3,6 +3,7 @@ package dev.varve.audit;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Catalog;
+import dev.varve.index.run.RunRef;
 import dev.varve.index.run.RunWriter;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -183,6 +184,12 @@ public final class Backup {
               Checkpoint.origin(previous.database()), tree.size(), tree.root(), List.of()));
       trusted.addAll(BackupSource.jobs(previous));
       copied.forEach(id -> trusted.remove(id.job()));
+      // A cluster that was rolled back with its disks uses old names for new contents. A run's
+      // digest tells them apart, and checking a run checks the log beneath it.
+      Set<RunRef> checked = Set.copyOf(Catalog.decode(previous.catalogRef()).root().runs());
+      made.catalog().root().runs().stream()
+          .filter(run -> !checked.contains(run))
+          .forEach(run -> trusted.remove(run.job()));
     }
     List<String> problems = Verifier.verifyNew(made, kept, trusted, progress).problems();
     if (!problems.isEmpty()) {

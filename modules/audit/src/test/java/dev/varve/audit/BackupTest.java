@@ -233,6 +233,28 @@ class BackupTest {
     assertThat(Rig.problems(open("b"), real)).isEmpty();
   }
 
+  /** A cluster that is rolled back with its disks gives its new jobs the names of the lost ones. */
+  @Test
+  void anotherHistoryUnderTheSameJobNamesDoesNotReplaceTheBackup() throws IOException {
+    Rig twin = Rig.withClaims(3, 40);
+    for (Rig each : List.of(rig, twin)) {
+      each.settle();
+      each.stop(Role.INDEXER);
+    }
+    List<Frame> real = rig.frames();
+    rig.forge(real, real, real);
+    backUp(rig, "b");
+    List<Frame> other = Rig.withAnotherReserve(real, 40);
+    twin.forge(other, other, other);
+    assertThat(Source.jobs(twin.catalog())).isEqualTo(Source.jobs(rig.catalog()));
+
+    SimHost host = twin.world.host("b", Role.ADMIN);
+    twin.world.disk("b").restore(world.disk("b").copy());
+    assertThatThrownBy(() -> Backup.run(twin.running(), host.disk(), _ -> {}))
+        .hasMessageContaining("contradicts the earlier backup");
+    assertThat(Rig.problems(BackupSource.of(host, host.disk()))).isEmpty();
+  }
+
   @Test
   void aStoppedClusterIsBackedUpFromItsFolders() throws IOException {
     long t = rig.write(1).t();
