@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * Runs one {@link Import}: many transactions to a call and several calls in flight, which the
  * transactor applies in order. After any trouble it starts a new session from the first transaction
  * that is not acknowledged, and keys keep those that were in doubt from being saved twice.
+ *
+ * <p>A session's first call is empty, and nothing more is sent until it is answered. Only a first
+ * call starts a session, so no late call of an abandoned one can save what a later one refused.
  */
 public final class Importer {
   private static final int CALL_BYTES = 256 << 10;
@@ -124,6 +127,11 @@ public final class Importer {
     if (entries.isEmpty()) {
       return false;
     }
+    if (calls == 0) {
+      entries.reversed().forEach(toResend::addFirst);
+      entries.clear();
+      bytes = 0;
+    }
     TxProtocol.Load load =
         new TxProtocol.Load(
             job.name(),
@@ -189,7 +197,7 @@ public final class Importer {
             mark,
             progress.repeated() + loaded.repeated(),
             progress.facts() + loaded.facts(),
-            loaded.t());
+            Math.max(progress.t(), loaded.t()));
     progressNs = host.nowNs();
     job.listener().accept(progress);
   }

@@ -46,7 +46,7 @@ final class Load {
     void foundSaved(long earlierT) {
       saved++;
       repeated++;
-      t = earlierT;
+      t = Math.max(t, earlierT);
     }
 
     void answer() {

@@ -12,6 +12,7 @@ import dev.varve.peer.Importer;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimNetwork;
 import dev.varve.tx.TxProtocol;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportTest {
   private static final Instant START = Instant.parse("2015-01-01T00:00:00Z");
@@ -131,6 +133,31 @@ class ImportTest {
     assertThat(done.repeated()).isEqualTo(1);
     assertThat(rig.logged(BuiltIns.TX_KEY))
         .containsExactly("schema", "f/1", "f/2", "f/3", "twice", "f/6");
+  }
+
+  @Test
+  void reportsItsHighestTransactionWhenItEndsOnARepeat() {
+    ImportItem twice = () -> request("{:claim/count 1}").withKey("twice");
+    ImportItem plain = () -> request("");
+    assertThat(run(rig, Import.of("f", List.of(twice, plain, twice).iterator())).t()).isEqualTo(3);
+    assertThat(run(rig, Import.of("g", List.of(plain, twice).iterator())).t()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLateCallNeverSavesWhatWasRefused(int lateCall) {
+    int[] calls = {0};
+    SimNetwork.Trap late =
+        rig.world
+            .network()
+            .hold(SimNetwork.requests(TxProtocol.LOAD.name()).and(_ -> ++calls[0] == lateCall));
+    List<String> story = List.of("[:db/add [:claim/number \"C-1\"] :claim/count 1]");
+    assertThatThrownBy(() -> run(rig, job(story))).hasMessageStartingWith("transaction 1: data[0]");
+
+    rig.a.commit("claim", "{:claim/number \"C-1\"}");
+    late.close();
+    rig.run(1000);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "claim");
   }
 
   @Test

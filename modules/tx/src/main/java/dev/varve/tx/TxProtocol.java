@@ -41,7 +41,8 @@ public final class TxProtocol {
    * over.
    *
    * @param name a new session ends the one before of the same import
-   * @param call counts from 0 in each session. A call out of turn is refused
+   * @param call counts from 0 in each session. A call out of turn is refused. Call 0 starts the
+   *     session however late it arrives, so it should carry no transactions
    */
   public record Load(String name, long session, long call, List<EncodedRequest> requests) {}
 
@@ -51,7 +52,7 @@ public final class TxProtocol {
    * @param saved how many of its transactions, from the first, are saved
    * @param repeated how many of those were saved before
    * @param facts how many facts the others have
-   * @param t the number of the last that is saved
+   * @param t the highest number among those that are saved
    * @param refusal why the next is not, which ends the session
    */
   public record Loaded(int saved, int repeated, long facts, long t, @Nullable Refusal refusal) {}
