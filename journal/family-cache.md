@@ -36,8 +36,8 @@ worst. A full cache under churn has not been measured.
 
 Finding members by position, and letting a wildcard's facts serve its selections, took large claims from
 10,100 to 12,700 and did nothing clear for small ones. A third of a small read is cache lookups that miss the
-processor's caches. Huge pages with compact object headers changed nothing that the noise let through. Still to try:
-decoding straight into the result without a `Datom`, and a small decoded tier for the hottest claims.
+processor's caches. Huge pages with compact object headers changed nothing that the noise let through. `read-path.md` has what came
+next, and why this cache now has 128 MiB. Still to try: a small decoded tier for the hottest claims.
 
 ## As of any t
 
@@ -50,7 +50,7 @@ An attribute's revisions are in order of time, and every eighth has a mark with 
 
 The first marks held only an offset, so each step of the search touched the entries too, and the ratio for
 one value was 4.2. A history is a stack of layers, each four times the next, so a hot counter does not copy
-its past for every transaction. Past 262,144 datoms a family is cached by entity. Past that again, a single
+its past for every transaction. Past 262,144 datoms a family is cached by slice, and such a slice by entity (`read-memory.md`). Past that again, a single
 value is one seek in each run, and is not cached here.
 
 ## Staying right when novelty goes

@@ -9,7 +9,8 @@ rate a core, never cut a reply short, and never call a write unsaved when it may
 
 These were reasoned. No alternative was built.
 
-- **A virtual thread for each call.** Reads block on storage, so they cannot run on network threads.
+- **A virtual thread for each call.** Reads block on storage, so they cannot run on network threads,
+  except for a first try at a cached pull (`read-path.md`).
   Reads, writes and monitoring have separate slots, so a failover that holds every write starves no read.
 - **A reply is encoded whole before its status is sent.** Chunked streaming would lift the 64 MiB limit,
   but a failure halfway would be a 200 with half a body.

@@ -24,8 +24,8 @@ Frames and links won. The 72 bytes came after chunks began to grow: the last one
 ## How it works
 
 - A family gets one link a frame, to its stretch of the frame. An indexed value gets one, a ref two (by
-  attribute and value, and by target), and a transaction's entity one. Members from 1,024 on get their
-  own too, so a giant family can be read by entity at no cost to an ordinary one.
+  attribute and value, and by target), and a transaction's entity one. Each further 1,024 members get their
+  own too, so a giant family can be read by slice at no cost to an ordinary one.
 - A link's hash comes from the encoded bytes. Only decimals and tuples are decoded, to drop their scale.
   Readers check the datoms that they find, so a collision costs only time.
 - Links and frames live in chunks, which are dropped whole. A reader names a stretch of time and takes no lock.

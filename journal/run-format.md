@@ -68,6 +68,7 @@ limit. It is not, so the slack went to reads: 8 KB sends 36% less for a cold cla
 another 28%, but doubles the blocks that storage nodes index and uses most of the margin for full scale.
 
 Transactions' blocks are a quarter of the size, 842 bytes stored, because a history reads scattered ones.
+Blocks of values and of small families were later cut the same way: see `read-path.md`.
 
 ### Compression, at 8 KB
 
