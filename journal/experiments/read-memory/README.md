@@ -1,5 +1,9 @@
 # Giant reads on a full peer
 
-`crowd.py` starts a cluster, fills one peer's caches over HTTP while claims are written, and then sends it
-pulls, histories and diffs of a claim with 400,000 notes, six at a time. It prints each outcome and the
-peer's peak resident size. Run it from the root of a checkout; it was written for commit `78344c8`.
+`crowd.py` starts a local cluster and fills a peer's caches while writes go on. It then asks for a claim of
+400,000 notes, alone and six times at once, and prints each outcome and the peer's peak resident memory. It
+applies to commit 2786433. Run it from the root of a checkout:
+
+```sh
+python3 journal/experiments/read-memory/crowd.py
+```
