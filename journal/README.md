@@ -28,6 +28,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | --- | --- |
 | [Novelty](novelty.md) | Keeping unindexed transactions as the frames that arrived, with hash links |
 | [The family cache](family-cache.md) | Packed histories that answer at any t and outlive a new root |
+| [The read path](read-path.md) | What a miss costs, family cache against block cache, HTTP and the collector |
+| [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |
 
 ## Auditing and operating
