@@ -28,6 +28,7 @@ enum Difference {
   ANY_ROW(node -> node),
   EQUALS_LOSES_ROWS(node -> node),
   MISSED_UPSERT(node -> node),
+  TUPLE_OUTSIDE_A_LIST(node -> node),
   IDLE_RETRACTION(node -> node),
   TWO_IDENTITIES(node -> node),
   CAS_ON_A_NAMED_ENTITY("Compare failed: (:kind/|\\[)"),

@@ -72,16 +72,13 @@ final class Trial {
     Outcome datomic = twins.tryInDatomic(data);
     Outcome varve = twins.tryInVarve(data);
     Restated forDatomic = new Restated(data, Map.of());
-    if (datomic.refused() && !varve.refused()) {
-      boolean retracts = Restater.isBetweenRetractions(datomic.refusal());
+    Difference suspect = datomic.refused() ? Restater.suspect(datomic.refusal()) : null;
+    if (suspect != null && !varve.refused()) {
       Restater restater = new Restater(twins, data);
-      Restated plainer =
-          retracts ? restater.withoutIdleRetractions(datomic.refusal()) : restater.withoutUpserts();
-      if ((retracts || datomic.refusal().contains("unique-conflict"))
-          && !restater.namesTwoEntities()
-          && !twins.tryInDatomic(plainer.data()).refused()) {
+      Restated plainer = restater.plainer(datomic.refusal());
+      if (!restater.namesTwoEntities() && !twins.tryInDatomic(plainer.data()).refused()) {
         // Both are saved below, and have to become the same facts.
-        report.difference(retracts ? Difference.IDLE_RETRACTION : Difference.MISSED_UPSERT);
+        report.difference(suspect);
         forDatomic = plainer;
         datomic = varve;
       }

@@ -105,7 +105,12 @@ final class Twins implements AutoCloseable {
 
     boolean paired = translator.pair(Ids.transaction(result.t()), (Long) Peer.toTx(after.basisT()));
     Map<Object, Object> tempids = new HashMap<>((Map<?, ?>) report.get(datomic.Connection.TEMPIDS));
-    tempids.putAll(restated.upserts());
+    restated
+        .gone()
+        .forEach((name, now) ->
+            tempids.put(
+                name,
+                now instanceof Long ? now : restated.gone().getOrDefault(now, tempids.get(now))));
     for (Map.Entry<String, Long> tempid : result.tempids().entrySet()) {
       // An entity that ends up with no facts is in neither's datoms.
       paired &=
