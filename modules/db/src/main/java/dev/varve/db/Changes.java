@@ -11,6 +11,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.Search;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import java.time.Instant;

@@ -2,6 +2,7 @@ package dev.varve.db;
 
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Search;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -3,6 +3,7 @@ package dev.varve.db;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.model.Datom;
+import dev.varve.model.Search;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;

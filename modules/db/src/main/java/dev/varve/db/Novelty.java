@@ -6,6 +6,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.Search;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

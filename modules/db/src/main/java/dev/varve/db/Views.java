@@ -10,6 +10,7 @@ import dev.varve.model.Index;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.Search;
 import dev.varve.model.Values;
 import java.math.BigDecimal;
 import java.time.Instant;

@@ -3,6 +3,7 @@ package dev.varve.index.run;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Search;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,7 +130,7 @@ final class OpenRun implements Source {
 
   /** Returns the length of the leading stretch of extents that pass a test. */
   private int count(Predicate<Extent> leading) {
-    return Search.count(extents.size(), i -> leading.test(extents.get(i)));
+    return Search.first(extents.size(), i -> !leading.test(extents.get(i)));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.varve.index.run;
 
 import dev.varve.model.Index;
+import dev.varve.model.Search;
 import dev.varve.model.Values;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ValueCodec;
@@ -73,7 +74,7 @@ enum Order {
 
   /** Returns how many of some sorted rows have a key below the given one. */
   int countBelow(byte[] key, Rows rows, int count, IntUnaryOperator rowAt) {
-    return Search.count(count, i -> Key.compare(key(rows, rowAt.applyAsInt(i)), key) < 0);
+    return Search.first(count, i -> Key.compare(key(rows, rowAt.applyAsInt(i)), key) >= 0);
   }
 
   /** Agrees with {@link Values#compare}, and builds no objects for the common types. */

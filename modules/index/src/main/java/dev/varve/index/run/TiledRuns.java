@@ -7,6 +7,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Instants;
 import dev.varve.model.Schema;
+import dev.varve.model.Search;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
@@ -184,7 +185,7 @@ final class TiledRuns implements Runs {
 
   @Override
   public CompletableFuture<Long> tAt(long instantMicros) {
-    int begun = Search.count(runs.size(), i -> runs.get(i).firstInstantMicros <= instantMicros);
+    int begun = Search.first(runs.size(), i -> runs.get(i).firstInstantMicros > instantMicros);
     if (begun == 0) {
       return CompletableFuture.completedFuture(0L);
     }

@@ -1,13 +1,13 @@
-package dev.varve.db;
+package dev.varve.model;
 
 import java.util.function.IntPredicate;
 
 /** Binary search by a test. */
-final class Search {
+public final class Search {
   private Search() {}
 
   /** Returns the first place that passes a test which all later ones pass too, or the size. */
-  static int first(int size, IntPredicate test) {
+  public static int first(int size, IntPredicate test) {
     int low = 0;
     int high = size;
     while (low < high) {
