@@ -48,6 +48,8 @@ each operation might read.
 
 ## Where it stands
 
+The next step named here has since been built: see [bulk-import.md](bulk-import.md).
+
 | Design 3 | Serial CPU | Ceiling that this implies | Rate seen on the shared machine |
 | --- | --- | --- | --- |
 | Standard | 23.5 to 25.7 µs | About 40,000 tx/s | 7,800 to 11,300 tx/s |
