@@ -61,7 +61,7 @@ record Audit(
         header, calls, lastT, verdict, Stream.concat(failures.stream(), more.stream()).toList());
   }
 
-  /** Returns the stretches in which some one peer acknowledged nothing. */
+  /** Returns the stalls that the clients of any one peer saw. */
   List<Stall> stallsOfEachPeer(Duration threshold) {
     return calls.stream().collect(Collectors.groupingBy(Call::peer)).values().stream()
         .flatMap(own -> Stall.find(own.stream(), threshold).stream())

@@ -34,7 +34,7 @@ final class LocalRun {
   /**
    * The outcome of the failover trials.
    *
-   * @param stops for each trial, the longest time for which any one peer acknowledged no write
+   * @param stops for each trial, the longest stall on any one peer
    */
   record Trials(Audit audit, Map<Loss, List<Duration>> stops) {}
 

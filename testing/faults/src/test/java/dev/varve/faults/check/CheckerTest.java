@@ -232,7 +232,15 @@ class CheckerTest {
     calls.add(swap(90, 100, 0, 1, new Outcome.Saved(2, 200)));
     calls.add(swap(50, 150, 2, 3, new Outcome.Saved(4, 400)));
     assertThat(Stall.find(calls.stream(), Duration.ofNanos(70)))
-        .containsExactly(new Stall(40, 150));
+        .containsExactly(new Stall(30, 150));
+  }
+
+  @Test
+  void aLateAcknowledgmentDoesNotCutAStallInTwo() {
+    calls.add(swap(41, 90, 2, 3, new Outcome.Saved(4, 400)));
+    calls.add(swap(42, 150, 3, 4, new Outcome.Saved(5, 500)));
+    assertThat(Stall.find(calls.stream(), Duration.ofNanos(70)))
+        .containsExactly(new Stall(41, 150));
   }
 
   private Set<Kind> broken() {
