@@ -53,22 +53,45 @@ All are pinned on both systems, and a test holds the manual's table to those cas
 `bin/compare-datomic 100000 1 32` at b3b46fc took 6 minutes and 35 minutes of CPU on a shared machine.
 It compared 117,916 queries (94.2% non-empty), 14,039 transactions (69.5% saved), 11,211 pulls, as many
 entities, and 13,028 each of datom scans and index ranges. No shuffled order changed an answer. It ended
-with 15 mismatches, sorted here by reading them, not by cutting them down.
+with 15 mismatches. Each kind was then cut down to a few facts. None was a bug in Varve.
 
-| Seeds | Mismatch | Standing |
+| Seeds | Smallest case | Outcome |
 | --- | --- | --- |
-| 28, 88 | `datomic.api` was not yet loaded; an enumeration's id was not translated | Faults of the test, changed since |
-| 6, 34, 51, and 31 twice | `[(= ?v x)]` after a rule, an `or` or a tuple: Datomic has no row, and Varve's row has that value | Looks like Datomic's fault with `=`, in shapes that the generator does not avoid |
-| 52, and 46 twice | A pulled list of tuples that hold refs is in another order. The second in 46 was not read to its cause | The order of ids. The test should compare these lists as bags |
-| 37, 57 | Datomic finds a unique conflict on a ref, and on a many-valued identity. Varve accepts | Open |
-| 53, 70 | Two identity values name two entities. Varve refuses and Datomic accepts | Open |
-| 92 | `db/retractEntity` beside a retraction of a value that is not held. Datomic refuses | Open |
+| 28, 88 | `datomic.api` was not yet loaded; an enumeration's id was not translated | Faults of the test |
+| 52, and 46 twice | A pulled list of tuples that hold refs follows the order of ids | Compared as a bag. Slots keep their order |
+| 6, 34, 51 | `[(= ?v 2)]` after an `or` or a rule that gives the entity 1 and 2 | Datomic has no row, yet has it for `(not [(!= ?v 2)])` |
+| 31 twice | Set `:n` to 1, then 5. `[?e :name "a"] [?e :n ?v] [(= ?v 5)]` | The same. Going from 1 to 0, it finds the row |
+| 37 | An identity ref whose value is a tempid that itself upserts | Varve upserts both. So does Datomic, given a lookup ref |
+| 57 | `["y" "x" "y"]` for a many-valued identity, where `"x"` is held | Varve upserts. So does Datomic for `["y" "x"]` and `["y" "y" "x"]` |
+| 53, 70 | Two identity values name two entities, and one is being retracted (as in 53) | Varve's refusal stands. Datomic accepts or refuses by the order of the map's keys |
+| 92 | Two retractions of one single-valued attribute, one of a value that is not held | Varve's acceptance stands. `db/retractEntity` only supplied the other one |
+
+Reading had misled twice. Seed 31 was blamed on its tuple, but a long does the same: what matters is a
+smaller value in the entity's past. Seed 57 was taken to mean that Datomic does not upsert through a
+many-valued identity, and it does.
+
+**Excusing them.** Excusing by a message, or by "Datomic has fewer rows", would also pass a wrong answer.
+Keeping the generator away would lose common shapes. So Datomic is asked again, and the generator is
+unchanged. A query has each `=` written as a double negation, which keeps Datomic's own equality and adds
+no variable. A transaction has its upserts named outright, from Datomic's data alone, or its idle
+retractions left out. Datomic saves that form, Varve saves the original, and the facts must be equal. A
+refusal for two identities is excused only if Datomic's data shows the two holders. This replaced an older
+excuse for shared identities, which did not look at the result.
+
+Seeds 1 to 100 then had no mismatch, and the new rules fired ten times: on 5 queries, 2 upserts, 1 idle
+retraction and 2 pairs of identities, as the table predicts. [The manual](../docs/datomic.md) has the counts.
+
+**Fresh seeds.** The rules were fitted to those seeds, so 101 to 200 were run at f501bc5: 119,969 queries
+with no mismatch, and 14,157 transactions with three. In seed 101 two tempids share an identity value, which
+the older excuse was for. In seed 150, twice, one tuple stands outside a list for a many-valued attribute.
+Varve accepts both and Datomic refuses. Both are now pinned and restated, and those two seeds pass; the
+other 98 were not run again. More seeds will probably find more rare transactions of this sort.
 
 ## What it found in Datomic
 
 Each of these first looked like a bug in Varve, and was cut down until Datomic contradicted itself or
 the data. It joins a blank in a binding with other blanks. It loses a constant `false` when a clause
-repeats a variable. `[(= ?v 2)]` after a many-valued pattern with a bound entity finds nothing. A rule
+repeats a variable. `[(= ?v 2)]` finds nothing if a bound entity has or had a smaller value. A rule
 call with a constant ignores its source. `median` of 1.0 and 2.25 is 1.0. A big integer literal can miss.
 
 ## What is not covered
@@ -78,6 +101,9 @@ cases. Instants of transactions are not compared, so neither is as-of by date. A
 reached, since the order of ids differs. Transaction functions, entity specs and attribute predicates are
 code, which the two take in different forms. Databases have about a thousand facts: they span several runs
 and novelty, but no cold reads over a network.
+
+Five of the older excuses for transactions, and one for `:xform`, go by a refusal's message alone. The
+transaction is then saved in neither system, so only its pinned case checks what Varve makes of it.
 
 The golden file replays its transactions, so it catches a change of meaning. It does not read bytes that
 an earlier version wrote. Its answers came from Varve, and were read one by one by a model.
