@@ -11,6 +11,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | --- | --- |
 | [Log replication](log-replication.md) | Why the writer appends straight to a quorum, not through Raft, and how that survives an old disk |
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
+| [Bulk import](bulk-import.md) | Ordered batches, drafts and hints, the collapse of a cold writer, and what should break first at full size |
 | [The feed](feed.md) | Why peers pull new transactions |
 
 ## Storing
