@@ -68,3 +68,12 @@ Linking an attribute only once somebody has asked for it would drop about two li
 and would be the next thing to try for the 1.5%. It was left because the first lookup of each attribute would
 stall the appender while all novelty is linked again, and a standby would pay that for every unique attribute
 just as it takes over.
+
+## Bounds that did not add up
+
+With both indexers frozen under load, a peer fell up to 10 s behind and 457 of 38,739 reads failed.
+Every part of a peer was bounded, but the bounds summed to more than its 416 MiB heap: 128 of families,
+64 of blocks, 40 of filters, 24 of views, 80 for reads in progress, and up to 192 of novelty. That the
+collector was thrashing is reasoned from this sum, and was not observed. Novelty beyond 32 MiB now takes
+its memory from the family cache and gives it back. A test shows the cache shrink and grow. The
+benchmark has not been run again.

@@ -37,6 +37,11 @@ import org.jspecify.annotations.Nullable;
  * for the t that it names.
  */
 final class HistoryCache {
+  /** The novelty that a heap has room for beside a full cache. */
+  private static final long USUAL_NOVELTY_BYTES = 32 << 20;
+
+  private static final int MIB_BITS = 20;
+
   /** What the cache's nodes, a key and an entry take, besides a looked-up value. */
   private static final int ENTRY_BYTES = 272;
 
@@ -80,6 +85,8 @@ final class HistoryCache {
   /** A stretch that is missing between an entry and novelty. */
   private record Gap(Entry entry, long afterT, CompletableFuture<Entry> filled) {}
 
+  private long lentMiB;
+
   HistoryCache(Supplier<Tiers> tiers, NewestRuns runs, DbConfig config, Metrics metrics) {
     this.tiers = tiers;
     this.runs = runs;
@@ -101,6 +108,20 @@ final class HistoryCache {
         () -> (double) eviction.weightedSize().orElseThrow());
     metrics.gauge(
         "db_cache_entries", "Cached families and lookups", () -> (double) entries.estimatedSize());
+  }
+
+  /**
+   * Shrinks by as much as novelty has outgrown its usual size, and grows back with it. Otherwise a
+   * stalled indexer could fill the heap. For one thread at a time.
+   */
+  void makeRoomFor(long noveltyBytes) {
+    long excessMiB = Math.max(0, noveltyBytes - USUAL_NOVELTY_BYTES) >> MIB_BITS;
+    if (excessMiB != lentMiB) {
+      lentMiB = excessMiB;
+      long maxBytes =
+          Math.max(config.cacheBytes() / 8, config.cacheBytes() - (excessMiB << MIB_BITS));
+      entries.policy().eviction().orElseThrow().setMaximum(maxBytes);
+    }
   }
 
   /** Returns a key's history up to t at least, or null if that takes a fetch. */

@@ -97,6 +97,7 @@ public final class TieredDb implements LiveDb {
     }
     tiers =
         now.appended(schema, links.lastFamily, novelty.append(frame, links, config.chunkLinks()));
+    cache.makeRoomFor(noveltyBytes());
   }
 
   @Override
@@ -164,6 +165,7 @@ public final class TieredDb implements LiveDb {
         if (tiers.era() == start.era()) {
           tiers = tiers.swept(start.indexedT());
         }
+        cache.makeRoomFor(noveltyBytes());
         done = tiers.sweptT() == tiers.indexedT();
         sweeping = !done;
       }

@@ -191,6 +191,28 @@ class TieredDbTest {
   }
 
   @Test
+  void noveltyThatPilesUpTakesItsMemoryFromTheCache() {
+    IntStream.range(1, 41).forEach(i -> ledger.set(Ids.of(2L * i, 0), BODY, "x".repeat(100_000)));
+    ledger.commit();
+    storage.index(3);
+    db = storage.open(host, DbConfig.defaults().withCacheBytes(8 << 20));
+    Runnable readAll =
+        () -> IntStream.range(1, 41).forEach(i -> db.latest().facts(Ids.of(2L * i, 0)));
+    readAll.run();
+    assertThat(host.metrics().values().get("db_cache_bytes")).isGreaterThan(4e6);
+
+    for (int i = 0; i < 42; i++) {
+      ledger.set(Ids.of(1000 + 2L * i, 0), BODY, "y".repeat(1 << 20)).commit();
+    }
+    ledger.feed(db);
+    assertThat(host.metrics().values().get("db_cache_bytes")).isLessThanOrEqualTo(1 << 20);
+
+    indexAll();
+    readAll.run();
+    assertThat(host.metrics().values().get("db_cache_bytes")).isGreaterThan(4e6);
+  }
+
+  @Test
   void aValueRevisedThousandsOfTimesReadsRightAtEveryTWhetherCachedOrGiant() {
     for (int i = 0; i < 1500; i++) {
       ledger
