@@ -49,6 +49,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | --- | --- |
 | [One `Host`](host.md) | Letting blocking code run under a seeded scheduler, and which TLS |
 | [Simulation](simulation.md) | Learning the truth from the wire and the disks, and what the seeds found and miss |
+| [Fault runs](fault-runs.md) | Real processes under faults, and what those runs found |
 | [Checking answers](checking-answers.md) | Checking every answer of a benchmark without a copy of the store |
 | [Comparing with Datomic](datomic-comparison.md) | Random queries on both systems, and what they found in each |
 | [The baseline](baseline.md) | The first whole system under the standard load |
