@@ -28,7 +28,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -130,11 +132,19 @@ final class HttpTarget implements Target {
             .build();
     calls.incrementAndGet();
     try {
-      return JSON.readTree(client.send(request, HttpResponse.BodyHandlers.ofByteArray()).body());
-    } catch (ConnectException e) {
-      throw new VarveException(ErrorCode.UNAVAILABLE, name + " is not listening", e);
-    } catch (IOException | InterruptedException e) {
-      throw new VarveException(ErrorCode.UNKNOWN_OUTCOME, name + " did not answer: " + e, e);
+      // The request's own timeout ends with the headers, and a peer can die in mid-body.
+      return JSON.readTree(
+          client
+              .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+              .orTimeout(timeout.plus(SLACK).plus(SLACK).toMillis(), TimeUnit.MILLISECONDS)
+              .join()
+              .body());
+    } catch (CompletionException e) {
+      boolean unsent = e.getCause() instanceof ConnectException;
+      throw new VarveException(
+          unsent ? ErrorCode.UNAVAILABLE : ErrorCode.UNKNOWN_OUTCOME,
+          name + " did not answer: " + e.getCause(),
+          e);
     } finally {
       calls.decrementAndGet();
     }

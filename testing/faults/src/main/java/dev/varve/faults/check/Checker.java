@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Finds the promises that a record breaks. It needs about 500 bytes of heap for each call. */
+/** Finds the promises that a record breaks. It holds the record and the log in memory. */
 public final class Checker {
   /** Of each kind, so many violations are described and the rest only counted. */
   private static final int EXAMPLES = 10;
