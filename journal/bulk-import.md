@@ -63,8 +63,9 @@ each. Finding a block now takes no lock. The cold run was not repeated after tha
 
 ## What should break first at 5 billion facts
 
-This is arithmetic, for a writer with a 16 GiB heap. The one run at 200 million was stopped after 300 s with no
-output, so whether it was slow or stuck is not known. It had a fifth as many open claims, so more drafts were spoilt.
+This is arithmetic, for a writer with a 16 GiB heap. A first run at 200 million was stopped after 300 s with no
+output. A second, on a busy machine, finished in 356 s. For two minutes past about 170 million facts it ran at a sixth of
+its rate and then recovered, for a reason that was not found. No failover took place.
 
 1. **The family cache.** 500,000 open claims of perhaps 900 facts, at about 20 bytes each, are 9 GB against a cache
    of 3.2. Most writes would fetch a family from dozens of runs. The writer wants a heap of 48 GiB.
