@@ -14,7 +14,6 @@ import dev.varve.model.Schema;
 import dev.varve.model.Search;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,6 +22,8 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What changed in an entity and its components, when, and by whom. */
@@ -33,7 +34,8 @@ public final class Changes {
   /** What a row takes besides its datom, once the caller has given it a name and an author. */
   private static final long ROW_BYTES = 72;
 
-  private static final long STAMP_BYTES = 256;
+  private static final Set<Integer> STAMP =
+      Set.of(BuiltIns.TX_INSTANT, BuiltIns.TX_AUTHOR, BuiltIns.TX_USER, BuiltIns.TX_REASON);
   private static final long TREE_ENTITY_BYTES = 28;
 
   /** Oldest first; then by entity and attribute, retractions before assertions, and by value. */
@@ -53,10 +55,6 @@ public final class Changes {
    * @param next where the next page of the same database value starts, or null on the last
    */
   public record Page(List<Datom> datoms, @Nullable Start next) {}
-
-  /** What a transaction recorded about itself. At t = 0 that is 1970 and an empty author. */
-  public record Stamp(
-      Instant instant, String author, @Nullable String user, @Nullable String reason) {}
 
   private Changes() {}
 
@@ -187,44 +185,46 @@ public final class Changes {
     return lastChangeAfter(db, e, t) >= 0;
   }
 
-  /** Reads what transactions up to the value's t recorded, by t, fetching them together. */
-  public static Map<Long, Stamp> stamps(Db db, Collection<Long> transactions) {
-    Map<Long, Stamp> stamps = new HashMap<>();
+  /**
+   * Reads the instant, author, user and reason of transactions up to the value's t, fetching them
+   * together.
+   *
+   * @param make is given a transaction's number and those of its datoms
+   */
+  public static <S> Map<Long, S> stamps(
+      Db db, Collection<Long> transactions, BiFunction<Long, List<Datom>, S> make) {
+    Map<Long, S> stamps = new HashMap<>();
     try (Allowance allowance = db.allowance()) {
       Batches batches = new Batches(db, allowance);
       batches.forEach(
           LongArrayList.from(
               transactions.stream().mapToLong(Ids::transaction).distinct().toArray()),
           e -> {
-            Stamp stamp = stamp(batches.db, e);
-            allowance.take(STAMP_BYTES + Views.heapBytes(stamp.reason()));
-            stamps.put(Ids.t(e), stamp);
+            List<Datom> stamp = stamp(batches.db, e);
+            stamp.forEach(allowance::take);
+            stamps.put(Ids.t(e), make.apply(Ids.t(e), stamp));
           });
     }
     return Collections.unmodifiableMap(stamps);
   }
 
   /** Takes only what the transaction itself wrote, so that a later one cannot alter the record. */
-  private static Stamp stamp(Db db, long e) {
+  private static List<Datom> stamp(Db db, long e) {
     long t = Ids.t(e);
     if (t < 0 || t > db.t()) {
       throw VarveException.invalid("there is no transaction " + t + " as of t = " + db.t());
     }
-    Map<Integer, Object> own = new HashMap<>();
+    List<Datom> own = new ArrayList<>();
     db.history(Scan.entity(e, Scan.ANY), t - 1)
         .forEachRemaining(datom -> {
-          if (datom.t() == t) {
-            own.put(datom.a(), datom.v());
+          if (datom.t() == t && STAMP.contains(datom.a())) {
+            own.add(datom);
           }
         });
-    if (t > 0 && !own.containsKey(BuiltIns.TX_INSTANT)) {
+    if (t > 0 && own.stream().noneMatch(datom -> datom.a() == BuiltIns.TX_INSTANT)) {
       throw VarveException.corrupt("transaction " + t + " has no instant");
     }
-    return new Stamp(
-        (Instant) own.getOrDefault(BuiltIns.TX_INSTANT, Instant.EPOCH),
-        (String) own.getOrDefault(BuiltIns.TX_AUTHOR, ""),
-        (String) own.get(BuiltIns.TX_USER),
-        (String) own.get(BuiltIns.TX_REASON));
+    return own;
   }
 
   /** A ref counts if its attribute is a component now, or was one when the ref came or went. */

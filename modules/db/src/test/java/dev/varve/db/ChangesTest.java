@@ -96,10 +96,12 @@ class ChangesTest {
 
   @Test
   void stampsAreOneFetchAndShowWhatEachTransactionItselfWrote() {
-    assertThat(Changes.stamps(db, List.of(3L, 2L, 3L)))
+    assertThat(
+            Changes.stamps(
+                db, List.of(3L, 2L, 3L), (_, own) -> own.stream().map(Datom::v).toList()))
         .containsOnly(
-            Map.entry(2L, new Changes.Stamp(Instants.ofMicros(20), "app-2", null, null)),
-            Map.entry(3L, new Changes.Stamp(Instants.ofMicros(30), "app-0", "ann", null)));
+            Map.entry(2L, List.of(Instants.ofMicros(20), "app-2")),
+            Map.entry(3L, List.of(Instants.ofMicros(30), "app-0", "ann")));
     assertThat(storage.fetches).hasValue(1);
   }
 }

@@ -18,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Provenance(
     Instant instant, String author, @Nullable String user, @Nullable String reason) {
-  /** Reads what transaction t says of itself among its datoms. */
+  /**
+   * Reads what transaction t says of itself among its datoms. At t = 0 that is 1970 and an empty
+   * author.
+   */
   public static Provenance of(long t, List<Datom> datoms) {
+    if (t == 0) {
+      return new Provenance(Instant.EPOCH, "", null, null);
+    }
     Map<Integer, Object> values = new HashMap<>();
     datoms.stream()
         .filter(datom -> datom.e() == Ids.transaction(t))

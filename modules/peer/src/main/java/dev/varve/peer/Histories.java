@@ -12,7 +12,6 @@ import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,11 +80,8 @@ final class Histories {
   }
 
   private static List<Change> changes(Db db, List<Datom> datoms) {
-    Map<Long, Provenance> provenances = new HashMap<>();
-    Changes.stamps(db, datoms.stream().map(Datom::t).toList())
-        .forEach((t, stamp) ->
-            provenances.put(
-                t, new Provenance(stamp.instant(), stamp.author(), stamp.user(), stamp.reason())));
+    Map<Long, Provenance> provenances =
+        Changes.stamps(db, datoms.stream().map(Datom::t).toList(), Provenance::of);
     return datoms.stream()
         .map(datom ->
             new Change(
