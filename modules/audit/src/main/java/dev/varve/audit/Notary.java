@@ -13,7 +13,6 @@ import dev.varve.peer.NotaryProtocol;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
-import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,10 +53,8 @@ public final class Notary {
               + ", not database "
               + cluster.database());
     }
-    TailClient tail = new TailClient(host, cluster);
     StoredReader stored =
-        new StoredReader(
-            host, tail, tail, new SegmentClient(host, cluster, tail), RunConfig.defaults());
+        StoredReader.of(host, cluster, new TailClient(host, cluster), RunConfig.defaults());
     Notary notary = new Notary(host, key, new TreeReader(host, stored));
     host.network().serve(NotaryProtocol.SIGN, (_, t) -> notary.queue(t));
   }

@@ -71,7 +71,7 @@ public final class Relay implements AutoCloseable {
       behind = batch.size() >= config.replyBytes();
       pace = PACE;
     } catch (VarveException e) {
-      LOG.debug("Cannot open the newest root: {}", e.getMessage());
+      LOG.debug("Cannot find the newest root: {}", e.getMessage());
       behind = false;
     } finally {
       loop.schedule(pace.minusNanos(host.nowNs() - startNs), this::step);
@@ -79,7 +79,7 @@ public final class Relay implements AutoCloseable {
   }
 
   private Position skipToRoot() {
-    Position indexed = host.await(stored.newest()).root().indexed();
+    Position indexed = host.await(stored.indexed());
     Position at = position;
     if (at != null && at.t() >= indexed.t()) {
       return at;

@@ -35,6 +35,11 @@ class UpstreamTest {
             }
 
             @Override
+            public CompletableFuture<Position> indexed() {
+              return new CompletableFuture<>();
+            }
+
+            @Override
             public CompletableFuture<Batch> log(long afterT, int maxBytes) {
               return CompletableFuture.completedFuture(logged);
             }

@@ -87,8 +87,7 @@ public final class Nodes {
   }
 
   private static StoredDatabase stored(Host host, Cluster cluster, RunConfig config) {
-    TailClient tail = new TailClient(host, cluster);
-    return new StoredReader(host, tail, tail, new SegmentClient(host, cluster, tail), config);
+    return StoredReader.of(host, cluster, new TailClient(host, cluster), config);
   }
 
   private static Running storage(Host host, Cluster cluster, NodeConfig config) {

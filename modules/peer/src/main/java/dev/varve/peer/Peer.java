@@ -30,7 +30,6 @@ import dev.varve.query.Steering;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Timer;
-import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.TxRules;
 import java.time.Duration;
@@ -75,8 +74,7 @@ public final class Peer implements Connection {
     this.cluster = cluster;
     this.onClose = onClose;
     this.tail = new TailClient(host, cluster);
-    this.stored =
-        new StoredReader(host, tail, tail, new SegmentClient(host, cluster, tail), config.runs());
+    this.stored = StoredReader.of(host, cluster, tail, config.runs());
     StoredDatabase.Opened root = openRoot(config.connectTimeout());
     this.info = root.root().database();
     this.live =

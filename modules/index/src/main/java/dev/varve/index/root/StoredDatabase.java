@@ -2,6 +2,7 @@ package dev.varve.index.root;
 
 import dev.varve.index.run.Runs;
 import dev.varve.model.Batch;
+import dev.varve.model.Position;
 import java.util.concurrent.CompletableFuture;
 
 /** What storage holds of a database, for a reader. Needs no writer and no quorum. Thread-safe. */
@@ -14,6 +15,9 @@ public interface StoredDatabase {
    * open cost nothing. Fails with {@code NOT_READY} if the database has not been created.
    */
   CompletableFuture<Opened> newest();
+
+  /** Returns where the newest root ends, without opening its runs. */
+  CompletableFuture<Position> indexed();
 
   /** Reads committed transactions as {@link dev.varve.storage.LogTail#read} does, sealed or not. */
   CompletableFuture<Batch> log(long afterT, int maxBytes);

@@ -6,11 +6,15 @@ import dev.varve.index.run.RunOpener;
 import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
+import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentReader;
+import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.tail.TailClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +56,11 @@ public final class StoredReader implements StoredDatabase {
     opener = new RunOpener(host, segments, config);
   }
 
+  /** Reads from a cluster's storage nodes, as anyone with credentials may. */
+  public static StoredReader of(Host host, Cluster cluster, TailClient tail, RunConfig config) {
+    return new StoredReader(host, tail, tail, new SegmentClient(host, cluster, tail), config);
+  }
+
   /** Returns the newest catalog that can be found, never one older than before. */
   public CompletableFuture<Catalog> catalog() {
     return refs.peek(Catalog.REF).thenApply(this::note);
@@ -60,6 +69,11 @@ public final class StoredReader implements StoredDatabase {
   @Override
   public CompletableFuture<Opened> newest() {
     return host.spawn(() -> outlastCollection(host.await(catalog()), this::open));
+  }
+
+  @Override
+  public CompletableFuture<Position> indexed() {
+    return catalog().thenApply(catalog -> catalog.root().indexed());
   }
 
   @Override
