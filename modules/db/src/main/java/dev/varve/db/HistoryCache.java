@@ -1,12 +1,10 @@
 package dev.varve.db;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Policy;
 import dev.varve.index.run.Runs;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Schema;
+import dev.varve.runtime.FifoCache;
 import dev.varve.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -51,7 +49,7 @@ final class HistoryCache {
   private final Supplier<Tiers> tiers;
   private final NewestRuns runs;
   private final DbConfig config;
-  private final Cache<Long, Entry> entries;
+  private final FifoCache<Long, Entry> entries;
   private final Map<Key, CompletableFuture<Entry>> inFlight = new ConcurrentHashMap<>();
   private final Object farReach = new Object();
   private final LongAdder fetches;
@@ -91,23 +89,17 @@ final class HistoryCache {
     this.tiers = tiers;
     this.runs = runs;
     this.config = config;
-    this.entries =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(config.cacheBytes())
-            .<Long, Entry>weigher((_, entry) -> entry.heapBytes())
-            .build();
+    this.entries = new FifoCache<>(config.cacheBytes(), Entry::heapBytes, (_, _) -> {});
     fetches = metrics.counter("db_fetches", "Batches of short reads asked of the runs");
     fetchedKeys = metrics.counter("db_fetched_keys", "Families and lookups asked of the runs");
     fetchedGaps =
         metrics.counter("db_fetched_gaps", "Of those, the ones that were cached but short");
-    Policy.Eviction<Long, Entry> eviction = entries.policy().eviction().orElseThrow();
+
     metrics.gauge(
         "db_cache_bytes",
         "Heap taken by cached families and lookups",
-        () -> (double) eviction.weightedSize().orElseThrow());
-    metrics.gauge(
-        "db_cache_entries", "Cached families and lookups", () -> (double) entries.estimatedSize());
+        () -> (double) entries.bytes());
+    metrics.gauge("db_cache_entries", "Cached families and lookups", () -> (double) entries.size());
   }
 
   /**
@@ -120,7 +112,7 @@ final class HistoryCache {
       lentMiB = excessMiB;
       long maxBytes =
           Math.max(config.cacheBytes() / 8, config.cacheBytes() - (excessMiB << MIB_BITS));
-      entries.policy().eviction().orElseThrow().setMaximum(maxBytes);
+      entries.resize(maxBytes);
     }
   }
 
@@ -140,14 +132,14 @@ final class HistoryCache {
 
   /** Extends what is cached from the novelty up to {@code indexedT}, so that it can be dropped. */
   void sweep(Tiers now) {
-    Policy<Long, Entry> policy = entries.policy();
+
     for (Chunk chunk : now.novelty().chunks()) {
       chunk.forEachHash(
           topics,
           now.sweptT(),
           now.indexedT(),
           hash -> {
-            Entry entry = policy.getIfPresentQuietly(hash);
+            Entry entry = entries.peek(hash);
             if (entry != null) {
               reach(entry, coverage(entry, now), now.indexedT(), now);
             }
@@ -290,12 +282,10 @@ final class HistoryCache {
     if (!topics.get(topic)) {
       addTopic(topic);
     }
-    entries
-        .asMap()
-        .merge(
-            entry.key.hash(),
-            entry,
-            (old, _) -> old.coversT > entry.coversT && old.key.equals(entry.key) ? old : entry);
+    entries.merge(
+        entry.key.hash(),
+        entry,
+        (old, _) -> old.coversT > entry.coversT && old.key.equals(entry.key) ? old : entry);
     follow(entry);
     return entry;
   }
@@ -320,7 +310,7 @@ final class HistoryCache {
   }
 
   private @Nullable Entry cached(Key key) {
-    Entry entry = entries.getIfPresent(key.hash());
+    Entry entry = entries.get(key.hash());
     return entry != null && entry.key.equals(key) ? entry : null;
   }
 

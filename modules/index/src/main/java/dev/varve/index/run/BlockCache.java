@@ -1,107 +1,87 @@
 package dev.varve.index.run;
 
+import dev.varve.model.Search;
+import dev.varve.runtime.FifoCache;
 import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The blocks that short reads fetched, found by key, since a reader has no directory of blocks. The
- * oldest go first, unless they were used since their last turn. Thread-safe. Finding takes no lock,
- * because network threads put blocks here and must not queue behind readers.
+ * The blocks that short reads fetched, found by key, since a reader has no directory of blocks.
+ * Thread-safe, and finding takes no lock.
  */
 final class BlockCache {
-  private static final int ENTRY_BYTES = 320;
-  private static final Comparator<Place> BY_PLACE =
-      Comparator.<Place>comparingLong(place -> place.segment().job().number())
-          .thenComparingInt(place -> place.segment().part())
-          .thenComparingLong(place -> place.segment().job().epoch())
-          .thenComparing(Place::firstKey, Key::compare);
-
-  private record Place(SegmentId segment, byte[] firstKey) {}
+  private static final int ENTRY_BYTES = 240;
+  private static final Block[] NONE = {};
 
   record Name(SegmentId segment, int number) {}
 
-  private static final class Entry {
-    final Block block;
-    volatile boolean used;
-
-    Entry(Block block) {
-      this.block = block;
-    }
-
-    Block use() {
-      if (!used) {
-        used = true;
-      }
-      return block;
-    }
-  }
-
   private final long limitBytes;
-  private final NavigableMap<Place, Entry> byKey = new ConcurrentSkipListMap<>(BY_PLACE);
-  private final Map<Name, Entry> byName = new ConcurrentHashMap<>();
+  private final FifoCache<Name, Block> byName;
 
-  // Guarded by this.
-  private final LinkedHashMap<Name, Entry> byAge = new LinkedHashMap<>();
-  private long bytes;
+  /**
+   * Each segment's cached blocks, in order. An array is replaced, under the lock of {@link
+   * #byName}.
+   */
+  private final Map<SegmentId, Block[]> bySegment = new ConcurrentHashMap<>();
 
   BlockCache(long limitBytes) {
     this.limitBytes = limitBytes;
+    this.byName = new FifoCache<>(limitBytes, BlockCache::weight, (name, _) -> unlist(name));
   }
 
-  synchronized long bytes() {
-    return bytes;
+  long bytes() {
+    return byName.bytes();
   }
 
   @Nullable Block get(SegmentId segment, int number) {
-    Entry entry = byName.get(new Name(segment, number));
-    return entry == null ? null : entry.use();
+    return byName.get(new Name(segment, number));
   }
 
   /** Returns the first block that reaches a key, if it is here and starts below the key. */
   @Nullable Block find(SegmentId segment, byte[] key) {
-    Map.Entry<Place, Entry> lower = byKey.lowerEntry(new Place(segment, key));
-    return lower != null
-            && lower.getKey().segment().equals(segment)
-            && Key.compare(lower.getValue().block.lastKey(), key) >= 0
-        ? lower.getValue().use()
+    Block[] blocks = bySegment.getOrDefault(segment, NONE);
+    int below = Search.first(blocks.length, i -> Key.compare(blocks[i].firstKey(), key) >= 0);
+    return below > 0 && Key.compare(blocks[below - 1].lastKey(), key) >= 0
+        ? get(segment, blocks[below - 1].number())
         : null;
   }
 
-  synchronized void put(SegmentId segment, Block block) {
+  void put(SegmentId segment, Block block) {
     Name name = new Name(segment, block.number());
-    if (weight(block) > limitBytes / 4 || byAge.containsKey(name)) {
-      return;
-    }
-    Entry entry = new Entry(block);
-    byAge.put(name, entry);
-    byName.put(name, entry);
-    byKey.put(new Place(segment, block.firstKey()), entry);
-    bytes += weight(block);
-    for (int chances = byAge.size(); bytes > limitBytes; chances--) {
-      Map.Entry<Name, Entry> oldest = byAge.firstEntry();
-      if (oldest.getValue().used && chances > 0) {
-        oldest.getValue().used = false;
-        byAge.putLast(oldest.getKey(), oldest.getValue());
-      } else {
-        remove(oldest.getKey());
+    synchronized (byName) {
+      if (weight(block) <= limitBytes / 4 && byName.peek(name) == null) {
+        Block[] blocks = bySegment.getOrDefault(segment, NONE);
+        int place = place(blocks, block.number());
+        Block[] more = Arrays.copyOf(blocks, blocks.length + 1);
+        System.arraycopy(blocks, place, more, place + 1, blocks.length - place);
+        more[place] = block;
+        bySegment.put(segment, more);
+        byName.merge(name, block, (old, _) -> old);
       }
     }
   }
 
-  synchronized void remove(Name name) {
-    Entry entry = byAge.remove(name);
-    if (entry != null) {
-      byName.remove(name);
-      byKey.remove(new Place(name.segment(), entry.block.firstKey()));
-      bytes -= weight(entry.block);
-    }
+  void remove(Name name) {
+    byName.remove(name);
+  }
+
+  private void unlist(Name name) {
+    bySegment.computeIfPresent(
+        name.segment(),
+        (_, blocks) -> {
+          int place = place(blocks, name.number());
+          Block[] fewer = Arrays.copyOf(blocks, blocks.length - 1);
+          System.arraycopy(blocks, place + 1, fewer, place, fewer.length - place);
+          return fewer.length == 0 ? null : fewer;
+        });
+  }
+
+  private static int place(Block[] blocks, int number) {
+    return Search.first(blocks.length, i -> blocks[i].number() >= number);
   }
 
   private static int weight(Block block) {
