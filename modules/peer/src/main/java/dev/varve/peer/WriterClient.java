@@ -10,7 +10,6 @@ import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
@@ -18,7 +17,6 @@ import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,25 +33,17 @@ import org.jspecify.annotations.Nullable;
 public final class WriterClient {
   private static final int MAX_PENDING = 20_000;
   private static final Duration SUSPICION = Duration.ofMillis(150);
-  private static final Duration SEARCH_PACE = Duration.ofMillis(50);
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration CHECK_PACE = Duration.ofMillis(50);
   private static final Duration LONGEST_REST = Duration.ofSeconds(1);
   private static final Duration MIN_ATTEMPT = Duration.ofSeconds(1);
 
   private final Host host;
-  private final List<Address> transactors;
+  private final WriterSearch search;
   private final AtomicInteger pending = new AtomicInteger();
-  private volatile Address writer;
-  private long nextSearchNs;
 
   public WriterClient(Host host, Cluster cluster) {
     this.host = host;
-    this.transactors = cluster.nodes(Role.TRANSACTOR).stream().map(Cluster.Node::address).toList();
-    if (transactors.isEmpty()) {
-      throw VarveException.invalid("the cluster lists no transactor");
-    }
-    this.writer = transactors.getFirst();
-    this.nextSearchNs = host.nowNs();
+    this.search = new WriterSearch(host, cluster);
   }
 
   /** Commits a transaction, giving it a key if it has none. */
@@ -92,23 +82,6 @@ public final class WriterClient {
         + Base64.getUrlEncoder().encodeToString(chance);
   }
 
-  /** Asks every other transactor to prove that it is writing, at a pace shared by all requests. */
-  private void search() {
-    synchronized (this) {
-      if (host.nowNs() - nextSearchNs < 0) {
-        return;
-      }
-      nextSearchNs = host.nowNs() + SEARCH_PACE.toNanos();
-    }
-    for (Address candidate : transactors) {
-      if (!candidate.equals(writer)) {
-        host.network()
-            .call(candidate, TxProtocol.SYNC, Unit.UNIT, PROBE_TIMEOUT)
-            .thenRun(() -> writer = candidate);
-      }
-    }
-  }
-
   /** One request, from its first attempt to its answer. */
   private final class Exchange<Q, R> {
     private final Rpc<Q, R> rpc;
@@ -125,6 +98,10 @@ public final class WriterClient {
     /** The transactor that last had no answer for this request, and when to ask it again. */
     private @Nullable Address struggling;
 
+    /** The finding that led to a transactor which turned this request away. */
+    private WriterSearch.@Nullable Finding refuted;
+
+    private long refutedNs;
     private long restNs;
     private long restedNs;
 
@@ -154,6 +131,7 @@ public final class WriterClient {
             new VarveException(
                 ErrorCode.UNAVAILABLE, "a timeout of 0 leaves no time to reach the transactor"));
       } else {
+        search.keepInTouch();
         checkAfter(SUSPICION);
         attempt();
       }
@@ -161,9 +139,12 @@ public final class WriterClient {
     }
 
     private void attempt() {
-      Address target = writer;
+      WriterSearch.Finding finding = search.finding();
+      Address target = finding.writer();
       synchronized (this) {
-        boolean resting = target.equals(struggling) && host.nowNs() - restedNs < 0;
+        boolean resting =
+            (target.equals(struggling) && host.nowNs() - restedNs < 0)
+                || (finding.equals(refuted) && host.nowNs() - refutedNs < LONGEST_REST.toNanos());
         if (decided || answer.isDone() || remainingNs() <= 0 || resting || !waitingOn.add(target)) {
           return;
         }
@@ -176,7 +157,7 @@ public final class WriterClient {
               if (failure == null) {
                 answer.complete(reply);
               } else {
-                failed(target, VarveException.from(failure));
+                failed(finding, VarveException.from(failure));
               }
             });
       } catch (VarveException e) {
@@ -184,17 +165,22 @@ public final class WriterClient {
       }
     }
 
-    private void failed(Address target, VarveException failure) {
+    private void failed(WriterSearch.Finding finding, VarveException failure) {
+      Address target = finding.writer();
       VarveException verdict;
       synchronized (this) {
         waitingOn.remove(target);
         lastFailure = failure.getMessage();
-        if (failure.code() != ErrorCode.UNAVAILABLE) {
+        if (failure.code() == ErrorCode.UNAVAILABLE) {
+          refuted = finding;
+          refutedNs = host.nowNs();
+          search.doubt(finding);
+        } else {
           // Asking a busy writer again at once would keep it busy for good.
           restNs =
               target.equals(struggling)
                   ? Math.min(2 * restNs, LONGEST_REST.toNanos())
-                  : SEARCH_PACE.toNanos();
+                  : CHECK_PACE.toNanos();
           restedNs = host.nowNs() + restNs / 2 + host.random().nextLong(restNs / 2);
           struggling = target;
         }
@@ -214,8 +200,8 @@ public final class WriterClient {
       if (verdict != null) {
         answer.completeExceptionally(verdict);
       } else {
-        search();
-        checkAfter(SEARCH_PACE.dividedBy(2));
+        search.search();
+        checkAfter(CHECK_PACE.dividedBy(2));
       }
     }
 
@@ -224,8 +210,8 @@ public final class WriterClient {
         answer.completeExceptionally(outOfTime());
         return;
       }
-      checkAfter(SEARCH_PACE);
-      search();
+      checkAfter(CHECK_PACE);
+      search.search();
       attempt();
     }
 

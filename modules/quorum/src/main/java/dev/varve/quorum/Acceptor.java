@@ -128,6 +128,19 @@ final class Acceptor {
     lease.release(claim, host.nowNs());
   }
 
+  void suspect(Protocol.Suspect call) {
+    switch (call.suspicion()) {
+      case GONE -> lease.shorten(call.writer(), host.nowNs());
+      case UNREACHABLE -> lease.revoke(call.writer(), host.nowNs());
+      case SLOW_CLOCK -> {
+        long errorMicros = Math.abs(call.wallMicros() - clock.nowMicros());
+        if (errorMicros < config.maxClockLead().toNanos() / 1000 / 4) {
+          lease.revoke(call.writer(), host.nowNs());
+        }
+      }
+    }
+  }
+
   CompletableFuture<Vote> append(Append append) {
     append.record().verify();
     hear(append.beat());

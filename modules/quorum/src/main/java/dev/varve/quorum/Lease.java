@@ -14,6 +14,7 @@ final class Lease {
   private @Nullable Claim released;
   private long expiresNs;
   private long awakeNs;
+  private long renewedNs;
 
   Lease(Duration term, long nowNs) {
     this.termNs = term.toNanos();
@@ -24,6 +25,7 @@ final class Lease {
   void renew(Claim claim, long nowNs) {
     if (!claim.equals(released)) {
       holder = claim;
+      renewedNs = nowNs;
       expiresNs = nowNs + termNs;
     }
   }
@@ -36,8 +38,23 @@ final class Lease {
     }
   }
 
+  /** Leaves the writer a third of the term since it last renewed. */
+  void shorten(String writer, long nowNs) {
+    if (writer.equals(writer(nowNs))) {
+      expiresNs = renewedNs + termNs / 3;
+    }
+  }
+
+  /** Ends the writer's lease, and lets it renew no more in this epoch. */
+  void revoke(String writer, long nowNs) {
+    if (holder != null && holder.writer().equals(writer)) {
+      release(holder, nowNs);
+    }
+  }
+
   void tick(long nowNs) {
     if (nowNs - awakeNs > termNs / 2 && expiresNs - awakeNs > 0) {
+      renewedNs = nowNs;
       expiresNs = nowNs + termNs;
     }
     awakeNs = nowNs;

@@ -74,6 +74,7 @@ public final class LogNode implements AutoCloseable {
     serveNow(Protocol.PROBE, (a, _) -> a.report());
     serveNow(TailProtocol.PEEK, (a, peek) -> a.peek(peek.name()));
     serveAction(Protocol.RELEASE, Acceptor::release);
+    serveAction(Protocol.SUSPECT, Acceptor::suspect);
     serveAction(Protocol.WAIVE, (a, node) -> a.standing().waive(node));
   }
 

@@ -8,6 +8,7 @@ import dev.varve.quorum.Stamp.Stamped;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.LogStore.Suspicion;
 import dev.varve.storage.tail.Group;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ final class Protocol {
       Rpc.restricted("log.beat", Beat.class, Vote.class, Role.TRANSACTOR);
   static final Rpc<Claim, Unit> RELEASE =
       Rpc.restricted("log.release", Claim.class, Unit.class, Role.TRANSACTOR);
+  static final Rpc<Suspect, Unit> SUSPECT =
+      Rpc.restricted("log.suspect", Suspect.class, Unit.class, Role.TRANSACTOR);
   static final Rpc<Long, Vote> TRIM =
       Rpc.restricted("log.trim", Long.class, Vote.class, Role.INDEXER, Role.STORAGE);
   static final Rpc<RefCall, RefVote> REF =
@@ -52,6 +55,9 @@ final class Protocol {
 
   /** Asks for a promise to take no append from a lower epoch. */
   record Promise(Claim claim, boolean force) {}
+
+  /** A standby's complaint about a writer, with the standby's own clock. */
+  record Suspect(String writer, Suspicion suspicion, long wallMicros) {}
 
   /**
    * News from a writer. Its reply confirms the epoch.

@@ -48,6 +48,12 @@ final class QuorumLog implements LogStore {
     return host.spawn(() -> elect(writer, force));
   }
 
+  @Override
+  public void suspect(String writer, Suspicion suspicion) {
+    Protocol.Suspect call = new Protocol.Suspect(writer, suspicion, host.wallMicros());
+    electorate.view().group().everyone().forEach(m -> electorate.call(m, Protocol.SUSPECT, call));
+  }
+
   CompletableFuture<LogWriter> restore(@Nullable Frame lastSealed) {
     return host.spawn(() -> {
       EpochWriter writer = elect(host.name(), true);

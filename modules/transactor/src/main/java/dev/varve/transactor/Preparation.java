@@ -10,12 +10,15 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Plan;
+import dev.varve.tx.RecentChanges;
 import dev.varve.tx.TxRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The parallel stage: all that can be done for attempts on a database that is already out of date.
@@ -26,15 +29,26 @@ final class Preparation {
   private static final int HEAVY_BYTES = 64 << 10;
 
   private final Host host;
-  private final LiveDb live;
+  private final Supplier<Db> latest;
   private final TxRules rules;
-  private final Applier applier;
+  private final LongSupplier lastRulesT;
+  private final RecentChanges recent;
 
   Preparation(Host host, LiveDb live, TxRules rules, Applier applier) {
+    this(host, live::latest, rules, applier::rulesT, applier.recent());
+  }
+
+  Preparation(
+      Host host,
+      Supplier<Db> latest,
+      TxRules rules,
+      LongSupplier lastRulesT,
+      RecentChanges recent) {
     this.host = host;
-    this.live = live;
+    this.latest = latest;
     this.rules = rules;
-    this.applier = applier;
+    this.lastRulesT = lastRulesT;
+    this.recent = recent;
   }
 
   CompletableFuture<Unit> spawn(long requestBytes, Runnable work) {
@@ -53,7 +67,7 @@ final class Preparation {
    * @throws VarveException if there is no telling whether their keys are saved
    */
   void fetch(List<Attempt> attempts, Consumer<TxRequest> decoded) {
-    Db db = live.latest();
+    Db db = latest.get();
     List<Scan> first = new ArrayList<>();
     for (Attempt attempt : attempts) {
       tentatively(
@@ -89,8 +103,8 @@ final class Preparation {
 
   /** Rehearses attempts that have been fetched for, on the newest database. */
   void rehearse(List<Attempt> attempts) {
-    Db db = live.latest();
-    long rulesT = applier.rulesT();
+    Db db = latest.get();
+    long rulesT = lastRulesT.getAsLong();
     for (Attempt attempt : attempts) {
       if (attempt.saved == Ids.NONE) {
         tentatively(attempt, () -> rehearse(attempt, db, rulesT));
@@ -106,7 +120,7 @@ final class Preparation {
       plan = rules.plan(db, attempt.request);
       attempt.plan = plan;
     }
-    rules.rehearse(db, plan, applier.recent());
+    rules.rehearse(db, plan, recent);
   }
 
   /**

@@ -58,6 +58,7 @@ public final class Transactor implements AutoCloseable {
   private final TxRules rules;
   private final FeedServer feed;
   private final Retries retries;
+  private final Lookout lookout;
   private final CompletableFuture<Unit> closing = new CompletableFuture<>();
   private final CompletableFuture<Unit> closed = new CompletableFuture<>();
   private final AtomicReference<@Nullable CompletableFuture<Long>> takeOver =
@@ -79,6 +80,7 @@ public final class Transactor implements AutoCloseable {
     this.rules = new TxRules(config.hintBytes());
     this.feed = new FeedServer(host, config.feed());
     this.retries = new Retries(host, stored);
+    this.lookout = new Lookout(host, cluster, log);
   }
 
   /** Starts as a standby, without waiting for storage or for the database to be created. */
@@ -107,6 +109,7 @@ public final class Transactor implements AutoCloseable {
     Network network = host.network();
     network.serve(TxProtocol.TRANSACT, this::transact);
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, caller.name()));
+    network.serve(TxProtocol.HAIL, (_, hail) -> lookout.hailed(hail));
     network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
     network.serve(TxProtocol.GO_LIVE, (_, _) -> writing().goLive());
     network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver());
@@ -217,9 +220,10 @@ public final class Transactor implements AutoCloseable {
             config.db());
     current = live;
     Follower follower =
-        Follower.start(host, cluster, stored, opened, new Warmer(host, live), config.feed());
+        Follower.start(
+            host, cluster, stored, opened, new Understudy(host, live, rules), config.feed());
     committed = follower::position;
-    try (LogWriter writer = acquire(notBeforeNs)) {
+    try (LogWriter writer = acquire(notBeforeNs, follower)) {
       Position start = writer.start().max(opened.root().indexed());
       CompletableFuture<VarveException> ended = writer.ended().copy();
       Consumer<Throwable> fail = failure -> ended.complete(VarveException.from(failure));
@@ -241,7 +245,7 @@ public final class Transactor implements AutoCloseable {
     }
   }
 
-  private LogWriter acquire(long notBeforeNs) {
+  private LogWriter acquire(long notBeforeNs, Follower follower) {
     while (!closing.isDone()) {
       boolean forced = takeOver.get() != null;
       if (forced || host.nowNs() - notBeforeNs >= 0) {
@@ -254,6 +258,7 @@ public final class Transactor implements AutoCloseable {
           if (forced) {
             refuseTakeOver(e);
           }
+          lookout.look(follower.position().t());
         }
       }
       host.await(atMost(config.acquireEvery(), closing));

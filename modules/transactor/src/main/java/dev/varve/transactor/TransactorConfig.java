@@ -45,7 +45,7 @@ public record TransactorConfig(
         1 << 20,
         4,
         Duration.ofMillis(50),
-        Duration.ofMillis(100),
+        Duration.ofMillis(50),
         Duration.ofMillis(250),
         Duration.ofMinutes(2),
         withChunks(DbConfig.defaults().withCacheBytes(heap / 5), chunkLinks(noveltyBytes)),

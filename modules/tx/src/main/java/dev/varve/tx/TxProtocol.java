@@ -72,6 +72,17 @@ public final class TxProtocol {
     }
   }
 
+  /**
+   * A test of the way to a transactor.
+   *
+   * @param unreachable the other transactors that the caller has lately failed to reach
+   */
+  public record Hail(List<String> unreachable) {}
+
+  /** Returns a transactor's wall clock at once, whether it writes or stands by. */
+  public static final Rpc<Hail, Long> HAIL =
+      Rpc.restricted("tx.hail", Hail.class, Long.class, Role.PEER, Role.TRANSACTOR);
+
   /** Commits many transactions in order. */
   public static final Rpc<Load, Loaded> LOAD =
       Rpc.restricted("tx.load", Load.class, Loaded.class, Role.PEER);

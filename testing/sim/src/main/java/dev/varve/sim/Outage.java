@@ -28,9 +28,11 @@ final class Outage {
     DEAF,
     MUTE,
     CUT_OFF_FROM_STORAGE,
+    CUT_OFF_FROM_PEERS,
     /** Cut off from one storage node only. */
     HALF_CONNECTED,
     CLOCK_AHEAD,
+    CLOCK_BEHIND,
     /** Restarts again and again. */
     FLAPPING,
     FULL_DISK,
@@ -96,6 +98,7 @@ final class Outage {
       case DEAF -> drop(m -> m.to().equals(name));
       case MUTE -> drop(m -> m.from().equals(name));
       case CUT_OFF_FROM_STORAGE -> cut(name, storage);
+      case CUT_OFF_FROM_PEERS -> cut(name, rig.setup.peers());
       case HALF_CONNECTED ->
           cut(name, List.of(name.equals(keeper) ? Chance.among(random, storage) : keeper));
       case CLOCK_AHEAD -> {
@@ -103,6 +106,10 @@ final class Outage {
         clockIsAhead = true;
         host.jumpClock(lead);
         cures.add(() -> host.jumpClock(lead.negated()));
+      }
+      case CLOCK_BEHIND -> {
+        host.jumpClock(Duration.ofHours(-1));
+        cures.add(() -> host.jumpClock(Duration.ofHours(1)));
       }
       case FLAPPING -> flap(name);
       case FULL_DISK -> {

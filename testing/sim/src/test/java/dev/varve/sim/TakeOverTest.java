@@ -1,0 +1,95 @@
+package dev.varve.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Basis;
+import dev.varve.model.Instants;
+import dev.varve.runtime.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** When a standby takes over, and when it must not. */
+class TakeOverTest {
+  @Test
+  void aKilledWriterIsReplacedBeforeItsLeaseWouldEnd() {
+    Stage.play(stage -> {
+      String old = stage.active(Role.TRANSACTOR);
+      stage.rig.host(old).kill();
+      assertThat(timeToWrite(stage)).isLessThan(Duration.ofMillis(500));
+      stage.rig.start(old);
+    });
+  }
+
+  @Test
+  void aWriterThatNoPeerCanReachIsReplaced() {
+    Stage.play(stage -> {
+      String next = stage.standby(Role.TRANSACTOR);
+      stage.network.partition(List.of(stage.active(Role.TRANSACTOR)), stage.rig.setup.peers());
+      assertThat(timeToWrite(stage)).isLessThan(Duration.ofSeconds(2));
+      assertThat(stage.active(Role.TRANSACTOR)).isEqualTo(next);
+    });
+  }
+
+  @Test
+  void aWriterThatOnlyOnePeerAndItsStandbyCannotReachStays() {
+    Stage.play(stage -> {
+      String writer = stage.active(Role.TRANSACTOR);
+      double epoch = stage.rig.figure("s1", "log_epoch");
+      stage.network.partition(List.of(writer), List.of("p1", stage.standby(Role.TRANSACTOR)));
+      CompletableFuture<Boolean> stranded = stage.send("p1", stage.setReserve(1));
+      stage.changeClaims(120);
+      assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
+      stage.network.heal();
+      assertThat(stage.world.await(stranded)).isTrue();
+    });
+  }
+
+  @Test
+  void aWriterWhoseClockIsFarBehindIsReplaced() {
+    Stage.play(stage -> {
+      String old = stage.active(Role.TRANSACTOR);
+      String next = stage.standby(Role.TRANSACTOR);
+      stage.rig.host(old).jumpClock(Duration.ofHours(-1));
+      stage.world.runFor(Duration.ofSeconds(1));
+      assertThat(stage.rig.active(Role.TRANSACTOR)).containsExactly(next);
+      assertThat(
+              stage.answers(
+                  "p1", Basis.NEWEST.asOf(Instants.ofMicros(stage.rig.admin.wallMicros()))))
+          .isTrue();
+      stage.rig.host(old).jumpClock(Duration.ofHours(1));
+    });
+  }
+
+  @Test
+  void aStandbyWhoseOwnClockIsAheadDeposesNobody() {
+    Stage.play(stage -> {
+      String standby = stage.standby(Role.TRANSACTOR);
+      double epoch = stage.rig.figure("s1", "log_epoch");
+      stage.rig.host(standby).jumpClock(Duration.ofHours(1));
+      stage.world.runFor(Duration.ofSeconds(4));
+      assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
+      stage.rig.host(standby).jumpClock(Duration.ofHours(-1));
+    });
+  }
+
+  @Test
+  void aStandbyTakesEveryTransactionThroughTheRules() {
+    Stage.play(stage -> {
+      String standby = stage.standby(Role.TRANSACTOR);
+      double before = stage.rig.figure(standby, "transactor_understudied");
+      long t = stage.rig.ledger.shownT();
+      stage.changeClaims(40);
+      stage.world.runFor(Duration.ofMillis(300));
+      assertThat(stage.rig.figure(standby, "transactor_understudied") - before)
+          .isEqualTo((double) (stage.rig.ledger.shownT() - t));
+    });
+  }
+
+  private static Duration timeToWrite(Stage stage) {
+    Duration start = stage.world.elapsed();
+    assertThat(stage.world.await(stage.send("p1", stage.setReserve(1)))).isTrue();
+    return stage.world.elapsed().minus(start);
+  }
+}
