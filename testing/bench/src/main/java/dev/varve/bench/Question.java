@@ -2,42 +2,13 @@ package dev.varve.bench;
 
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.People;
+import dev.varve.oracle.load.Reports;
 
 /** The standard load's Datalog reads. Each is about a claim, or about someone that it names. */
 enum Question {
-  WORKLIST(
-      Measure.WORKLIST,
-      """
-      [:find ?number (pull ?claim [:claim/version :claim/dueAt :claim/outstanding])
-       :in $ ?key
-       :where [?claim :claim/status :status/open]
-              [?claim :claim/number ?number]
-              [?claim :claim/adjuster ?adjuster]
-              [?adjuster :adjuster/key ?key]
-       :limit 20]
-      """),
-  TOTALS(
-      Measure.TOTALS,
-      """
-      [:find ?kind ?version (sum ?amount)
-       :with ?part
-       :in $ ?number
-       :where [?claim :claim/number ?number]
-              [?claim :claim/version ?version]
-              (or-join [?claim ?kind ?part ?amount]
-                (and [(ground "incurred") ?kind] [(identity ?claim) ?part] [?claim :claim/incurred ?amount])
-                (and [(ground "payment") ?kind] [?claim :claim/payments ?part] [?part :payment/amount ?amount])
-                (and [(ground "reserve") ?kind] [?claim :claim/reserves ?part] [?part :reserve/amount ?amount]))]
-      """),
-  PARTY(
-      Measure.PARTY,
-      """
-      [:find ?number (pull ?claim [:claim/version :claim/status :claim/lossAt])
-       :in $ ?key
-       :where [?party :party/key ?key]
-              [?claim :claim/parties ?party]
-              [?claim :claim/number ?number]]
-      """);
+  WORKLIST(Measure.WORKLIST, Reports.WORKLIST_QUERY),
+  TOTALS(Measure.TOTALS, Reports.TOTALS_QUERY),
+  PARTY(Measure.PARTY, Reports.PARTY_QUERY);
 
   final Measure measure;
   final String edn;

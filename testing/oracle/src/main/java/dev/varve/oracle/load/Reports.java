@@ -17,6 +17,42 @@ import java.util.stream.IntStream;
 public final class Reports {
   public static final int PAGE = 20;
 
+  /** Takes an adjuster's key. */
+  public static final String WORKLIST_QUERY =
+      """
+      [:find ?number (pull ?claim [:claim/version :claim/dueAt :claim/outstanding])
+       :in $ ?key
+       :where [?claim :claim/status :status/open]
+              [?claim :claim/number ?number]
+              [?claim :claim/adjuster ?adjuster]
+              [?adjuster :adjuster/key ?key]
+       :limit 20]
+      """;
+
+  /** Takes a claim's number. */
+  public static final String TOTALS_QUERY =
+      """
+      [:find ?kind ?version (sum ?amount)
+       :with ?part
+       :in $ ?number
+       :where [?claim :claim/number ?number]
+              [?claim :claim/version ?version]
+              (or-join [?claim ?kind ?part ?amount]
+                (and [(ground "incurred") ?kind] [(identity ?claim) ?part] [?claim :claim/incurred ?amount])
+                (and [(ground "payment") ?kind] [?claim :claim/payments ?part] [?part :payment/amount ?amount])
+                (and [(ground "reserve") ?kind] [?claim :claim/reserves ?part] [?part :reserve/amount ?amount]))]
+      """;
+
+  /** Takes a party's key. */
+  public static final String PARTY_QUERY =
+      """
+      [:find ?number (pull ?claim [:claim/version :claim/status :claim/lossAt])
+       :in $ ?key
+       :where [?party :party/key ?key]
+              [?claim :claim/parties ?party]
+              [?claim :claim/number ?number]]
+      """;
+
   private final Schedule schedule;
   private final People people;
   private final Stories stories;
