@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,11 +45,13 @@ record Audit(
       List<Call.Read> again = askAgain(contents, new EmbeddedTarget("fresh", connection));
       calls.addAll(again);
       long failed = again.stream().filter(read -> read.answer() instanceof Answer.Failed).count();
+      List<Entry> log = log(connection, lastT);
+      Listings listings = new Listings(contents.header().subjects().load(), log);
       return new Audit(
           contents.header(),
           calls,
           lastT,
-          Checker.check(calls, log(connection, lastT), faults),
+          Checker.check(calls, log, listings, faults),
           failed == 0 ? List.of() : List.of(failed + " past reads could not be repeated"));
     }
   }
@@ -61,11 +65,18 @@ record Audit(
         header, calls, lastT, verdict, Stream.concat(failures.stream(), more.stream()).toList());
   }
 
-  /** Returns the stalls that the clients of any one peer saw. */
-  List<Stall> stallsOfEachPeer(Duration threshold) {
-    return calls.stream().collect(Collectors.groupingBy(Call::peer)).values().stream()
-        .flatMap(own -> Stall.find(own.stream(), threshold).stream())
-        .toList();
+  /** Returns the stalls that the clients of each peer saw, while claims were being written. */
+  Map<String, List<Stall>> stallsOfEachPeer(Duration threshold) {
+    LongSummaryStatistics loadNs =
+        calls.stream()
+            .filter(call ->
+                call instanceof Call.Swap swap && !Subjects.REGISTERS.contains(swap.subject()))
+            .mapToLong(Call::sentNs)
+            .summaryStatistics();
+    return Stall.find(
+        calls.stream()
+            .filter(call -> call.sentNs() >= loadNs.getMin() && call.sentNs() <= loadNs.getMax()),
+        threshold);
   }
 
   /** Describes the run: what was asked and answered, when writes stopped, and the verdict. */
@@ -74,22 +85,16 @@ record Audit(
     calls.stream()
         .collect(Collectors.groupingBy(Audit::label, TreeMap::new, Collectors.counting()))
         .forEach((label, count) -> text.append("%,12d  %s%n".formatted(count, label)));
-    List<Stall> ofPeers = stallsOfEachPeer(NOTABLE_STALL);
-    long loadEndNs =
-        calls.stream()
-            .filter(call ->
-                call instanceof Call.Swap swap && !Subjects.REGISTERS.contains(swap.subject()))
-            .mapToLong(Call::sentNs)
-            .max()
-            .orElse(0);
-    for (Stall stall :
-        Stall.find(calls.stream().filter(call -> call.sentNs() <= loadEndNs), NOTABLE_STALL)) {
+    Map<String, List<Stall>> ofPeers = new TreeMap<>(stallsOfEachPeer(NOTABLE_STALL));
+    for (Stall stall : Stall.longestOf(ofPeers.values().stream().flatMap(List::stream))) {
       text.append(
-          "Writes stopped at %s for %d ms, and on the slowest peer for %d ms%n"
+          "Writes stopped at %s for %d ms on the slowest peer:"
               .formatted(
                   Instant.ofEpochMilli(header.startMillis() + stall.fromNs() / 1_000_000),
-                  stall.length().toMillis(),
-                  longest(ofPeers, stall).toMillis()));
+                  stall.length().toMillis()));
+      ofPeers.forEach(
+          (peer, own) -> text.append(" " + peer + " " + longest(own, stall).toMillis()));
+      text.append('\n');
     }
     verdict.examples().forEach(violation -> text.append(violation).append('\n'));
     failures.forEach(failure -> text.append("FAILED: ").append(failure).append('\n'));
@@ -113,7 +118,8 @@ record Audit(
                   ? failed.code().label()
                   : name(swap.outcome()));
       case Call.Read read ->
-          "read "
+          read.view()
+              + " "
               + name(read.moment())
               + ", "
               + (read.answer() instanceof Answer.Failed failed
@@ -132,7 +138,7 @@ record Audit(
         calls.stream().filter(call -> call instanceof Call.Read && call.shownT() > 0).toList();
     Recorder recorder =
         new Recorder(
-            Subjects.of(contents.header().seed(), contents.header().openClaims()),
+            contents.header().subjects(),
             _ -> {},
             calls.stream().mapToLong(Call::doneNs).max().orElse(0) + 1);
     return IntStream.range(0, Math.min(ASKED_AGAIN, answered.size()))

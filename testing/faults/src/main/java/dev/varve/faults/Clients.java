@@ -7,6 +7,7 @@ import dev.varve.faults.check.Moment;
 import dev.varve.faults.check.Outcome;
 import dev.varve.model.ErrorCode;
 import dev.varve.oracle.Dice;
+import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.Write;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Clients {
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final int HTTP_PERCENT = 20;
+  private static final int DATALOG_PERCENT = 10;
 
   private final Subjects subjects;
   private final Recorder recorder;
@@ -105,6 +107,8 @@ final class Clients {
       written.pick().ifPresent(old -> recorder.write(target, subjects.write(old), timeout(dice)));
     } else if (choice < 22) {
       answered.pick().ifPresent(old -> askAgain(recorder, target, old));
+    } else if (dice.percent(DATALOG_PERCENT)) {
+      query(target, subjects.load().readers().claim(dice, ticks), dice);
     } else {
       String subject =
           dice.percent(20) ? lastSubject : subjects.load().readers().claim(dice, ticks).number();
@@ -130,6 +134,15 @@ final class Clients {
     Moment moment =
         old.moment() instanceof Moment.AsOfDate ? old.moment() : new Moment.AsOf(old.shownT());
     return recorder.read(target, old.subject(), old.view(), moment);
+  }
+
+  private void query(Target target, Claim claim, Dice dice) {
+    if (dice.index(3) == 0) {
+      read(target, claim.number(), Subjects.TOTALS, moment(dice));
+    } else {
+      String view = dice.pick(Listings.VIEWS);
+      read(target, Listings.subject(subjects.load().people(), view, claim), view, moment(dice));
+    }
   }
 
   private void readBack(Target writtenTo, String subject, long t, Dice dice) {

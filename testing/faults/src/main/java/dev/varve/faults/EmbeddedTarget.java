@@ -49,6 +49,12 @@ record EmbeddedTarget(String name, Connection connection) implements Target {
   }
 
   @Override
+  public Reply query(String edn, Object argument, Basis basis) {
+    Database db = db(basis);
+    return new Reply(db.t(), db.query(edn, argument));
+  }
+
+  @Override
   public boolean isBusy() {
     return false;
   }

@@ -31,15 +31,19 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A peer process, reached over HTTP or HTTPS. */
 final class HttpTarget implements Target {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpTarget.class);
   private static final JsonMapper JSON = new JsonMapper();
   private static final Duration SLACK = Duration.ofSeconds(2);
   private static final int BUSY_CALLS = 200;
@@ -83,8 +87,12 @@ final class HttpTarget implements Target {
 
   @Override
   public Reply pull(Object pattern, Object entity, Basis basis) {
-    JsonNode reply = read("pull", Map.of("entity", entity, "pattern", pattern), basis);
-    return new Reply(basisOf(reply), JSON.treeToValue(reply.required("result"), Object.class));
+    return plain(read("pull", Map.of("entity", entity, "pattern", pattern), basis));
+  }
+
+  @Override
+  public Reply query(String edn, Object argument, Basis basis) {
+    return plain(read("query", Map.of("query", edn, "args", List.of(argument)), basis));
   }
 
   @Override
@@ -140,6 +148,9 @@ final class HttpTarget implements Target {
               .join()
               .body());
     } catch (CompletionException e) {
+      if (e.getCause() instanceof TimeoutException) {
+        LOG.warn("{} stopped in the middle of a reply. Only a fault on it excuses that", name);
+      }
       boolean unsent = e.getCause() instanceof ConnectException;
       throw new VarveException(
           unsent ? ErrorCode.UNAVAILABLE : ErrorCode.UNKNOWN_OUTCOME,
@@ -148,6 +159,10 @@ final class HttpTarget implements Target {
     } finally {
       calls.decrementAndGet();
     }
+  }
+
+  private static Reply plain(JsonNode reply) {
+    return new Reply(basisOf(reply), JSON.treeToValue(reply.required("result"), Object.class));
   }
 
   /** Returns a reply's t, or throws its error. */

@@ -78,7 +78,8 @@ final class LocalRun {
           Audit.of(dir, record(dir), Checker.Faults.WRITERS_ONLY)
               .with(failures)
               .with(cluster.exits());
-      List<Stall> stalls = audit.stallsOfEachPeer(Duration.ZERO);
+      List<Stall> stalls =
+          audit.stallsOfEachPeer(Duration.ZERO).values().stream().flatMap(List::stream).toList();
       Map<Loss, List<Duration>> stops = new EnumMap<>(Loss.class);
       windows.forEach((loss, each) ->
           stops.put(loss, each.stream().map(window -> Audit.longest(stalls, window)).toList()));

@@ -27,6 +27,7 @@ final class Recorder {
   private final long originNs;
   private final Map<String, AtomicLong> tally = new ConcurrentHashMap<>();
   private final Map<String, String> messages = new ConcurrentHashMap<>();
+  private final Map<Thread, Long> waitingSinceNs = new ConcurrentHashMap<>();
 
   /** The calls' clock starts at {@code nowNs}. */
   Recorder(Subjects subjects, Consumer<Call> record, long nowNs) {
@@ -40,7 +41,7 @@ final class Recorder {
   }
 
   Outcome write(Target target, Subjects.Intent intent, Duration timeout) {
-    long sentNs = nowNs();
+    long sentNs = begin();
     Outcome outcome;
     try {
       outcome = target.transact(intent.request(), timeout);
@@ -48,7 +49,7 @@ final class Recorder {
     } catch (RuntimeException e) {
       outcome = new Outcome.Failed(failure("write", target, e));
     }
-    record.accept(
+    end(
         new Call.Swap(
             target.name(),
             sentNs,
@@ -63,7 +64,7 @@ final class Recorder {
   }
 
   Call.Read read(Target target, String subject, String view, Moment moment) {
-    long sentNs = nowNs();
+    long sentNs = begin();
     Answer answer;
     try {
       Answer.Found found = subjects.read(target, subject, view, basis(moment));
@@ -73,8 +74,17 @@ final class Recorder {
       answer = new Answer.Failed(failure("read", target, e));
     }
     Call.Read read = new Call.Read(target.name(), sentNs, nowNs(), subject, view, moment, answer);
-    record.accept(read);
+    end(read);
     return read;
+  }
+
+  /** Lists the threads whose calls have been unanswered for longer than a limit. */
+  List<Thread> waitingLongerThan(Duration limit) {
+    long cutNs = nowNs() - limit.toNanos();
+    return waitingSinceNs.entrySet().stream()
+        .filter(call -> call.getValue() < cutNs)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Logs what has happened since the last time, with one message for each kind of failure. */
@@ -86,6 +96,17 @@ final class Recorder {
     for (String what : List.copyOf(messages.keySet())) {
       LOG.info("  {}: {}", what, messages.remove(what));
     }
+  }
+
+  private long begin() {
+    long sentNs = nowNs();
+    waitingSinceNs.put(Thread.currentThread(), sentNs);
+    return sentNs;
+  }
+
+  private void end(Call call) {
+    waitingSinceNs.remove(Thread.currentThread());
+    record.accept(call);
   }
 
   private ErrorCode failure(String call, Target target, RuntimeException thrown) {

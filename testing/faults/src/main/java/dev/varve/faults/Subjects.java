@@ -11,6 +11,7 @@ import dev.varve.model.TxRequest;
 import dev.varve.oracle.JsonShape;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.ClaimsSchema;
+import dev.varve.oracle.load.Reports;
 import dev.varve.oracle.load.Scale;
 import dev.varve.oracle.load.StandardLoad;
 import dev.varve.oracle.load.Tx;
@@ -28,8 +29,10 @@ import org.jspecify.annotations.Nullable;
 record Subjects(StandardLoad load) {
   static final String PULL = "pull";
   static final String HISTORY = "history";
+  static final String TOTALS = "totals";
   static final List<String> REGISTERS = List.of("R0", "R1", "R2", "R3", "R4");
 
+  private static final String USER = "user";
   private static final String NAME = "register/name";
   private static final String VALUE = "register/value";
   private static final List<Object> WHOLE_REGISTER = List.of("*");
@@ -87,7 +90,13 @@ record Subjects(StandardLoad load) {
       Target.Reply reply = target.pull(WHOLE_REGISTER, List.of(NAME, subject), basis);
       return found(reply, number(reply.result(), VALUE), reply.result() != null);
     }
+    if (Listings.VIEWS.contains(view)) {
+      return Listings.read(load, target, subject, view, basis);
+    }
     Claim claim = Claim.parse(subject);
+    if (view.equals(TOTALS)) {
+      return totals(claim, target.query(Reports.TOTALS_QUERY, subject, basis));
+    }
     if (view.equals(HISTORY)) {
       return chain(target.history(claim.lookupRef(), ClaimsSchema.VERSION, basis));
     }
@@ -102,7 +111,7 @@ record Subjects(StandardLoad load) {
     String key = "";
     long from = 0;
     long to = 0;
-    long content = 0;
+    long content = Digests.assertion(USER, String.valueOf(transaction.provenance().user()));
     for (Fact fact : transaction.facts()) {
       String attribute = fact.a().text();
       if (attribute.equals("db/txKey")) {
@@ -131,7 +140,18 @@ record Subjects(StandardLoad load) {
   private static Intent intent(Tx tx, String subject, long from, long to) {
     List<?> data = (List<?>) JsonShape.of(tx.data());
     TxRequest request = TxRequest.of(data).withKey(tx.key()).withUser(tx.user());
-    return new Intent(request, tx.key(), subject, from, to, Digests.asserted(data));
+    long content = Digests.asserted(data) + Digests.assertion(USER, tx.user());
+    return new Intent(request, tx.key(), subject, from, to, content);
+  }
+
+  private Answer.Found totals(Claim claim, Target.Reply reply) {
+    List<?> rows = (List<?>) Objects.requireNonNull(reply.result());
+    int version = rows.isEmpty() ? 0 : ((Number) ((List<?>) rows.getFirst()).get(1)).intValue();
+    List<Object> expected = new ArrayList<>();
+    load.reports()
+        .totals(claim, version)
+        .forEach((kind, sum) -> expected.add(List.of(kind, version, sum)));
+    return found(reply, version, Digests.exact(rows) == Digests.exact(expected));
   }
 
   /** A whole history asserts each version once, and retracts every one but the last. */
@@ -150,7 +170,7 @@ record Subjects(StandardLoad load) {
     return new Answer.Found(reply.t(), value, Digests.exact(reply.result()), whole);
   }
 
-  private static long number(@Nullable Object result, String attribute) {
+  static long number(@Nullable Object result, String attribute) {
     if (!(result instanceof Map<?, ?> entity)) {
       return 0;
     }

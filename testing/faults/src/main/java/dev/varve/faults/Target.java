@@ -20,6 +20,8 @@ interface Target extends AutoCloseable {
   /** Lists the changes to one attribute, each as its value, t and whether it was added. */
   Reply history(Object entity, String attribute, Basis basis);
 
+  Reply query(String edn, Object argument, Basis basis);
+
   /** Says whether more calls would only pile up. */
   boolean isBusy();
 

@@ -43,6 +43,10 @@ final class Workload implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
   private static final long SECOND_NS = Duration.ofSeconds(1).toNanos();
   static final Duration RECOVERY = Duration.ofMinutes(2);
+
+  /** Twelve times the longest timeout that a client gives. */
+  private static final Duration LONGEST_CALL = Duration.ofMinutes(1);
+
   private static final int EMBEDDED_PEERS = 2;
 
   private interface Errand {
@@ -54,6 +58,7 @@ final class Workload implements AutoCloseable {
   private final List<Target> targets = new ArrayList<>();
   private final CallFile file;
   private final Recorder recorder;
+  private final Hangs hangs;
   private final Clients clients;
   private final long seed;
   private final ExecutorService errands = Executors.newVirtualThreadPerTaskExecutor();
@@ -83,6 +88,7 @@ final class Workload implements AutoCloseable {
         new CallFile(
             record, new CallFile.Header(seed, pace.openClaims(), Instant.now().toEpochMilli()));
     recorder = new Recorder(subjects, file::add, 0);
+    hangs = new Hangs(recorder, LONGEST_CALL, record);
     clients =
         new Clients(
             subjects,
@@ -99,6 +105,7 @@ final class Workload implements AutoCloseable {
     pace(pace.swaps, n -> () -> clients.swap(new Dice(seed, 3, n)));
     pace(0.2, _ -> () -> LOG.info("writer: {}", writer()));
     pace(0.2, _ -> recorder::logProgress);
+    pace(0.2, _ -> hangs::look);
   }
 
   /** Reads the clock that the calls are timed on. */
@@ -132,14 +139,15 @@ final class Workload implements AutoCloseable {
     }
     List<String> failures = new ArrayList<>();
     if (!eventually(() -> running.get() == 0)) {
-      failures.add(running + " calls were still unfinished after " + RECOVERY.toSeconds() + " s");
+      hangs.report(running + " errands were still unfinished after " + RECOVERY.toSeconds() + " s");
     }
     clients.abandon();
     failures.addAll(awaitRecovery());
     errands.shutdown();
     if (!errands.awaitTermination(RECOVERY.toSeconds(), TimeUnit.SECONDS)) {
-      failures.add("some calls never returned");
+      hangs.report("some calls never returned");
     }
+    failures.addAll(hangs.failures());
     recorder.logProgress();
     return failures;
   }

@@ -30,5 +30,9 @@ class NemesisTest {
         .filteredOn(call -> call instanceof Call.Read && call.shownT() > 0)
         .extracting(Call::peer)
         .contains("embedded-1", "embedded-2", "peer-1", "fresh");
+    assertThat(audit.report())
+        .containsPattern("worklist .*answered")
+        .containsPattern("party .*answered")
+        .containsPattern("totals .*answered");
   }
 }

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** Finds the promises that a record breaks. It holds the record and the log in memory. */
 public final class Checker {
@@ -31,6 +33,18 @@ public final class Checker {
     public boolean holds() {
       return counts.isEmpty();
     }
+  }
+
+  /** Knows the reads that span subjects, whose number is a digest of those subjects' numbers. */
+  public interface Model {
+    /** Every read is of one subject. */
+    Model SINGLE = (read, numbers) -> numbers.applyAsLong(read.subject());
+
+    /**
+     * Returns the number that an answered read must show, given each subject's at its basis.
+     * Thread-safe.
+     */
+    long expected(Call.Read read, ToLongFunction<String> numbers);
   }
 
   private record Question(String subject, String view, long value) {}
@@ -65,7 +79,8 @@ public final class Checker {
    * @param calls every attempt that was made, in any order, with silence as an unknown outcome
    * @param log every transaction from the first, read after the last call was answered
    */
-  public static Verdict check(List<? extends Call> calls, List<Entry> log, Faults faults) {
+  public static Verdict check(
+      List<? extends Call> calls, List<Entry> log, Model model, Faults faults) {
     Checker checker = new Checker(log, faults);
     calls.stream().sorted(Comparator.comparingLong(Call::doneNs)).forEachOrdered(checker::index);
     checker.log.entries().forEach(checker::checkOrigin);
@@ -75,6 +90,10 @@ public final class Checker {
         case Call.Read read -> checker.checkRead(read);
       }
     }
+    calls.parallelStream()
+        .<Violation>mapMulti((call, wrong) -> checker.compare(call, model, wrong))
+        .toList()
+        .forEach(checker::report);
     return new Verdict(checker.counts, checker.examples);
   }
 
@@ -144,7 +163,7 @@ public final class Checker {
     switch (read.answer()) {
       case Answer.Found found -> {
         checkBasis(read, found.t());
-        checkResult(read, found);
+        checkUnchanged(read, found);
       }
       case Answer.Failed(ErrorCode code) -> {
         if (!REFUSALS.contains(code)
@@ -181,14 +200,18 @@ public final class Checker {
     }
   }
 
-  private void checkResult(Call.Read read, Answer.Found found) {
-    long expected = log.valueAt(read.subject(), found.t());
-    if (found.value() != expected || !found.whole()) {
-      report(Kind.WRONG_ANSWER, read, "should show all of " + expected);
-      return;
+  private void compare(Call call, Model model, Consumer<Violation> wrong) {
+    if (call instanceof Call.Read read && read.answer() instanceof Answer.Found found) {
+      long expected = model.expected(read, subject -> log.valueAt(subject, found.t()));
+      if (found.value() != expected || !found.whole()) {
+        wrong.accept(new Violation(Kind.WRONG_ANSWER, read + " should show all of " + expected));
+      }
     }
+  }
+
+  private void checkUnchanged(Call.Read read, Answer.Found found) {
     Call.Read first =
-        firstAnswers.putIfAbsent(new Question(read.subject(), read.view(), expected), read);
+        firstAnswers.putIfAbsent(new Question(read.subject(), read.view(), found.value()), read);
     if (first != null
         && first.answer() instanceof Answer.Found earlier
         && earlier.digest() != found.digest()) {

@@ -210,7 +210,7 @@ class CheckerTest {
   void catchesErrorsThatNoFaultExcuses() {
     calls.add(swap(50, 51, 2, 3, failed(ErrorCode.INTERNAL)));
     calls.add(read("p", 50, NEWEST, new Answer.Failed(ErrorCode.CORRUPT)));
-    assertThat(Checker.check(calls, log, Faults.ANY).counts())
+    assertThat(Checker.check(calls, log, Checker.Model.SINGLE, Faults.ANY).counts())
         .isEqualTo(Map.of(Kind.UNEXPECTED_ERROR, 2L));
   }
 
@@ -224,14 +224,14 @@ class CheckerTest {
     assertThat(broken()).isEmpty();
     calls.add(read("p", 50, new Moment.AsOf(2), failed));
     assertThat(broken()).containsExactly(Kind.KNOWN_BASIS_FAILED);
-    assertThat(Checker.check(calls, log, Faults.ANY).holds()).isTrue();
+    assertThat(Checker.check(calls, log, Checker.Model.SINGLE, Faults.ANY).holds()).isTrue();
   }
 
   @Test
   void aRepeatedAcknowledgmentDoesNotEndAStall() {
     calls.add(swap(90, 100, 0, 1, new Outcome.Saved(2, 200)));
     calls.add(swap(50, 150, 2, 3, new Outcome.Saved(4, 400)));
-    assertThat(Stall.find(calls.stream(), Duration.ofNanos(70)))
+    assertThat(Stall.find(calls.stream(), Duration.ofNanos(70)).get("p"))
         .containsExactly(new Stall(30, 150));
   }
 
@@ -239,12 +239,21 @@ class CheckerTest {
   void aLateAcknowledgmentDoesNotCutAStallInTwo() {
     calls.add(swap(41, 90, 2, 3, new Outcome.Saved(4, 400)));
     calls.add(swap(42, 150, 3, 4, new Outcome.Saved(5, 500)));
-    assertThat(Stall.find(calls.stream(), Duration.ofNanos(70)))
+    assertThat(Stall.find(calls.stream(), Duration.ofNanos(70)).get("p"))
         .containsExactly(new Stall(41, 150));
   }
 
+  @Test
+  void aReplyFetchedThroughAnotherPeerDoesNotEndAStall() {
+    calls.add(new Call.Swap("q", 41, 45, "a3", "a", 2, 3, 7, failed(ErrorCode.UNKNOWN_OUTCOME)));
+    calls.add(swap(80, 90, 2, 3, new Outcome.Saved(4, 400)));
+    calls.add(swap(42, 150, 3, 4, new Outcome.Saved(5, 500)));
+    assertThat(Stall.find(calls.stream(), Duration.ofNanos(70)).get("p"))
+        .containsExactly(new Stall(30, 150));
+  }
+
   private Set<Kind> broken() {
-    return Checker.check(calls, log, Faults.WRITERS_ONLY).counts().keySet();
+    return Checker.check(calls, log, Checker.Model.SINGLE, Faults.WRITERS_ONLY).counts().keySet();
   }
 
   private static Outcome failed(ErrorCode code) {
