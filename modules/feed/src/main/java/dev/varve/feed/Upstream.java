@@ -13,12 +13,15 @@ import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,11 +79,17 @@ final class Upstream {
         .toList();
   }
 
-  /** Returns the relays in a random order, which spreads peers over them, then the transactors. */
+  /**
+   * Returns this machine's relays, then the others in a random order, which spreads peers over
+   * them, then the transactors.
+   */
   static List<Address> relaysFirst(Host host, Cluster cluster) {
     List<Address> servers =
         new ArrayList<>(cluster.nodes(Role.RELAY).stream().map(Cluster.Node::address).toList());
     Collections.shuffle(servers, host.random());
+    Set<Address> local =
+        servers.stream().filter(host.network()::isLocal).collect(Collectors.toSet());
+    servers.sort(Comparator.comparing(server -> !local.contains(server)));
     servers.addAll(transactors(host, cluster));
     return servers;
   }

@@ -31,4 +31,9 @@ public interface Network {
 
   /** Starts answering a kind of call, at this node's address. */
   <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler);
+
+  /** Tells whether an address is on this machine. */
+  default boolean isLocal(Address address) {
+    return false;
+  }
 }

@@ -18,6 +18,9 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +101,15 @@ final class TlsNetwork implements SystemHost.Link {
   @Override
   public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
     dispatcher.serve(rpc, handler);
+  }
+
+  @Override
+  public boolean isLocal(Address address) {
+    try {
+      return NetworkInterface.getByInetAddress(InetAddress.getByName(address.host())) != null;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   @Override

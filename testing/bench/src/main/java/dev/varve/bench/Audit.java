@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -46,7 +47,7 @@ final class Audit {
 
   private Audit() {}
 
-  static Result run(Connection connection, Plan plan, List<Path> evidence) {
+  static Result run(Connection connection, Plan plan, List<Path> evidence, boolean evidenceOnly) {
     StandardLoad load = StandardLoad.of(plan.scale());
     long t = connection.db(SYNCED).t();
     if (t < load.past().tOf(plan.firstTick() - 1)) {
@@ -59,6 +60,7 @@ final class Audit {
     Target target = new EmbeddedTarget(connection);
     Checker checker = new Checker(load, ledger::check);
     Basis last = Basis.NEWEST.asOf(t);
+    Set<Claim> claims = evidenceOnly ? Set.of() : ledger.claims();
     Runnable checks =
         () -> {
           evidence.parallelStream()
@@ -73,7 +75,7 @@ final class Audit {
                         ledger.check(listing);
                         answers.increment();
                       }));
-          ledger.claims().parallelStream()
+          claims.parallelStream()
               .forEach(claim -> {
                 ledger.checkFacts(claim);
                 checker.checkClaim(claim, last, target.pull(claim, last));
@@ -82,10 +84,9 @@ final class Audit {
     long completed;
     try (ForkJoinPool pool = new ForkJoinPool(THREADS)) {
       pool.submit(checks).join();
-      completed = pool.submit(() -> complete(load, ledger, target)).join();
+      completed = evidenceOnly ? 0 : pool.submit(() -> complete(load, ledger, target)).join();
     }
-    return new Result(
-        t, ledger.size(), commits.sum(), answers.sum(), ledger.claims().size(), completed);
+    return new Result(t, ledger.size(), commits.sum(), answers.sum(), claims.size(), completed);
   }
 
   /** Fills the gaps below the last tick in the log, so that another run can start from there. */

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -68,11 +68,16 @@ public final class Bench {
               defaultValue = "60",
               paramLabel = "SECONDS",
               description = "Time to start the drivers in.")
-          int startIn)
+          int startIn,
+      @Option(
+              names = "--start-at",
+              paramLabel = "INSTANT",
+              description = "In place of --start-in, so that each machine can make the same plan.")
+          @Nullable Instant startAt)
       throws IOException {
     try (Connection connection = access.connect()) {
-      out.folder()
-          .save(Plan.next(connection, size.scale(), pace, drivers, Duration.ofSeconds(startIn), 0));
+      Instant start = startAt != null ? startAt : Instant.now().plusSeconds(startIn);
+      out.folder().save(Plan.next(connection, size.scale(), pace, drivers, start, 0));
     }
   }
 
@@ -118,9 +123,17 @@ public final class Bench {
   @Command(
       description =
           "Hold the drivers' evidence against the log, and ready the store for another run.")
-  void audit(@Mixin Access access, @Mixin Out out) throws IOException {
+  void audit(
+      @Mixin Access access,
+      @Mixin Out out,
+      @Option(
+              names = "--evidence-only",
+              description =
+                  "Leave the reading back of claims and the cut-off writes to another machine.")
+          boolean evidenceOnly)
+      throws IOException {
     try (Connection connection = access.connect()) {
-      System.out.println(out.folder().audit(connection));
+      System.out.println(out.folder().audit(connection, evidenceOnly));
     }
   }
 

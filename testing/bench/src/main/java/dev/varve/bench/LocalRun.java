@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -69,7 +70,7 @@ final class LocalRun implements Callable<Integer> {
           cluster.varve("up");
         }
         try (Connection connection = Varve.connect(cluster.dir())) {
-          System.out.println(folder.audit(connection));
+          System.out.println(folder.audit(connection, false));
         }
       } finally {
         System.out.println(report.table());
@@ -115,7 +116,13 @@ final class LocalRun implements Callable<Integer> {
       Duration startIn =
           Duration.ofSeconds(6 + 4L * peers / Runtime.getRuntime().availableProcessors());
       folder.save(
-          Plan.next(connection, size.scale(), pace, freeAddresses(), startIn, kill ? 2 : 0));
+          Plan.next(
+              connection,
+              size.scale(),
+              pace,
+              freeAddresses(),
+              Instant.now().plus(startIn),
+              kill ? 2 : 0));
     }
   }
 

@@ -8,7 +8,6 @@ import dev.varve.model.VarveException;
 import dev.varve.oracle.load.Past;
 import dev.varve.oracle.load.Scale;
 import dev.varve.oracle.load.StandardLoad;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,7 @@ record Plan(
       Scale scale,
       Pace pace,
       List<String> drivers,
-      Duration startIn,
+      Instant start,
       int tailSeconds) {
     Past past = StandardLoad.of(scale).past();
     Database db = connection.db(Basis.NEWEST.synced());
@@ -60,7 +59,7 @@ record Plan(
     return new Plan(
         scale,
         past.ticksAt(db.t()),
-        Instants.toMicros(Instant.now().plus(startIn)),
+        Instants.toMicros(start),
         pace.warmupSeconds,
         pace.seconds,
         tailSeconds,

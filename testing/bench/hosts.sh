@@ -1,0 +1,96 @@
+#!/usr/bin/env bash
+# Runs the standard load on separate machines. docs/benchmarking.md has the steps.
+#
+#   hosts.sh pack HOSTS BUNDLE       in a checkout. Copy the bundle to every host
+#   BUNDLE/hosts.sh ADDRESS STEP …   on the host with that address
+#
+# Each line of HOSTS is an address and a role: log, segments, transactor, indexer or peers.
+# A host keeps its data and logs in $VARVE_WORK.
+set -euo pipefail
+here=$(dirname "$(readlink -f "$0")")
+
+with_role() { awk -v role="$1" '$2 == role { print $1 }' "$hosts"; }
+listed() { with_role "$1" | paste -sd,; }
+
+# Packing again replaces the programs and keeps the cluster's identity.
+if [[ ${1:?pack or an address} == pack ]]; then
+  hosts=$2 bundle=$3 home=$here/../..
+  "$home/bin/bench" --help >/dev/null
+  mkdir -p "$bundle"/{bin,lib}
+  cp -p "$home"/bin/{varve,bench,find-jdk.sh} "$bundle/bin"
+  cp -p "$home"/target/builds/current/{varve.jar,varve.aot,bench.jar} "$bundle/lib"
+  cp -r "$home/conf" "$0" "$bundle"
+  cp "$hosts" "$bundle/hosts"
+  [[ -d $bundle/cluster ]] || "$home/bin/varve" init --dir "$bundle/cluster" --importing \
+    --storage "$(listed log)" --segments "$(listed segments)" --transactors "$(listed transactor)" \
+    --indexers "$(listed indexer)" --relays "$(listed peers)" >/dev/null
+  exit
+fi
+
+address=$1 step=${2:?a step} hosts=$here/hosts work=${VARVE_WORK:?a folder for data and logs}
+shift 2
+cluster=$here/cluster
+access=(--cluster "$cluster/cluster.json" --credentials "$cluster/credentials/peer.pem")
+results=(--out "$work/results")
+mkdir -p "$work/logs"
+
+# Prints the name and role of each node on this host.
+nodes() {
+  python3 -c '
+import json, sys
+for node in json.load(open(sys.argv[1]))["nodes"]:
+    if node["address"].rsplit(":", 1)[0] == sys.argv[2]:
+        print(node["name"], node["role"])' "$cluster/cluster.json" "$address"
+}
+
+start() {
+  nodes | while read -r name role; do
+    # A relay shares its machine with peers.
+    [[ $role == relay ]] && local -x VARVE_JAVA_OPTS="-Xmx1g -XX:ActiveProcessorCount=2 ${VARVE_JAVA_OPTS:-}"
+    "$here/bin/varve" "$role" --dir "$cluster" --name "$name" --data "$work/$name" \
+      --pid-file "$work/$name.pid" >>"$work/logs/$name.log" 2>&1 </dev/null &
+  done
+}
+
+stop() {
+  nodes | while read -r name _; do
+    pid=$(cat "$work/$name.pid" 2>/dev/null) && kill "$pid" && tail --pid "$pid" -f /dev/null || true
+  done
+}
+
+import() {
+  "$here/bin/varve" create --dir "$cluster"
+  "$here/bin/bench" preload "${access[@]}" "$@"
+  "$here/bin/varve" import --dir "$cluster" --finish
+}
+
+# Every host of peers makes the same plan, and plays its share of it.
+drive() {
+  local each=$1 all=() mine=() host port index
+  shift
+  for host in $(with_role peers); do
+    for port in $(seq 9000 $((9000 + each - 1))); do
+      [[ $host == "$address" ]] && mine+=("${#all[@]}")
+      all+=("$host:$port")
+    done
+  done
+  "$here/bin/bench" plan "${access[@]}" "${results[@]}" "${all[@]/#/--drivers=}" "$@"
+  for index in "${mine[@]}"; do
+    VARVE_JAVA_OPTS="-XX:ActiveProcessorCount=2 ${VARVE_JAVA_OPTS:-}" "$here/bin/bench" drive \
+      "${access[@]}" "${results[@]}" --index "$index" >"$work/logs/driver-$index.log" 2>&1 &
+  done
+  wait
+}
+
+audit() {
+  [[ $address == "$(with_role peers | head -1)" ]] || set -- --evidence-only
+  "$here/bin/bench" audit "${access[@]}" "${results[@]}" "$@"
+}
+
+case $step in
+start | stop | import | drive | audit) "$step" "$@" ;;
+*)
+  echo "The steps are start, import, drive, audit and stop." >&2
+  exit 2
+  ;;
+esac
