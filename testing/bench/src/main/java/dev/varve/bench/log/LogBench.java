@@ -1,10 +1,11 @@
 package dev.varve.bench.log;
 
+import dev.varve.bench.replay.Recording;
+import dev.varve.bench.replay.Shape;
 import dev.varve.model.Batch;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteWriter;
 import dev.varve.node.CertificateAuthority;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -26,63 +27,78 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.LongStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three log nodes, each a process, and one writer, over TLS on loopback. The writer batches as the
- * transactor does: whatever is due, up to 1 MB, with four batches in flight. A wait counts from
- * when the transaction was due. Everything is read back and checked.
+ * Three log nodes, each a process, and one writer, over TLS on loopback. The writer appends the
+ * standard load's own transactions, whose frames are made beforehand, and batches as the transactor
+ * does: whatever is due, up to about 1 MB, with four batches in flight. A wait counts from when the
+ * transaction was due. Everything is read back and checked.
  *
  * <pre>
- * LogBench DIR [CONTENDER_CLASS]    DIR must not exist, and is left with up to 4 GB
+ * LogBench DIR [CONTENDER_CLASS...]    each in turn. DIR is left with 1 GB for each
  * </pre>
  */
 public final class LogBench {
   private static final int IN_FLIGHT = 4;
   private static final int BATCH_FRAMES = 2000;
-  private static final int FRAME_BYTES = 500;
-  private static final int BULK_FRAMES = 1_500_000;
+  private static final int BULK_FRAMES = 300_000;
+  private static final Shape LOAD = new Shape(20_000, 3000, 0, 67);
+  private static final String SERVE = "--serve";
 
   private final Host host;
   private final LogStore log;
   private final LogWriter writer;
-  private final byte[] noise = new byte[1 << 20];
-  private long t;
+  private final List<Frame> load;
+  private int t;
 
-  private LogBench(Host host, LogStore log) {
+  private LogBench(Host host, LogStore log, List<Frame> load) {
     this.host = host;
     this.log = log;
+    this.load = load;
     this.writer = acquire("first");
-    new SplittableRandom().nextBytes(noise);
   }
 
   public static void main(String[] args) throws Exception {
     Path dir = Path.of(args[0]);
-    String type = args.length > 1 ? args[1] : Contender.Quorum.class.getName();
-    Contender contender =
-        Class.forName(type).asSubclass(Contender.class).getConstructor().newInstance();
-    if (args.length > 2) {
-      serve(dir, contender, args[2]);
+    List<String> types =
+        args.length > 1
+            ? List.of(args).subList(1, args.length)
+            : List.of(Contender.Quorum.class.getName());
+    if (types.getFirst().equals(SERVE)) {
+      serve(dir, contender(args[2]), args[3]);
       return;
     }
+    List<Frame> load = Recording.make(LOAD).frames();
+    for (String type : types) {
+      System.out.println(type);
+      run(Files.createTempDirectory(Files.createDirectories(dir), "run"), type, load);
+    }
+  }
+
+  private static Contender contender(String type) throws ReflectiveOperationException {
+    return Class.forName(type).asSubclass(Contender.class).getConstructor().newInstance();
+  }
+
+  private static void run(Path dir, String type, List<Frame> load)
+      throws IOException, ReflectiveOperationException {
+    Contender contender = contender(type);
     Cluster cluster = create(dir);
     Map<String, Process> nodes = new TreeMap<>();
     try (Host host = host(dir, cluster, "driver", null)) {
       for (Cluster.Node node : cluster.nodes()) {
         nodes.put(node.name(), launch(dir, type, node.name()));
       }
-      LogBench bench = new LogBench(host, contender.connect(host, cluster));
+      LogBench bench = new LogBench(host, contender.connect(host, cluster), load);
       bench.write(20_000, 100_000);
-      System.out.println("3,000 tx/s:   " + bench.write(3000, 15_000));
+      System.out.println("3,000 tx/s:   " + bench.write(3000, 30_000));
       System.out.println("30,000 tx/s:  " + bench.write(30_000, 150_000));
       System.out.println("flat out:     " + bench.write(Integer.MAX_VALUE, BULK_FRAMES));
       bench.write(3000, 3000);
@@ -97,7 +113,6 @@ public final class LogBench {
   }
 
   private static Cluster create(Path dir) throws IOException {
-    Files.createDirectory(dir);
     CertificateAuthority authority = CertificateAuthority.create();
     authority.issue("driver", Role.TRANSACTOR, dir.resolve("driver.pem"));
     List<Cluster.Node> nodes = new ArrayList<>();
@@ -124,6 +139,7 @@ public final class LogBench {
             System.getProperty("java.class.path"),
             LogBench.class.getName(),
             dir.toString(),
+            SERVE,
             type,
             name)
         .redirectErrorStream(true)
@@ -170,13 +186,12 @@ public final class LogBench {
       long due = (long) ((System.nanoTime() - startNs) / gapNs) + 1;
       int from = sent;
       int to = Math.clamp(due, from + 1, Math.min(count, from + BATCH_FRAMES));
-      List<Frame> frames =
-          LongStream.rangeClosed(t + 1, t + to - from).mapToObj(this::frame).toList();
+      List<Frame> frames = load.subList(t, t + to - from);
       t += frames.size();
       sent = to;
       last =
           writer
-              .append(new Batch(frames, new Position(t, t, true)))
+              .append(new Batch(frames, new Position(t, frames.getLast().instantMicros(), true)))
               .whenComplete((_, _) -> {
                 long elapsedNs = System.nanoTime() - startNs;
                 for (int i = from; i < to; i++) {
@@ -190,7 +205,10 @@ public final class LogBench {
     double perSecond = 1e9 * count / (System.nanoTime() - startNs);
     String speed =
         String.format(
-            Locale.ROOT, "%.0f tx/s, %.0f MB/s", perSecond, perSecond * FRAME_BYTES / 1e6);
+            Locale.ROOT,
+            "%.0f tx/s, %.0f MB/s",
+            perSecond,
+            perSecond * meanBytes(t - count, t) / 1e6);
     return rate == Integer.MAX_VALUE
         ? speed
         : String.format(
@@ -212,24 +230,23 @@ public final class LogBench {
 
   private String readBack() {
     long startNs = System.nanoTime();
-    for (long next = 1; next <= t; ) {
-      List<Frame> frames = host.await(log.read(next - 1, 4 << 20)).frames();
+    for (int next = 0; next < t; ) {
+      List<Frame> frames = host.await(log.read(next, 4 << 20)).frames();
       check(!frames.isEmpty());
       for (Frame frame : frames) {
-        check(frame.equals(frame(next++)));
+        check(frame.equals(load.get(next++)));
       }
     }
-    double megabytesPerSecond = 1e3 * t * FRAME_BYTES / (System.nanoTime() - startNs);
+    double megabytesPerSecond = 1e3 * t * meanBytes(0, t) / (System.nanoTime() - startNs);
     return String.format(
         Locale.ROOT, "%d transactions, all right, %.0f MB/s", t, megabytesPerSecond);
   }
 
-  /** The log reads only a frame's header, so noise stands for its datoms. */
-  private Frame frame(long number) {
-    ByteWriter out = new ByteWriter(FRAME_BYTES).writeByte(1).writeVarLong(number);
-    out.writeLong(number).writeLong(0).writeVarLong(0);
-    int from = (int) (number * 7919 % (noise.length - FRAME_BYTES));
-    return new Frame(out.writeRaw(noise, from, FRAME_BYTES - out.size()).buffer());
+  private double meanBytes(int from, int to) {
+    return load.subList(from, to).stream()
+        .mapToInt(frame -> frame.bytes().length)
+        .average()
+        .orElseThrow();
   }
 
   private static void check(boolean right) {
