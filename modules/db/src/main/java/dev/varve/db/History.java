@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.index.run.PackedDatoms;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
@@ -44,9 +45,7 @@ final class History {
     if (later.isEmpty()) {
       return this;
     }
-    List<Datom> sorted = new ArrayList<>(later);
-    sorted.sort(Index.EAVT.historyOrder());
-    Layer top = Layer.of(sorted);
+    Layer top = Layer.of(PackedDatoms.byEntity(later));
     int kept = layers.length;
     while (kept > 0
         && layers[kept - 1].heapBytes()

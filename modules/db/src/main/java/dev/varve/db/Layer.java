@@ -2,6 +2,7 @@ package dev.varve.db;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import dev.varve.index.run.PackedDatoms;
 import dev.varve.model.Datom;
 import dev.varve.model.Search;
 import dev.varve.model.codec.ByteReader;
@@ -48,25 +49,24 @@ final class Layer {
   }
 
   /** Packs one or more datoms that are in EAVT history order. */
-  static Layer of(List<Datom> datoms) {
-    Builder builder = new Builder(24 * datoms.size());
-    long lastT = 0;
-    Datom previous = null;
-    for (Datom datom : datoms) {
-      if (previous != null && (previous.e() != datom.e() || previous.a() != datom.a())) {
-        builder.endGroup(previous.a());
+  static Layer of(PackedDatoms datoms) {
+    int size = datoms.size();
+    Builder builder = new Builder(datoms.valueBytes() + 8 * size);
+    long lastStamp = 0;
+    for (int first = 0, end; first < size; first = end) {
+      long e = datoms.e(first);
+      int a = datoms.a(first);
+      if (first == 0 || datoms.e(first - 1) != e) {
+        builder.startEntity(e);
       }
-      if (previous == null || previous.e() != datom.e()) {
-        builder.startEntity(datom.e());
+      end = first + 1;
+      while (end < size && datoms.a(end) == a && datoms.e(end) == e) {
+        end++;
       }
-      ValueCodec.write(builder.entry(datom.t() * 2 + (datom.added() ? 1 : 0)), datom.v());
-      lastT = Math.max(lastT, datom.t());
-      previous = datom;
+      builder.addGroup(datoms, first, end);
+      lastStamp = Math.max(lastStamp, datoms.stamp(end - 1));
     }
-    if (previous != null) {
-      builder.endGroup(previous.a());
-    }
-    return new Layer(builder, datoms.size(), lastT);
+    return new Layer(builder, size, lastStamp >>> 1);
   }
 
   /** Joins this layer and one of later transactions. What only one of them has is copied whole. */
@@ -257,6 +257,22 @@ final class Layer {
     void startEntity(long e) {
       entities.add(e);
       starts.add(out.size());
+    }
+
+    /** Most attributes have one entry, which needs no header and is written in place. */
+    void addGroup(PackedDatoms datoms, int first, int end) {
+      if (end == first + 1) {
+        long stamp = datoms.stamp(first);
+        int stampBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(stamp | 1), 7);
+        out.writeVarLong(datoms.a(first))
+            .writeVarLong(2L * (stampBytes + datoms.valueBytes(first)));
+        datoms.writeValue(first, out.writeVarLong(stamp));
+        return;
+      }
+      for (int i = first; i < end; i++) {
+        datoms.writeValue(i, entry(datoms.stamp(i)));
+      }
+      endGroup(datoms.a(first));
     }
 
     /** Starts an entry, and returns where to write its value. */

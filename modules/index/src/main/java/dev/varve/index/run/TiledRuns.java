@@ -120,16 +120,16 @@ final class TiledRuns implements Runs {
   }
 
   private static Fetched drain(Cursor cursor, int maxDatoms) {
-    List<Datom> datoms = new ArrayList<>();
+    Rows rows = new Rows(8, 128);
     long bytesLeft = Math.max(ALWAYS_FETCHED_BYTES, maxDatoms * REQUEST_BYTES_PER_DATOM);
     while (cursor.next()) {
       bytesLeft -= cursor.rows.length[cursor.at];
-      if (datoms.size() >= maxDatoms || bytesLeft < 0) {
+      if (rows.size >= maxDatoms || bytesLeft < 0) {
         return new Fetched(List.of(), false);
       }
-      datoms.add(cursor.rows.datom(cursor.at));
+      rows.add(cursor.rows, cursor.at);
     }
-    return new Fetched(datoms, true);
+    return new Fetched(new PackedDatoms(rows), true);
   }
 
   @Override
