@@ -69,6 +69,13 @@ public interface Database {
   /** Runs a Datalog query in which {@code $} is this value. */
   QueryResult query(Query query);
 
+  /**
+   * Runs a query whose answer may be larger than memory, to be iterated once, by one thread. It
+   * holds a part of the rows at a time and runs again for each, with fresh limits. It has no
+   * cursor.
+   */
+  QueryResult stream(Query query);
+
   /** Runs a query with the default limits, and returns its {@link QueryResult#value}. */
   default @Nullable Object query(String edn, Object... args) {
     return query(Query.of(edn, args)).value();

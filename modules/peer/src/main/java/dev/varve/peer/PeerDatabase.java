@@ -169,6 +169,11 @@ final class PeerDatabase implements Database {
   }
 
   @Override
+  public QueryResult stream(Query query) {
+    return Queries.stream(shared.datalog(), this, query);
+  }
+
+  @Override
   public Speculation with(TxRequest request) {
     Db db = db();
     Frame frame =

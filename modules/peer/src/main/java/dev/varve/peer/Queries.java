@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,29 @@ final class Queries {
     long skip = cursor == null ? 0 : Long.parseLong(cursor.group(2));
     PeerDatabase main = cursor == null ? asked : asked.at(Long.parseLong(cursor.group(1)));
 
+    Answer answer =
+        datalog.run(
+            query.query(),
+            arguments(datalog, asked, main, query),
+            new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes()));
+    return new Result(
+        main.t(), answer, answer.hasMore() ? main.t() + "-" + (skip + answer.size()) : null);
+  }
+
+  static QueryResult stream(Datalog datalog, PeerDatabase db, Query query) {
+    if (query.cursor() != null) {
+      throw VarveException.invalid("a streamed answer has no pages, so it takes no cursor");
+    }
+    Answer first =
+        datalog.stream(
+            query.query(),
+            arguments(datalog, db, db, query),
+            new Datalog.Limits(0, query.limit(), query.timeout(), query.maxBytes()));
+    return new Streamed(db.t(), first);
+  }
+
+  private static List<@Nullable Object> arguments(
+      Datalog datalog, PeerDatabase asked, PeerDatabase main, Query query) {
     List<String> inputs = datalog.inputs(query.query());
     List<String> expected = inputs.stream().filter(input -> !input.equals("$")).toList();
     if (expected.size() != query.args().size()) {
@@ -49,22 +74,37 @@ final class Queries {
       // A view of the value asked goes to the cursor's basis with it.
       arguments.add(
           arg instanceof PeerDatabase other
-              ? (cursor != null && other.isViewOf(asked) ? other.at(main.t()) : other).source()
+              ? (query.cursor() != null && other.isViewOf(asked) ? other.at(main.t()) : other)
+                  .source()
               : arg);
     }
     if (inputs.contains("$")) {
       arguments.add(inputs.indexOf("$"), main.source());
     }
-    Answer answer =
-        datalog.run(
-            query.query(),
-            arguments,
-            new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes()));
-    return new Result(
-        main.t(), answer, answer.hasMore() ? main.t() + "-" + (skip + answer.size()) : null);
+    return arguments;
   }
 
-  private record Result(long t, Answer answer, @Nullable String next) implements QueryResult {
+  private static class Result implements QueryResult {
+    private final long t;
+    private final @Nullable String next;
+    Answer answer;
+
+    Result(long t, Answer answer, @Nullable String next) {
+      this.t = t;
+      this.answer = answer;
+      this.next = next;
+    }
+
+    @Override
+    public long t() {
+      return t;
+    }
+
+    @Override
+    public @Nullable String next() {
+      return next;
+    }
+
     @Override
     public boolean isSingle() {
       return answer.shape().isSingle();
@@ -96,6 +136,53 @@ final class Queries {
     @Override
     public Iterator<@Nullable Object> iterator() {
       return answer.iterator();
+    }
+  }
+
+  /** Lets go of each part of an answer as it moves to the next. */
+  private static final class Streamed extends Result {
+    private boolean started;
+
+    Streamed(long t, Answer first) {
+      super(t, first, null);
+    }
+
+    @Override
+    public @Nullable Object value() {
+      if (isSingle()) {
+        return super.value();
+      }
+      List<@Nullable Object> items = new ArrayList<>();
+      forEach(items::add);
+      return Collections.<@Nullable Object>unmodifiableList(items);
+    }
+
+    @Override
+    public Iterator<@Nullable Object> iterator() {
+      if (started) {
+        throw new IllegalStateException("a streamed answer can be read only once");
+      }
+      started = true;
+      return new Iterator<>() {
+        private Iterator<@Nullable Object> rows = answer.iterator();
+
+        @Override
+        public boolean hasNext() {
+          for (Supplier<Answer> rest; !rows.hasNext() && (rest = answer.rest()) != null; ) {
+            answer = rest.get();
+            rows = answer.iterator();
+          }
+          return rows.hasNext();
+        }
+
+        @Override
+        public @Nullable Object next() {
+          if (!hasNext()) {
+            throw new NoSuchElementException();
+          }
+          return rows.next();
+        }
+      };
     }
   }
 }

@@ -12,7 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +51,10 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   private final List<Puller> pullers;
   private final boolean more;
+  private final @Nullable Part nextPart;
   private final Stage plan;
   private final IntPredicate entityColumns;
+  private @Nullable Supplier<Answer> rest;
 
   Answer(
       Find find,
@@ -58,6 +62,7 @@ public final class Answer implements Iterable<@Nullable Object> {
       Budget budget,
       List<Puller> pullers,
       boolean more,
+      @Nullable Part nextPart,
       Stage plan,
       IntPredicate entityColumns) {
     this.entityColumns = entityColumns;
@@ -66,7 +71,19 @@ public final class Answer implements Iterable<@Nullable Object> {
     this.budget = budget;
     this.pullers = pullers;
     this.more = more;
+    this.nextPart = nextPart;
     this.plan = plan;
+  }
+
+  Answer continuedBy(Function<Part, Answer> run) {
+    Part part = nextPart;
+    rest = part == null ? null : () -> run.apply(part);
+    return this;
+  }
+
+  /** Returns how to get a streamed answer's next part, or null if this is the last. */
+  public @Nullable Supplier<Answer> rest() {
+    return rest;
   }
 
   public Shape shape() {

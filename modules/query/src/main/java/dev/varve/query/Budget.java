@@ -6,6 +6,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Hurry;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.List;
@@ -133,6 +134,9 @@ final class Budget implements AutoCloseable {
     checkAt = steps + STEPS_PER_CHECK;
     if (elapsedNs() >= timeoutNs || Thread.currentThread().isInterrupted()) {
       throw late();
+    }
+    if (steps >= STEPS_BEFORE_QUEUEING) {
+      Hurry.beforeSlowWork();
     }
     if (inLane && shared.lanes().isWantedByLighter(steps - STEPS_PER_TURN)) {
       leaveLane();

@@ -80,6 +80,31 @@ public final class Datalog {
    * @param arguments one for each of {@link #inputs}. A database is a {@link Source}
    */
   public Answer run(Object query, List<@Nullable Object> arguments, Limits limits) {
+    return run(query, arguments, limits, Part.WHOLE);
+  }
+
+  /**
+   * As {@link #run}, for an answer of any size that will only be iterated. The limits of time and
+   * memory apply to each {@link Part}.
+   */
+  public Answer stream(Object query, List<@Nullable Object> arguments, Limits limits) {
+    return stream(query, arguments, limits, Part.first(limits.maxBytes()));
+  }
+
+  private Answer stream(Object query, List<@Nullable Object> arguments, Limits limits, Part part) {
+    try {
+      return run(query, arguments, limits, part)
+          .continuedBy(next -> stream(query, arguments, limits, next));
+    } catch (VarveException e) {
+      Part smaller = part.smaller();
+      if (e.code() != ErrorCode.OVERLOADED || smaller == null) {
+        throw e;
+      }
+      return stream(query, arguments, limits, smaller);
+    }
+  }
+
+  private Answer run(Object query, List<@Nullable Object> arguments, Limits limits, Part part) {
     List<String> names = inputs(query);
     if (names.size() != arguments.size()) {
       throw new IllegalArgumentException(arguments.size() + " arguments for " + names);
@@ -90,7 +115,7 @@ public final class Datalog {
           query instanceof String text && (rules == null || rules instanceof String)
               ? parsed.get(new Text(text, (String) rules), _ -> parse(query, rules))
               : parse(query, rules);
-      return run(ready, new Arguments(ready, arguments, budget), limits, budget);
+      return run(ready, new Arguments(ready, arguments, budget), limits, part, budget);
     } catch (StackOverflowError e) {
       throw new VarveException(
           ErrorCode.TOO_LARGE, "the query's rules or values are nested too deeply", e);
@@ -121,17 +146,19 @@ public final class Datalog {
     return textOrData;
   }
 
-  private Answer run(Program query, Arguments arguments, Limits limits, Budget budget) {
+  private Answer run(Program query, Arguments arguments, Limits limits, Part part, Budget budget) {
     Context context = new Context(arguments.named(), budget, steering);
     Find find = query.find();
     int slots = query.body().variables().size();
     Checks.run(context, query, arguments.values());
     List<Answer.Puller> pullers = pullers(context, find);
 
-    long skip =
+    long start =
         Math.min(find.offset(), Integer.MAX_VALUE) + Math.min(limits.skip(), Integer.MAX_VALUE);
+    long skip = Math.max(0, start - part.passed());
     long end =
-        skip
+        start
+            - part.passed()
             + Math.min(
                 Math.min(limits.rows(), find.limit()),
                 find.shape().isSingle() ? 1 : Integer.MAX_VALUE);
@@ -145,7 +172,8 @@ public final class Datalog {
             budget,
             column -> Aggregates.start(column.function(), count(context, column), budget),
             streaming,
-            end + 1);
+            end + 1,
+            part);
 
     Stage.Plan plan =
         new Stage.Plan(
@@ -166,6 +194,9 @@ public final class Datalog {
         budget,
         pullers,
         tuples.size() > end && end > skip && !find.shape().isSingle(),
+        results.isPartial() && tuples.size() < end
+            ? part.next(tuples.getLast(), tuples.size())
+            : null,
         first,
         column -> EntityColumns.includes(context, query, column));
   }

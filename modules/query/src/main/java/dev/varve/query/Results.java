@@ -28,21 +28,28 @@ final class Results implements Rows.Sink {
   private final long wanted;
   private final Map<Object, @Nullable Object[]> distinct = new HashMap<>();
   private final Map<Object, Group> groups = new HashMap<>();
+  private final Part part;
   private long distinctBytes;
+
+  /** The last tuple of the part, once some have been dropped to make room. */
+  private @Nullable Object @Nullable [] ceiling;
+
   private long largestBytes;
 
   /**
    * Starts empty.
    *
    * @param streaming whether the rows of an aggregate are known to be distinct
-   * @param wanted how many of the first tuples are needed
+   * @param wanted how many of the part's first tuples are needed
+   * @param part ignored by an aggregate, which holds all its groups
    */
   Results(
       Find find,
       Budget budget,
       Function<Find.Aggregated, Aggregates.Accumulator> start,
       boolean streaming,
-      long wanted) {
+      long wanted,
+      Part part) {
     this.find = find;
     this.budget = budget;
     this.variables = find.variables();
@@ -50,6 +57,7 @@ final class Results implements Rows.Sink {
     this.aggregates = find.aggregates();
     this.streaming = streaming;
     this.wanted = wanted;
+    this.part = part;
   }
 
   @Override
@@ -61,17 +69,41 @@ final class Results implements Rows.Sink {
       }
       if (streaming) {
         accumulate(tuple);
-      } else {
+      } else if (isInPart(tuple)) {
         remember(tuple);
+        if (distinctBytes > part.maxBytes() && !aggregates && distinct.size() > 1) {
+          endPartEarlier();
+        }
       }
     }
     if (!aggregates && (distinct.size() - PRUNE_SLACK) / 2 > wanted) {
-      List<@Nullable Object[]> best = sorted(distinct.values());
-      distinct.clear();
-      budget.hold(-distinctBytes);
-      distinctBytes = 0;
-      best.forEach(this::remember);
+      keepOnly(sorted(distinct.values()));
     }
+  }
+
+  /** Tells whether tuples were left for a later part. */
+  boolean isPartial() {
+    return ceiling != null;
+  }
+
+  private boolean isInPart(@Nullable Object[] tuple) {
+    return (ceiling == null || compare(tuple, ceiling) <= 0)
+        && (part.after() == null || compare(tuple, part.after()) > 0);
+  }
+
+  private void endPartEarlier() {
+    int keep = distinct.size() - Math.ceilDiv(distinct.size(), 4);
+    List<@Nullable Object[]> first = sorted(distinct.values());
+    first = first.subList(0, Math.min(keep, first.size()));
+    ceiling = first.getLast();
+    keepOnly(first);
+  }
+
+  private void keepOnly(List<@Nullable Object[]> tuples) {
+    distinct.clear();
+    budget.hold(-distinctBytes);
+    distinctBytes = 0;
+    tuples.forEach(this::remember);
   }
 
   /**
