@@ -70,10 +70,34 @@ paths:
           application/edn: { schema: { $ref: "#/components/schemas/QueryRequest" } }
       responses:
         "200":
-          description: The answer, or one page of it.
+          description: The answer, one page of it, or with stream its lines.
           content:
             application/json: { schema: { $ref: "#/components/schemas/QueryReply" } }
             application/edn: { schema: { $ref: "#/components/schemas/QueryReply" } }
+            application/x-ndjson: { schema: { $ref: "#/components/schemas/Line" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/datoms:
+    post:
+      operationId: datoms
+      summary: Stream the facts of an index, or of a range of one attribute's values.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/DatomsRequest" }
+            example:
+              index: avet
+              components: [claim/number]
+              start: C-1
+              end: C-2
+          application/edn: { schema: { $ref: "#/components/schemas/DatomsRequest" } }
+      responses:
+        "200":
+          description: A stream, whose rows are facts.
+          content:
+            application/x-ndjson: { schema: { $ref: "#/components/schemas/Line" } }
+            application/edn: { schema: { $ref: "#/components/schemas/Line" } }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/history:
@@ -299,9 +323,28 @@ components:
         cursor: { type: string }
         maxBytes: { type: integer, minimum: 1, default: 67108864, description: The query's memory. }
         explain: { type: boolean }
+        stream: { type: boolean, description: "Send the answer as lines, whatever its size. It takes no cursor." }
         history: { type: boolean, description: Match every assertion and retraction. }
         since: { $ref: "#/components/schemas/Moment" }
         with: { $ref: "#/components/schemas/With" }
+        asOf: { $ref: "#/components/schemas/Moment" }
+        minT: { $ref: "#/components/schemas/MinT" }
+        sync: { $ref: "#/components/schemas/Sync" }
+        timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }
+        db: { $ref: "#/components/schemas/Db" }
+        longsAsStrings: { $ref: "#/components/schemas/LongsAsStrings" }
+    DatomsRequest:
+      type: object
+      additionalProperties: false
+      required: [index]
+      properties:
+        index: { enum: [eavt, aevt, avet, vaet] }
+        components: { type: array, maxItems: 4, description: "The leading components, in the order that the index spells." }
+        start: { description: "The lowest value. Needs avet, and an attribute as the only component." }
+        end: { description: The value before which the range ends. }
+        limit: { type: integer, minimum: 1 }
+        history: { type: boolean, description: Give every assertion and retraction. }
+        since: { $ref: "#/components/schemas/Moment" }
         asOf: { $ref: "#/components/schemas/Moment" }
         minT: { $ref: "#/components/schemas/MinT" }
         sync: { $ref: "#/components/schemas/Sync" }
@@ -409,6 +452,19 @@ components:
         result: { description: Shaped as :find asks. }
         next: { type: string, description: The cursor of the next page. Absent on the last. }
         plan: { type: array, items: { type: string } }
+    Line:
+      type: object
+      description: >-
+        One line of a stream. The first has t and db, each of the next has a row, and the last has end and rows.
+        A stream without that last line is incomplete, and may end with an error instead.
+      properties:
+        t: { $ref: "#/components/schemas/T" }
+        db: { $ref: "#/components/schemas/Db" }
+        plan: { type: array, items: { type: string } }
+        row: { description: "An item of the query's answer, or a fact." }
+        end: { type: boolean }
+        rows: { type: integer, format: int64, description: How many rows were sent. }
+        error: { $ref: "#/components/schemas/Error/properties/error" }
     HistoryReply:
       type: object
       required: [t, db, result]

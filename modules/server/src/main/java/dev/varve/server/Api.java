@@ -14,6 +14,7 @@ import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Index;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -25,11 +26,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that a peer answers. */
@@ -50,7 +53,19 @@ final class Api {
     return List.of(
         write("/v1/transact", this::transact, "data", "key", "user", "reason"),
         read("POST", "/v1/pull", this::pull, "entity", "pattern", "asOf", "with").inAHurry(),
-        read("POST", "/v1/query", this::query, QueryCall.FIELDS),
+        read("POST", "/v1/query", this::query, QueryCall.FIELDS).inAHurry(),
+        read(
+            "POST",
+            "/v1/datoms",
+            this::datoms,
+            "index",
+            "components",
+            "start",
+            "end",
+            "limit",
+            "asOf",
+            "since",
+            "history"),
         read(
             "POST",
             "/v1/history",
@@ -95,10 +110,7 @@ final class Api {
   private Object pull(Request request) {
     Object entity = request.required("entity");
     Object pattern = request.required("pattern");
-    // Only a peer is known to wait through its host, and a function in "with" may do anything.
-    if (!(peer.get() instanceof Peer) || request.flag("sync") || request.optional("with") != null) {
-      Hurry.beforeSlowWork();
-    }
+    leaveIfSlow(request);
     Database saved = db(request, request.moment("asOf"));
     Database db = request.speculate(saved);
     Object result = db.pull(pattern, entity);
@@ -108,7 +120,55 @@ final class Api {
   }
 
   private Object query(Request request) {
-    return new QueryCall(peer.get(), request).answer(this::reply).build();
+    leaveIfSlow(request);
+    return new QueryCall(peer.get(), request).answer(this::reply);
+  }
+
+  private Object datoms(Request request) {
+    Database db = new QueryCall(peer.get(), request).view();
+    Stream<Fact> facts = StreamSupport.stream(scan(db, request).spliterator(), false);
+    return new Lines(
+        reply(db.t()),
+        facts
+            .limit(request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE))
+            .map(fact -> row(request, db, fact).build())
+            .iterator());
+  }
+
+  private static Iterable<Fact> scan(Database db, Request request) {
+    String name = Request.name(request.required("index"));
+    Index index =
+        Stream.of(Index.values())
+            .filter(one -> one.name().equalsIgnoreCase(name))
+            .findFirst()
+            .orElseThrow(() ->
+                VarveException.invalid(
+                    "index must be eavt, aevt, avet or vaet, not " + Coercion.describe(name)));
+    List<?> components =
+        request.optional("components") == null ? List.of() : request.list("components");
+    if (components.stream().anyMatch(Objects::isNull)) {
+      throw VarveException.invalid("components cannot hold null: end the list earlier");
+    }
+    Object start = request.optional("start");
+    Object end = request.optional("end");
+    if (start == null && end == null) {
+      return db.datoms(index, components.toArray());
+    }
+    if (index != Index.AVET || components.size() != 1) {
+      throw VarveException.invalid(
+          "start and end need the index avet, with an attribute as the only component");
+    }
+    return db.indexRange(Objects.requireNonNull(components.getFirst()), start, end);
+  }
+
+  /** Only a peer is known to wait through its host, and a function in "with" may do anything. */
+  private void leaveIfSlow(Request request) {
+    if (!(peer.get() instanceof Peer)
+        || request.flag("sync")
+        || request.flag("stream")
+        || request.optional("with") != null) {
+      Hurry.beforeSlowWork();
+    }
   }
 
   private Object history(Request request) {

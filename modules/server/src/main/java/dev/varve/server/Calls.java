@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,9 +22,19 @@ final class Calls {
 
   private record Share(Semaphore slots, LongConsumer timer) {}
 
+  /** Where a call's thread sends its reply. */
+  interface Outlet {
+    /** Sends a part of a stream, and blocks until the connection has taken it. */
+    void part(Response response);
+
+    /** Sends the reply, or what remains of it. Called exactly once. */
+    void last(Response response);
+  }
+
   final ServerConfig config;
   final Semaphore bodyBudget;
   private final Semaphore replyBudget;
+  private final Semaphore streams;
   private final Map<Route.Kind, Share> shares = new EnumMap<>(Route.Kind.class);
   private final LongAdder refused;
   private final LongAdder failed;
@@ -34,6 +43,7 @@ final class Calls {
     this.config = config;
     this.bodyBudget = new Semaphore(config.bodyBudgetBytes());
     this.replyBudget = new Semaphore(config.replyBudgetBytes());
+    this.streams = new Semaphore(config.maxStreams());
     for (Route.Kind kind : Route.Kind.values()) {
       String name = kind.name().toLowerCase(Locale.ROOT);
       shares.put(
@@ -49,7 +59,8 @@ final class Calls {
   /** Answers a call from memory on this thread, or returns null if it has to be started. */
   @Nullable Response hurry(Call call) {
     long startNs = System.nanoTime();
-    Response response = call.isWorthHurrying() ? Hurry.attempt(() -> run(call, startNs)) : null;
+    Response response =
+        call.isWorthHurrying() ? Hurry.attempt(() -> run(call, startNs, null)) : null;
     if (response != null) {
       Objects.requireNonNull(shares.get(call.route.kind()))
           .timer()
@@ -58,8 +69,8 @@ final class Calls {
     return response;
   }
 
-  /** Starts a call whose body is complete. Its thread passes on exactly one response. */
-  Thread start(Call call, Consumer<Response> done) {
+  /** Starts a call whose body is complete. */
+  Thread start(Call call, Outlet outlet) {
     Share share = Objects.requireNonNull(shares.get(call.route.kind()));
     if (!share.slots().tryAcquire()) {
       throw new VarveException(
@@ -70,13 +81,13 @@ final class Calls {
     return Thread.startVirtualThread(() -> {
       Response response;
       try {
-        response = run(call, startNs);
+        response = run(call, startNs, outlet);
       } finally {
         call.release();
         share.slots().release();
       }
       share.timer().accept(System.nanoTime() - startNs);
-      done.accept(response);
+      outlet.last(response);
     });
   }
 
@@ -86,12 +97,14 @@ final class Calls {
     }
   }
 
-  private Response run(Call call, long startNs) {
+  private Response run(Call call, long startNs, @Nullable Outlet outlet) {
     boolean read = call.route.kind() == Route.Kind.READ;
     try {
       Object data = call.route.handler().apply(call.parse(startNs));
-      ReplyBuffer body = new ReplyBuffer(read ? replyBudget : null, config.maxReplyBytes());
-      return Response.of(HttpResponseStatus.OK, call.replyFormat, data, body);
+      Response first = encode(call, data);
+      return data instanceof Lines lines && !lines.hasEnded()
+          ? stream(call, lines, first, Objects.requireNonNull(outlet))
+          : first;
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError thrown) {
       VarveException e = VarveException.from(thrown);
       if ((e.code() == ErrorCode.INTERNAL || e.code() == ErrorCode.CORRUPT)
@@ -102,6 +115,32 @@ final class Calls {
       return Response.error(
           call.replyFormat, code == e.code() ? e : new VarveException(code, e.getMessage()));
     }
+  }
+
+  /** Sends all parts but the last. The next is made only once the one before has gone. */
+  private Response stream(Call call, Lines lines, Response first, Outlet outlet) {
+    if (!streams.tryAcquire()) {
+      first.body().close();
+      throw new VarveException(
+          ErrorCode.OVERLOADED,
+          "this peer is sending " + config.maxStreams() + " long streams: try again");
+    }
+    try {
+      Response part = first;
+      while (!lines.hasEnded()) {
+        outlet.part(part);
+        part = encode(call, lines);
+      }
+      return part;
+    } finally {
+      streams.release();
+    }
+  }
+
+  private Response encode(Call call, Object data) {
+    Semaphore budget = call.route.kind() == Route.Kind.READ ? replyBudget : null;
+    ReplyBuffer body = new ReplyBuffer(budget, config.maxReplyBytes());
+    return Response.of(HttpResponseStatus.OK, call.replyFormat, data, body);
   }
 
   /** Translates the codes that nodes use among themselves. Only a sure refusal says "not saved". */

@@ -5,17 +5,25 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -23,6 +31,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.PromiseNotifier;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -49,16 +58,20 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
+  private static final HttpHeadersFactory OWN_HEADERS =
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
   private record Running(Call call, Thread thread) {}
 
   private final Map<String, Route> routes;
-  private final Gate gate;
+  private final Gate.Visitor gate;
   private final Calls calls;
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private @Nullable Call receiving;
   private @Nullable Running running;
   private @Nullable Future<?> watchdog;
   private boolean sending;
+  private boolean streaming;
   private boolean advancing;
   private Format replyFormat = Format.JSON;
   private HttpVersion version = HttpVersion.HTTP_1_1;
@@ -67,7 +80,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   Exchange(Map<String, Route> routes, Gate gate, Calls calls) {
     this.routes = routes;
-    this.gate = gate;
+    this.gate = gate.visitor();
     this.calls = calls;
   }
 
@@ -232,7 +245,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       send(context, atOnce, null);
       return;
     }
-    Thread thread = calls.start(call, response -> deliver(context, call, response));
+    Thread thread = calls.start(call, new Delivery(context, call));
     receiving = null;
     running = new Running(call, thread);
     watch(context, call, calls.config.grace(), false);
@@ -264,24 +277,6 @@ final class Exchange extends ChannelInboundHandlerAdapter {
         : new VarveException(ErrorCode.TIMEOUT, "the read did not finish within " + limit);
   }
 
-  private void deliver(ChannelHandlerContext context, Call call, Response response) {
-    try {
-      context.executor().execute(() -> finish(context, call, response));
-    } catch (RejectedExecutionException stopped) {
-      response.body().close();
-    }
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private void finish(ChannelHandlerContext context, Call call, Response response) {
-    if (running == null || running.call() != call) {
-      response.body().close();
-      return;
-    }
-    stopWatching();
-    send(context, response, null);
-  }
-
   /** Gives up on the running call. A write goes on, since it may already be saved. */
   private void abandon() {
     if (running != null && running.call().route.kind() == Route.Kind.READ) {
@@ -292,6 +287,10 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   private void stopWatching() {
     running = null;
+    cancelWatchdog();
+  }
+
+  private void cancelWatchdog() {
     if (watchdog != null) {
       watchdog.cancel(false);
     }
@@ -304,26 +303,25 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Sends a whole reply, or ends a stream. */
   private void send(ChannelHandlerContext context, Response response, @Nullable String allow) {
-    ByteBuf content = response.body().take();
-    FullHttpResponse message =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, response.status(), content);
-    HttpHeaders headers = message.headers();
-    headers.set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
-    headers.setInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
-    if (!keepAlive || !version.isKeepAliveDefault()) {
-      headers.set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
-    }
-    if (!response.contentType().startsWith("application/")) {
-      WebConsole.HEADERS.forEach(headers::set);
-    }
-    if (allow != null) {
-      headers.set(HttpHeaderNames.ALLOW, allow);
-    }
-    if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
-      headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-    }
     calls.count(response.status());
+    ByteBuf content = response.body().take();
+    HttpObject message;
+    if (!streaming) {
+      HttpHeaders headers = headers(response, allow);
+      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
+      message =
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1, response.status(), content, headers, EmptyHttpHeaders.INSTANCE);
+    } else if (response.status().equals(HttpResponseStatus.OK)) {
+      message = new DefaultLastHttpContent(content);
+    } else {
+      // Without its last chunk, the stream is a failure even to a client that ignores its lines.
+      message = new DefaultHttpContent(content);
+      keepAlive = false;
+    }
+    streaming = false;
     sending = true;
     context
         .writeAndFlush(message)
@@ -336,5 +334,94 @@ final class Exchange extends ChannelInboundHandlerAdapter {
             context.close();
           }
         });
+  }
+
+  private ChannelFuture sendPart(ChannelHandlerContext context, Response part) {
+    if (!streaming) {
+      streaming = true;
+      cancelWatchdog();
+      // HTTP/1.0 has no chunks, so there the connection's end is the body's.
+      boolean chunked = version.isKeepAliveDefault();
+      keepAlive &= chunked;
+      HttpResponse head =
+          new DefaultHttpResponse(HttpVersion.HTTP_1_1, part.status(), headers(part, null));
+      HttpUtil.setTransferEncodingChunked(head, chunked);
+      context.write(head);
+    }
+    sending = true;
+    return context
+        .writeAndFlush(new DefaultHttpContent(part.body().take()))
+        .addListener(_ -> {
+          part.body().close();
+          sending = false;
+        });
+  }
+
+  private HttpHeaders headers(Response response, @Nullable String allow) {
+    HttpHeaders headers = OWN_HEADERS.newHeaders();
+    headers.set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
+    if (!keepAlive || !version.isKeepAliveDefault()) {
+      headers.set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+    }
+    if (!response.contentType().startsWith("application/")) {
+      WebConsole.HEADERS.forEach(headers::set);
+    }
+    if (allow != null) {
+      headers.set(HttpHeaderNames.ALLOW, allow);
+    }
+    if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+      headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return headers;
+  }
+
+  /** Passes a call's reply from its thread to the connection's, unless the call was abandoned. */
+  private final class Delivery implements Calls.Outlet {
+    private final ChannelHandlerContext context;
+    private final Call call;
+
+    Delivery(ChannelHandlerContext context, Call call) {
+      this.context = context;
+      this.call = call;
+    }
+
+    @Override
+    public void part(Response response) {
+      ChannelPromise sent = context.newPromise();
+      pass(
+          response,
+          () -> PromiseNotifier.cascade(false, sendPart(context, response), sent),
+          () -> sent.cancel(false));
+      if (!sent.awaitUninterruptibly().isSuccess()) {
+        throw new VarveException(ErrorCode.UNAVAILABLE, "the connection closed during the reply");
+      }
+    }
+
+    @Override
+    public void last(Response response) {
+      pass(
+          response,
+          () -> {
+            stopWatching();
+            send(context, response, null);
+          },
+          () -> {});
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void pass(Response response, Runnable send, Runnable dropped) {
+      Runnable drop =
+          () -> {
+            response.body().close();
+            dropped.run();
+          };
+      try {
+        context
+            .executor()
+            .execute(() -> (running != null && running.call() == call ? send : drop).run());
+      } catch (RejectedExecutionException stopped) {
+        drop.run();
+      }
+    }
   }
 }

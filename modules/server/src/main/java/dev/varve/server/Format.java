@@ -34,6 +34,11 @@ public enum Format {
     return mediaType;
   }
 
+  /** Returns the media type of a stream, which has a value on each line. */
+  public String linesMediaType() {
+    return this == JSON ? "application/x-ndjson" : mediaType;
+  }
+
   /** Reads every top-level value of UTF-8, or of UTF-16 that begins with a byte order mark. */
   public List<Object> read(byte[] bytes) {
     return read(bytes, () -> {});
@@ -47,15 +52,17 @@ public enum Format {
 
   /** Writes data as one line of UTF-8. */
   public void write(Object data, OutputStream out) {
-    try {
-      if (this == JSON) {
-        Json.write(data, out);
-      } else {
-        Edn.print(data, piece -> write(out, piece));
-      }
-      out.write('\n');
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    writeLines(List.of(data), out);
+  }
+
+  void writeLines(Iterable<?> lines, OutputStream out) {
+    if (this == JSON) {
+      JsonWriter.writeLines(lines, out);
+      return;
+    }
+    for (Object line : lines) {
+      Edn.print(line, piece -> write(out, piece));
+      write(out, "\n");
     }
   }
 

@@ -2,6 +2,8 @@ package dev.varve.server;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,6 +16,8 @@ final class Gate {
 
   private record Copy(long readNs, List<TokenFile.Token> tokens) {}
 
+  private record Known(byte[] header, List<TokenFile.Token> among, TokenFile.Token token) {}
+
   private final TokenFile file;
   private volatile Copy copy;
 
@@ -22,18 +26,45 @@ final class Gate {
     this.copy = new Copy(System.nanoTime(), file.read());
   }
 
-  /** Returns the name of the caller's token, or throws unauthorized or forbidden. */
-  String admit(@Nullable String authorization, Access needed) {
+  Visitor visitor() {
+    return new Visitor();
+  }
+
+  /** One connection. It remembers its last token until the file is next read, to save a hash. */
+  final class Visitor {
+    private @Nullable Known known;
+
+    /** Returns the name of the caller's token, or throws unauthorized or forbidden. */
+    @SuppressWarnings("ReferenceEquality")
+    String admit(@Nullable String authorization, Access needed) {
+      List<TokenFile.Token> tokens = tokens();
+      byte[] given = String.valueOf(authorization).getBytes(StandardCharsets.ISO_8859_1);
+      // A proxy may put many callers on one connection, so this comparison too must leak nothing.
+      if (known == null
+          || known.among() != tokens
+          || !MessageDigest.isEqual(given, known.header())) {
+        known = new Known(given, tokens, find(authorization, tokens));
+      }
+      return checked(known.token(), needed);
+    }
+  }
+
+  private static TokenFile.Token find(
+      @Nullable String authorization, List<TokenFile.Token> tokens) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new VarveException(
           ErrorCode.UNAUTHORIZED, "the header \"Authorization: Bearer TOKEN\" is missing");
     }
     TokenFile.Token token =
-        TokenFile.find(tokens(), authorization.substring(SCHEME.length()).strip());
+        TokenFile.find(tokens, authorization.substring(SCHEME.length()).strip());
     if (token == null) {
       throw new VarveException(ErrorCode.UNAUTHORIZED, "the token is unknown or has been revoked");
     }
+    return token;
+  }
+
+  private static String checked(TokenFile.Token token, Access needed) {
     if (!token.access().includes(needed)) {
       throw new VarveException(
           ErrorCode.FORBIDDEN,

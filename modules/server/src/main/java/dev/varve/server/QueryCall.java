@@ -17,7 +17,17 @@ import org.jspecify.annotations.Nullable;
 /** Answers {@code /v1/query}. */
 final class QueryCall {
   static final String[] FIELDS = {
-    "query", "args", "limit", "cursor", "maxBytes", "explain", "asOf", "since", "history", "with"
+    "query",
+    "args",
+    "limit",
+    "cursor",
+    "maxBytes",
+    "explain",
+    "asOf",
+    "since",
+    "history",
+    "with",
+    "stream"
   };
 
   private static final List<String> SOURCE_FIELDS = List.of("asOf", "since", "history");
@@ -30,7 +40,7 @@ final class QueryCall {
     this.request = request;
   }
 
-  Reply answer(LongFunction<Reply> replyAt) {
+  Object answer(LongFunction<Reply> replyAt) {
     Object text = request.required("query");
     String cursor = request.text("cursor");
     if (request.optional("with") != null && cursor != null) {
@@ -44,31 +54,41 @@ final class QueryCall {
       args.add(
           isSource(arg) ? source(db, request.part((Map<?, ?>) Objects.requireNonNull(arg))) : arg);
     }
-    QueryResult result =
-        view(db, request)
-            .query(
-                new Query(
-                    text,
-                    args,
-                    request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE),
-                    cursor,
-                    request.timeLeft(),
-                    request.number("maxBytes", 1, Long.MAX_VALUE, Query.DEFAULT_MAX_BYTES)));
+    boolean stream = request.flag("stream");
+    Query query =
+        new Query(
+            text,
+            args,
+            request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE),
+            cursor,
+            request.timeLeft(),
+            request.number("maxBytes", 1, Long.MAX_VALUE, Query.DEFAULT_MAX_BYTES));
+    QueryResult result = stream ? view(db, request).stream(query) : view(db, request).query(query);
 
     Function<@Nullable Object, @Nullable Object> written =
         request.flag("longsAsStrings")
             ? item -> Longs.inRow(db.schema(), result, item)
             : item -> item;
     Iterable<@Nullable Object> rows =
-        () ->
-            StreamSupport.stream(result.spliterator(), false)
-                .<@Nullable Object>map(written)
-                .iterator();
-    return replyAt
-        .apply(cursor == null ? saved.t() : result.t())
-        .with("result", result.isSingle() ? written.apply(result.value()) : rows)
+        !request.flag("longsAsStrings")
+            ? result
+            : () ->
+                StreamSupport.stream(result.spliterator(), false)
+                    .<@Nullable Object>map(written)
+                    .iterator();
+    Reply reply = replyAt.apply(cursor == null ? saved.t() : result.t());
+    if (!stream) {
+      reply.with("result", result.isSingle() ? written.apply(result.value()) : rows);
+    }
+    reply
         .withOptional("next", result.next())
         .withOptional("plan", request.flag("explain") ? result.plan() : null);
+    return stream ? new Lines(reply, rows.iterator()) : reply.build();
+  }
+
+  /** Returns the database that {@code asOf}, {@code since} and {@code history} name. */
+  Database view() {
+    return view(at(request.moment("asOf")), request);
   }
 
   private Database source(Database main, Request source) {

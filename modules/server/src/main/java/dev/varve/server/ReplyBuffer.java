@@ -13,11 +13,11 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reply being encoded into network buffers. It is sent only once it is whole, so a failure late
- * in the encoding is still an error with its status, never a reply cut short.
+ * A reply, or a part of a streamed one, being encoded into network buffers. It is sent only once it
+ * is whole, so a failure late in the encoding is still an error, never a value cut short.
  */
 final class ReplyBuffer extends OutputStream {
-  private static final int FIRST_CHUNK_BYTES = 1024;
+  private static final int GROWTH = 15;
   private static final int LARGEST_CHUNK_BYTES = 256 << 10;
 
   private final List<ByteBuf> chunks = new ArrayList<>(2);
@@ -46,7 +46,10 @@ final class ReplyBuffer extends OutputStream {
     }
     for (int left = length; left > 0; ) {
       if (chunks.isEmpty() || !chunks.getLast().isWritable()) {
-        grow(Math.clamp(Math.max(left + 1, size), FIRST_CHUNK_BYTES, LARGEST_CHUNK_BYTES));
+        // Most replies come in one write, and those that do not are often many times as large.
+        int wanted =
+            Math.max(left, Math.min(maxBytes - size, GROWTH * Math.min(size, LARGEST_CHUNK_BYTES)));
+        grow(Math.min(wanted, LARGEST_CHUNK_BYTES));
       }
       int part = Math.min(left, chunks.getLast().writableBytes());
       chunks.getLast().writeBytes(bytes, offset + length - left, part);
@@ -55,9 +58,16 @@ final class ReplyBuffer extends OutputStream {
     }
   }
 
+  int size() {
+    return size;
+  }
+
   /** Hands over the bytes. The budget stays taken until {@link #close}. */
   ByteBuf take() {
-    ByteBuf content = Unpooled.wrappedBuffer(chunks.toArray(ByteBuf[]::new));
+    ByteBuf content =
+        chunks.size() == 1
+            ? chunks.getFirst()
+            : Unpooled.wrappedBuffer(chunks.toArray(ByteBuf[]::new));
     chunks.clear();
     return content;
   }

@@ -5,13 +5,19 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
-/** An encoded reply. Whoever ends up with it closes its body. */
+/**
+ * An encoded reply, or the next part of a streamed one. Whoever ends up with it closes its body.
+ */
 record Response(HttpResponseStatus status, String contentType, ReplyBuffer body) {
   static Response of(HttpResponseStatus status, Format format, Object data, ReplyBuffer body) {
     try {
       if (data instanceof Route.Document document) {
         body.write(document.bytes(), 0, document.bytes().length);
         return new Response(status, document.contentType(), body);
+      }
+      if (data instanceof Lines lines) {
+        lines.fill(body, format);
+        return new Response(status, format.linesMediaType(), body);
       }
       format.write(data, body);
       return new Response(status, format.mediaType(), body);

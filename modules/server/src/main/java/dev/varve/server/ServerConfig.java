@@ -8,6 +8,7 @@ import java.time.Duration;
  * @param bodyBudgetBytes the most heap that all request bodies, and their values, may take at once
  * @param replyBudgetBytes the most that all unsent replies to reads may hold at once
  * @param maxCalls the most reads, and apart from them the most writes, in progress
+ * @param maxStreams the most streamed replies in progress that are longer than one part
  * @param grace how long a call may go on after its {@code timeoutMs}, which it may have spent
  *     waiting for its basis
  * @param stall how long a client may pause in the middle of a body or a reply
@@ -18,6 +19,7 @@ public record ServerConfig(
     int maxReplyBytes,
     int replyBudgetBytes,
     int maxCalls,
+    int maxStreams,
     Duration grace,
     Duration stall) {
   public static ServerConfig defaults() {
@@ -27,6 +29,7 @@ public record ServerConfig(
         64 << 20,
         80 << 20,
         4096,
+        8,
         Duration.ofSeconds(1),
         Duration.ofSeconds(30));
   }

@@ -40,7 +40,12 @@ class OpenApiTest {
         Answer answer =
             route.method().equals("POST") ? post(http, route, call) : get(http, route, call);
         assertThat(answer.status()).as(answer.text()).isEqualTo(200);
-        if (!route.path().equals("/metrics")) {
+        if (route.path().equals("/v1/datoms")) {
+          JsonNode line = call.requiredAt("/responses/200/content/application~1x-ndjson/schema");
+          assertThat(answer.text().lines())
+              .hasSize(3)
+              .allSatisfy(text -> check(route.path(), JSON.readTree(text), line));
+        } else if (!route.path().equals("/metrics")) {
           check(
               route.path(),
               JSON.readTree(answer.text()),

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ServerTest {
   private static final String PULL = "{'entity': 1, 'pattern': ['*'], 'timeoutMs': %d}";
   private static final ServerConfig SMALL =
-      new ServerConfig(1000, 3500, 5000, 8000, 1, Duration.ofMillis(50), Duration.ofMinutes(1));
+      new ServerConfig(1000, 3500, 5000, 8000, 1, 1, Duration.ofMillis(50), Duration.ofMinutes(1));
 
   @TempDir Path dir;
   private final CountDownLatch entered = new CountDownLatch(1);
@@ -118,7 +118,7 @@ class ServerTest {
   void valuesCountTowardTheMemoryBudget() {
     ServerConfig config =
         new ServerConfig(
-            100_000, 50_000, 5000, 8000, 1, Duration.ofMinutes(1), Duration.ofMinutes(1));
+            100_000, 50_000, 5000, 8000, 1, 1, Duration.ofMinutes(1), Duration.ofMinutes(1));
     try (TestServer http = new TestServer(dir, null, config)) {
       assertThat(http.post("transact", "{'data': [" + "{},".repeat(1000) + "{}]}").outcome())
           .isEqualTo("503 overloaded");
@@ -186,7 +186,7 @@ class ServerTest {
     return new TestServer(dir, connection, SMALL);
   }
 
-  private static <T> T fake(Class<T> type, InvocationHandler handler) {
+  static <T> T fake(Class<T> type, InvocationHandler handler) {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 }

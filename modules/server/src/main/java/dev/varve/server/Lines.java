@@ -1,0 +1,56 @@
+package dev.varve.server;
+
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A streamed reply: its head, a line for each row, and a last line that counts them. A stream that
+ * fails has an error in place of that line.
+ */
+final class Lines {
+  private static final int PART_BYTES = 60 << 10;
+
+  private final Iterator<? extends @Nullable Object> rows;
+  private @Nullable Reply head;
+  private long count;
+  private boolean ended;
+
+  Lines(Reply head, Iterator<? extends @Nullable Object> rows) {
+    this.head = head;
+    this.rows = rows;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  private Object nextLine() {
+    Reply line = head;
+    head = null;
+    if (line == null && rows.hasNext()) {
+      line = new Reply().with("row", rows.next());
+      count++;
+    } else if (line == null) {
+      line = new Reply().with("end", true).with("rows", count);
+      ended = true;
+    }
+    return line.build();
+  }
+
+  /** Encodes whole lines, until a part is large enough to send or the stream has ended. */
+  void fill(ReplyBuffer part, Format format) {
+    Iterator<Object> some =
+        new Iterator<>() {
+          @Override
+          public boolean hasNext() {
+            return !ended && part.size() < PART_BYTES;
+          }
+
+          @Override
+          public Object next() {
+            return nextLine();
+          }
+        };
+    format.writeLines(() -> some, part);
+  }
+}
