@@ -70,11 +70,25 @@ final class Client {
     }
   }
 
-  /** A successful reply, as it came. */
+  /** A reply, as it came. */
   record Answer(Format format, byte[] body) {
     @Nullable Object field(String name) {
       return Client.field(format.read(body).getFirst(), name);
     }
+
+    void throwIfError() {
+      Object error = field("error");
+      for (ErrorCode code : ErrorCode.values()) {
+        if (code.label().equals(Client.field(error, "code"))) {
+          throw new VarveException(code, String.valueOf(Client.field(error, "message")));
+        }
+      }
+    }
+  }
+
+  /** Takes the body of a successful reply. */
+  private interface Reader {
+    byte[] read(InputStream in) throws IOException;
   }
 
   private final ClusterDir dir;
@@ -110,10 +124,7 @@ final class Client {
   Health health(Cluster.Node node) {
     try {
       Map<?, ?> report =
-          (Map<?, ?>)
-              Format.JSON
-                  .read(send(node, "/health", null, Format.JSON, HEALTH_PATIENCE).body())
-                  .getFirst();
+          (Map<?, ?>) Format.JSON.read(get(node, "/health", HEALTH_PATIENCE).body()).getFirst();
       return node.name().equals(report.get("name"))
               && cluster.database().toString().equals(report.get("db"))
           ? new Health(node, true, report, node.name() + " is up")
@@ -153,12 +164,7 @@ final class Client {
   @Nullable String whyNoWrites() {
     for (Cluster.Node node : cluster.nodes(Role.PEER)) {
       try {
-        send(
-            node,
-            "/v1/log?sync=true&timeoutMs=1000&from=" + Long.MAX_VALUE,
-            null,
-            Format.JSON,
-            REPLY_MARGIN);
+        get(node, "/v1/log?sync=true&timeoutMs=1000&from=" + Long.MAX_VALUE, REPLY_MARGIN);
       } catch (VarveException e) {
         if (e.code() == ErrorCode.UNAUTHORIZED && System.getenv("VARVE_TOKEN") != null) {
           throw e;
@@ -179,6 +185,25 @@ final class Client {
    * @param timeout the request's own limit
    */
   Answer call(String path, @Nullable Map<String, ?> body, Format reply, Duration timeout) {
+    return call(path, body, reply, timeout, InputStream::readAllBytes);
+  }
+
+  /** Prints a streamed reply as it arrives. Once it has begun, no other peer is tried. */
+  void stream(String path, Map<String, ?> body, Format reply, Duration timeout) {
+    call(
+        path,
+        body,
+        reply,
+        // The pause between two parts of a query's answer has its time limit, and so have pulls.
+        timeout.multipliedBy(2),
+        in -> {
+          new LinePrinter(reply, System.out).print(in);
+          return new byte[0];
+        });
+  }
+
+  private Answer call(
+      String path, @Nullable Map<String, ?> body, Format reply, Duration timeout, Reader reader) {
     List<String> problems = new ArrayList<>();
     boolean sent = false;
     List<Cluster.Node> peers = new ArrayList<>(cluster.nodes(Role.PEER));
@@ -194,7 +219,7 @@ final class Client {
         }
       }
       try {
-        Answer answer = send(node, path, body, reply, timeout.plus(REPLY_MARGIN));
+        Answer answer = send(node, path, body, reply, timeout.plus(REPLY_MARGIN), reader);
         peer = node;
         return answer;
       } catch (IOException e) {
@@ -217,13 +242,18 @@ final class Client {
                 dir.root(), peers.isEmpty() ? "none is listed" : String.join("; ", problems)));
   }
 
+  private Answer get(Cluster.Node node, String path, Duration patience) throws IOException {
+    return send(node, path, null, Format.JSON, patience, InputStream::readAllBytes);
+  }
+
   /** The body goes as EDN, which keeps apart every kind of value that either format can hold. */
   private Answer send(
       Cluster.Node node,
       String path,
       @Nullable Map<String, ?> body,
       Format reply,
-      Duration patience)
+      Duration patience,
+      Reader reader)
       throws IOException {
     HttpURLConnection http =
         (HttpURLConnection)
@@ -247,17 +277,11 @@ final class Client {
     }
     boolean ok = http.getResponseCode() == HttpURLConnection.HTTP_OK;
     try (InputStream in = ok ? http.getInputStream() : http.getErrorStream()) {
-      Answer answer = new Answer(reply, in == null ? new byte[0] : in.readAllBytes());
       if (ok) {
-        return answer;
+        return new Answer(reply, reader.read(in));
       }
-      if (reply.mediaType().equals(http.getContentType())
-          && answer.field("error") instanceof Map<?, ?> error) {
-        for (ErrorCode code : ErrorCode.values()) {
-          if (code.label().equals(field(error, "code"))) {
-            throw new VarveException(code, String.valueOf(field(error, "message")));
-          }
-        }
+      if (in != null && reply.mediaType().equals(http.getContentType())) {
+        new Answer(reply, in.readAllBytes()).throwIfError();
       }
       throw new IOException("HTTP status " + http.getResponseCode());
     }

@@ -35,6 +35,7 @@ public final class Main {
           Transact.class,
           Reads.Pull.class,
           QueryCommand.class,
+          DatomsCommand.class,
           Reads.History.class,
           Reads.Diff.class,
           Reads.Log.class,

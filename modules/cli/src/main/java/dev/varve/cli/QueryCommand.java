@@ -3,8 +3,10 @@ package dev.varve.cli;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -23,14 +25,7 @@ final class QueryCommand extends Reads.Read {
       description = "One for each entry of :in but $$: JSON, EDN, or a word taken as a string.")
   private List<String> args = new ArrayList<>();
 
-  @Option(names = "--as-of", paramLabel = "WHEN", description = Reads.MOMENT)
-  private @Nullable String asOf;
-
-  @Option(names = "--since", paramLabel = "WHEN", description = "Only facts added after this.")
-  private @Nullable String since;
-
-  @Option(names = "--history", description = "Match every assertion and retraction.")
-  private boolean history;
+  @Mixin private final ViewOptions view = new ViewOptions();
 
   @Option(names = "--with", paramLabel = "DATA", description = Reads.WITH)
   private @Nullable String with;
@@ -44,24 +39,29 @@ final class QueryCommand extends Reads.Read {
   @Option(names = "--all", description = "Print every page, one after another.")
   private boolean all;
 
+  @Option(names = "--stream", description = "Print an answer of any size, a row on each line.")
+  private boolean stream;
+
   @Option(names = "--explain", description = "Show the steps that ran, and their rows.")
   private boolean explain;
 
   @Override
-  Client.Answer ask(Client client) throws IOException {
+  Client.@Nullable Answer ask(Client client) throws IOException {
     if (DataFile.isNamedBy(query)) {
       fields.putAll(new DataFile(query).query());
     } else {
       put("query", query);
     }
-    put("args", args.isEmpty() ? null : args.stream().map(QueryCommand::argument).toList());
-    putMoment("asOf", asOf);
-    putMoment("since", since);
-    put("history", history);
+    put("args", args.isEmpty() ? null : args.stream().map(Reads.Read::argument).toList());
+    view.putIn(this);
     put("with", with == null ? null : data(with));
     put("limit", limit);
     put("cursor", cursor);
     put("explain", explain);
+    put("stream", stream);
+    if (Objects.equals(fields.get("stream"), true)) {
+      return stream(client, "/v1/query");
+    }
     while (true) {
       Client.Answer page = post(client, "/v1/query");
       Object next = all ? page.field("next") : null;
@@ -71,9 +71,5 @@ final class QueryCommand extends Reads.Read {
       Console.print(options.format(), page.body());
       put("cursor", next);
     }
-  }
-
-  private static Object argument(String text) {
-    return text.matches("(?s)[\\[{\"#].*|-?(0|[1-9]\\d*)(\\.\\d+)?|true|false") ? data(text) : text;
   }
 }

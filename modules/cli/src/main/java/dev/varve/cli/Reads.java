@@ -39,12 +39,17 @@ final class Reads {
 
     final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
 
-    /** Fills in the fields, makes the call and returns the reply. */
-    abstract Client.Answer ask(Client client) throws IOException;
+    /**
+     * Fills in the fields, makes the call and returns the reply, or null if it has been printed.
+     */
+    abstract Client.@Nullable Answer ask(Client client) throws IOException;
 
     @Override
     public Integer call() throws IOException {
-      Console.print(options.format(), ask(new Client(options.dir.get())).body());
+      Client.Answer answer = ask(new Client(options.dir.get()));
+      if (answer != null) {
+        Console.print(options.format(), answer.body());
+      }
       return 0;
     }
 
@@ -78,6 +83,17 @@ final class Reads {
 
     Client.Answer post(Client client, String path) {
       return client.call(path, fields, options.format(), finish());
+    }
+
+    Client.@Nullable Answer stream(Client client, String path) {
+      client.stream(path, fields, options.format(), finish());
+      return null;
+    }
+
+    static Object argument(String text) {
+      return text.matches("(?s)[\\[{\"#].*|-?(0|[1-9]\\d*)(\\.\\d+)?|true|false")
+          ? data(text)
+          : text;
     }
 
     static Object data(String argument) {
