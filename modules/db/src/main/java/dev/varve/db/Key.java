@@ -1,18 +1,11 @@
 package dev.varve.db;
 
 import com.carrotsearch.hppc.BitMixer;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.ByteWriter;
-import dev.varve.model.codec.ValueCodec;
-import java.math.BigDecimal;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +32,6 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   private static final int SLICE_BITS = 10;
   private static final int KIND_BITS = 3;
-  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   static Key family(long family) {
     return new Key(Kind.FAMILY, family, null, hash(Kind.FAMILY, family));
@@ -64,7 +56,7 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
   }
 
   static Key value(int a, Object value) {
-    return new Key(Kind.VALUE, a, value, valueHash(a, value));
+    return new Key(Kind.VALUE, a, value, hash(Kind.VALUE, ValueHash.of(a, value)));
   }
 
   static Key refs(long target) {
@@ -84,18 +76,8 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
     return kind == Kind.VALUE.ordinal() ? (1 << KIND_BITS) + a : kind;
   }
 
-  /** Hashes an encoded value. Decimals, in tuples too, lose their scale first. */
   static long valueHash(int a, byte[] bytes, int start, int end) {
-    return bytes[start] == ValueCodec.BIGDEC || bytes[start] == ValueCodec.LIST
-        ? valueHash(a, ValueCodec.read(new ByteReader(bytes, start, end)))
-        : hash(Kind.VALUE, HASHER.hashBytesToLong(bytes, start, end - start) + a);
-  }
-
-  private static long valueHash(int a, Object value) {
-    ByteWriter out = new ByteWriter(48);
-    ValueCodec.write(
-        out, value instanceof BigDecimal || value instanceof List ? Values.key(value) : value);
-    return hash(Kind.VALUE, HASHER.hashBytesToLong(out.buffer(), 0, out.size()) + a);
+    return hash(Kind.VALUE, ValueHash.of(a, bytes, start, end));
   }
 
   /** Every slice but the first has links of its own, which an ordinary family never pays for. */

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The runs of a database that has indexed nothing. */
-final class NoRuns implements Runs {
+public final class NoRuns implements Runs {
   @Override
   public long indexedT() {
     return 0;

@@ -21,9 +21,17 @@ import java.util.function.ToLongFunction;
  *
  * @param linked the attributes whose values have links in every chunk: refs, and whatever has been
  *     indexed. It only grows, and is replaced, never changed
+ * @param fullBytes the heap taken by all chunks but the last
  */
-record Novelty(Chunk[] chunks, BitSet linked) {
+record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
   private static final int MAX_GROWTH = 16;
+
+  Novelty(Chunk[] chunks, BitSet linked) {
+    this(
+        chunks,
+        linked,
+        Arrays.stream(chunks, 0, Math.max(0, chunks.length - 1)).mapToLong(Chunk::heapBytes).sum());
+  }
 
   static Novelty empty(Schema schema) {
     return new Novelty(new Chunk[0], linkedIn(schema, new BitSet()));
@@ -132,7 +140,7 @@ record Novelty(Chunk[] chunks, BitSet linked) {
   }
 
   long heapBytes() {
-    return sum(Chunk::heapBytes);
+    return chunks.length == 0 ? 0 : fullBytes + chunks[chunks.length - 1].heapBytes();
   }
 
   private long sum(ToLongFunction<Chunk> figure) {

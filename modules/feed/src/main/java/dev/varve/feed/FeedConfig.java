@@ -1,5 +1,7 @@
 package dev.varve.feed;
 
+import dev.varve.model.Batch;
+import dev.varve.model.Position;
 import java.time.Duration;
 
 /**
@@ -31,6 +33,17 @@ public record FeedConfig(
         Duration.ofMillis(30),
         Duration.ofSeconds(1),
         192 << 20);
+  }
+
+  /**
+   * Returns how long a follower rests after a reply. One that an import has left behind takes
+   * little more and jumps from root to root, since the writer's network is what limits an import.
+   */
+  Duration restAfter(Batch reply, Position reached, Duration usual) {
+    if (reply.size() >= replyBytes / 2 && !reached.live()) {
+      return rootPace.dividedBy(2);
+    }
+    return reply.size() < replyBytes ? usual : Duration.ZERO;
   }
 
   public FeedConfig withPace(Duration newPace) {

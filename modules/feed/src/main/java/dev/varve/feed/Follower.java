@@ -163,8 +163,9 @@ public final class Follower implements AutoCloseable {
               ? upstream.catchUp(position())
               : upstream.next(position(), urgent);
       apply(batch);
-      long restNs = config.pace().toNanos() - (host.nowNs() - startNs);
-      if (restNs > 0 && batch.size() < config.replyBytes()) {
+      long restNs =
+          config.restAfter(batch, position(), config.pace()).toNanos() - (host.nowNs() - startNs);
+      if (restNs > 0) {
         host.await(
             CompletableFuture.anyOf(
                 progress.wanted(), urgent, host.delay(Duration.ofNanos(restNs))));

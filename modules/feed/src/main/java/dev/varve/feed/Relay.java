@@ -68,8 +68,8 @@ public final class Relay implements AutoCloseable {
       server.announce(upstream.writer());
       server.publish(batch);
       position = at.max(batch.end());
-      behind = batch.size() >= config.replyBytes();
-      pace = PACE;
+      behind = batch.size() >= config.replyBytes() / 2;
+      pace = config.restAfter(batch, at.max(batch.end()), PACE);
     } catch (VarveException e) {
       LOG.debug("Cannot find the newest root: {}", e.getMessage());
       behind = false;

@@ -76,15 +76,16 @@ final class Preparation {
             TxRequest request = attempt.request.decode();
             decoded.accept(request);
             Plan plan = rules.plan(db, request, attempt.digest());
-            first.addAll(rules.firstReads(plan));
+            first.addAll(rules.firstReads(db, plan));
             attempt.plan = plan;
           });
       String key = attempt.request.key();
-      if (key != null) {
+      if (key != null && attempt.plan == null) {
         first.add(Scan.value(BuiltIns.TX_KEY, key));
       }
     }
     host.await(db.prefetch(first));
+    rules.keep(first);
 
     List<Scan> second = new ArrayList<>();
     for (Attempt attempt : attempts) {
@@ -97,8 +98,14 @@ final class Preparation {
         tentatively(attempt, () -> second.addAll(rules.secondReads(db, plan)));
       }
     }
+    if (second.isEmpty()) {
+      return;
+    }
     CompletableFuture<Unit> fetched = db.prefetch(second);
     attempts.forEach(attempt -> tentatively(attempt, () -> host.await(fetched)));
+    if (!fetched.isCompletedExceptionally()) {
+      rules.keep(second);
+    }
   }
 
   /** Rehearses attempts that have been fetched for, on the newest database. */

@@ -19,6 +19,7 @@ import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxRules;
+import dev.varve.tx.present.Present;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
@@ -55,7 +56,6 @@ public final class Transactor implements AutoCloseable {
   private final LogStore log;
   private final StoredDatabase stored;
   private final TransactorConfig config;
-  private final TxRules rules;
   private final FeedServer feed;
   private final Retries retries;
   private final Lookout lookout;
@@ -77,7 +77,6 @@ public final class Transactor implements AutoCloseable {
     this.log = log;
     this.stored = stored;
     this.config = config;
-    this.rules = new TxRules(config.hintBytes());
     this.feed = new FeedServer(host, config.feed());
     this.retries = new Retries(host, stored);
     this.lookout = new Lookout(host, cluster, log);
@@ -212,12 +211,14 @@ public final class Transactor implements AutoCloseable {
   /** Goes once round the steps, and returns or throws why that ended. */
   private VarveException followThenWrite(long notBeforeNs) {
     StoredDatabase.Opened opened = awaitUnlessClosing(stored.newest());
-    LiveDb live =
+    LiveDb tiered =
         new TieredDb(
             host,
             opened.runs(),
             () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
             config.db());
+    Present live = new Present(tiered, opened.runs(), config.presentBytes(), host.metrics());
+    TxRules rules = new TxRules(live);
     current = live;
     Follower follower =
         Follower.start(

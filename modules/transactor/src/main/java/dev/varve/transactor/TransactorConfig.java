@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param noveltyBytes the memory for unindexed facts. Writes slow from half of it, and stop at it.
  *     Keep it below what followers hold
  * @param importNoveltyBytes the same while the database is importing, when flushes should be large
- * @param hintBytes the memory for remembering who holds unique values
+ * @param presentBytes the memory for current values, and for who holds unique ones
  * @param groupBytes the size at which a group of transactions is closed
  * @param appendsInFlight how many groups may be on their way to storage
  * @param watermarkEvery how often the settled instant follows the clock, and the lease is renewed
@@ -24,7 +24,7 @@ public record TransactorConfig(
     long queuedBytes,
     long noveltyBytes,
     long importNoveltyBytes,
-    long hintBytes,
+    long presentBytes,
     int groupBytes,
     int appendsInFlight,
     Duration watermarkEvery,
@@ -41,14 +41,14 @@ public record TransactorConfig(
         Math.min(32L << 20, heap / 64),
         noveltyBytes,
         Math.min(3L << 30, heap / 5),
-        heap / 24,
+        heap * 3 / 8,
         1 << 20,
         4,
         Duration.ofMillis(50),
         Duration.ofMillis(50),
         Duration.ofMillis(250),
         Duration.ofMinutes(2),
-        withChunks(DbConfig.defaults().withCacheBytes(heap / 5), chunkLinks(noveltyBytes)),
+        DbConfig.defaults().withCacheBytes(heap / 16),
         FeedConfig.defaults());
   }
 
@@ -61,30 +61,15 @@ public record TransactorConfig(
         newQueuedBytes,
         newNoveltyBytes,
         newNoveltyBytes,
-        hintBytes,
+        presentBytes,
         groupBytes,
         appendsInFlight,
         watermarkEvery,
         acquireEvery,
         rootEvery,
         stallLimit,
-        withChunks(db, Math.min(db.chunkLinks(), chunkLinks(newNoveltyBytes))),
+        db,
         feed);
-  }
-
-  /** Proving a value absent probes every chunk of novelty, so a writer has few and large ones. */
-  private static int chunkLinks(long noveltyBytes) {
-    return Math.clamp(noveltyBytes / 1280, 1 << 14, 1 << 17);
-  }
-
-  private static DbConfig withChunks(DbConfig db, int chunkLinks) {
-    return new DbConfig(
-        db.cacheBytes(),
-        db.viewBytes(),
-        db.maxFamilyDatoms(),
-        db.maxLookupDatoms(),
-        chunkLinks,
-        db.readBytes());
   }
 
   public TransactorConfig withParts(DbConfig newDb, FeedConfig newFeed) {
@@ -92,7 +77,7 @@ public record TransactorConfig(
         queuedBytes,
         noveltyBytes,
         importNoveltyBytes,
-        hintBytes,
+        presentBytes,
         groupBytes,
         appendsInFlight,
         watermarkEvery,

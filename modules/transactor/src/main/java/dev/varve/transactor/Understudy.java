@@ -4,12 +4,12 @@ import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
+import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
@@ -18,12 +18,14 @@ import dev.varve.tx.Plan;
 import dev.varve.tx.RecentChanges;
 import dev.varve.tx.Stamp;
 import dev.varve.tx.TxRules;
+import dev.varve.tx.present.Present;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,9 +33,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A standby's database, which plays the writer's part for each transaction that arrives. It makes
- * up a request with the same effect, takes that through the rules, and throws the outcome away.
+ * up a request of the same shape, takes that through the rules, and throws the outcome away.
  *
- * <p>So a successor has the entities, filters and hints that the load needs, and its JVM has
+ * <p>So a successor has the current values and filters that the load needs, and its JVM has
  * compiled the rules for that load. When it falls behind, it skips.
  */
 final class Understudy implements LiveDb {
@@ -43,12 +45,12 @@ final class Understudy implements LiveDb {
   private static final int MOST_DATOMS = 1000;
 
   private final Host host;
-  private final LiveDb live;
+  private final Present live;
   private final TxRules rules;
   private final LongAdder played;
   private final AtomicInteger playing = new AtomicInteger();
 
-  Understudy(Host host, LiveDb live, TxRules rules) {
+  Understudy(Host host, Present live, TxRules rules) {
     this.host = host;
     this.live = live;
     this.rules = rules;
@@ -59,16 +61,17 @@ final class Understudy implements LiveDb {
 
   @Override
   public void append(Frame frame) {
-    Db before = live.latest();
+    long firstNew = Ids.of(live.latest().nextFamily(), 0);
     live.append(frame);
     if (frame.datomCount() <= MOST_DATOMS && playing.get() < MOST_AT_ONCE) {
       playing.incrementAndGet();
-      host.spawn(() -> play(before, frame)).whenComplete((_, _) -> playing.decrementAndGet());
+      host.spawn(() -> play(frame, firstNew)).whenComplete((_, _) -> playing.decrementAndGet());
     }
   }
 
-  private Unit play(Db db, Frame frame) {
-    Attempt attempt = new Attempt(0, EncodedRequest.of(requestFor(db, frame)), "understudy");
+  private Unit play(Frame frame, long firstNew) {
+    Attempt attempt = new Attempt(0, EncodedRequest.of(requestFor(frame, firstNew)), "understudy");
+    Db db = live.latest();
     RecentChanges recent = new RecentChanges(0);
     Preparation preparation = new Preparation(host, () -> db, rules, () -> 0, recent);
     preparation.fetch(List.of(attempt), _ -> {});
@@ -82,59 +85,69 @@ final class Understudy implements LiveDb {
     return Unit.UNIT;
   }
 
-  /** Names entities as senders usually do: new ones by tempid, and others by a unique value. */
-  private TxRequest requestFor(Db db, Frame frame) {
+  /**
+   * The frame has been applied, so this swaps its revisions back and makes its new entities again.
+   * It names entities as senders usually do: new ones by tempid, and others by a unique value.
+   */
+  private TxRequest requestFor(Frame frame, long firstNew) {
+    Schema schema = live.latest().schema();
     List<Datom> datoms = frame.datoms();
+    datoms.removeIf(datom -> Ids.isTransaction(datom.e()));
     Set<Long> entities = new LinkedHashSet<>();
-    String key = null;
+    Map<Object, Object> names = new HashMap<>();
     for (Datom datom : datoms) {
-      if (datom.a() == BuiltIns.TX_KEY) {
-        key = (String) datom.v();
-      }
-      if (!Ids.isTransaction(datom.e())) {
-        entities.add(datom.e());
-        if (db.schema().attributeOf(datom.a()).isRef()) {
-          entities.add((Long) datom.v());
-        }
+      Attribute attribute = schema.attributeOf(datom.a());
+      entities.add(datom.e());
+      if (attribute.isRef() && entities.add((Long) datom.v()) && attribute.component()) {
+        names.put(datom.v(), "new " + datom.v());
       }
     }
-    entities.removeIf(Ids::isTransaction);
-    host.await(db.prefetch(entities.stream().map(e -> Scan.entity(e, Scan.ANY)).toList()));
-    Map<Object, Object> names = new HashMap<>();
-    entities.forEach(e -> names.put(e, name(db, e)));
+    List<Scan> unknown = new ArrayList<>();
+    for (long e : entities) {
+      if (e >= firstNew && !Ids.isTransaction(e)) {
+        names.put(e, "new " + e);
+      } else if (!live.knows(e, Scan.ANY)) {
+        unknown.add(Scan.entity(e, Scan.ANY));
+      }
+    }
+    host.await(live.latest().prefetch(unknown));
+    rules.keep(unknown);
+    entities.forEach(e -> names.computeIfAbsent(e, _ -> name(e, schema)));
 
     List<Object> data = new ArrayList<>();
     Map<Long, Map<String, Object>> maps = new LinkedHashMap<>();
-    for (Datom datom : datoms) {
-      Object entity = names.get(datom.e());
-      Attribute attribute = db.schema().attributeOf(datom.a());
-      if (entity == null || !attribute.tupleAttributes().isEmpty()) {
-        continue;
-      }
+    for (int i = 0; i < datoms.size(); i++) {
+      Datom datom = datoms.get(i);
+      Object entity = Objects.requireNonNull(names.get(datom.e()));
+      Attribute attribute = schema.attributeOf(datom.a());
       String name = attribute.ident().text();
       Object value = attribute.isRef() ? names.getOrDefault(datom.v(), datom.v()) : datom.v();
-      if (!datom.added()) {
-        data.add(List.of("db/retract", entity, name, value));
-      } else if (attribute.many()) {
+      Datom next = i + 1 < datoms.size() ? datoms.get(i + 1) : datom;
+      if (!datom.added() && next.added() && next.e() == datom.e() && next.a() == datom.a()) {
+        i++;
+        data.add(
+            attribute.many()
+                ? List.of("db/add", entity, name, value)
+                : List.of("db/cas", entity, name, next.v(), value));
+      } else if (datom.added() && attribute.many()) {
         data.add(List.of("db/add", entity, name, value));
-      } else {
+      } else if (datom.added() && (!attribute.isUnique() || value instanceof String)) {
         maps.computeIfAbsent(datom.e(), _ -> new TreeMap<>(Map.of("db/id", entity)))
-            .put(name, value);
+            .put(name, attribute.isUnique() ? value + " again" : value);
       }
     }
     data.addAll(maps.values());
-    return TxRequest.of(data).withKey(key);
+    return TxRequest.of(data).withKey("understudy " + frame.t());
   }
 
-  private static Object name(Db db, long e) {
-    List<Datom> facts = db.facts(e);
-    for (Datom fact : facts) {
-      Attribute attribute = db.schema().attributeOf(fact.a());
-      if (attribute.isUnique()) {
+  private Object name(long e, Schema schema) {
+    for (Datom fact : Objects.requireNonNullElse(live.facts(e, Scan.ANY), List.<Datom>of())) {
+      Attribute attribute = schema.attribute(fact.a());
+      if (attribute != null && attribute.isUnique()) {
         return List.of(attribute.ident().text(), fact.v());
       }
     }
-    return facts.isEmpty() ? "new " + e : (Object) e;
+    return e;
   }
 
   @Override

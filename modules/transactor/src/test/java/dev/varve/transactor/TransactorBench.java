@@ -93,7 +93,7 @@ class TransactorBench {
         start = lap(ns, 0, start);
         Plan plan = rules.plan(db, encoded);
         start = lap(ns, 1, start);
-        host.await(db.prefetch(rules.firstReads(plan)));
+        host.await(db.prefetch(rules.firstReads(db, plan)));
         rules.rehearse(db, plan, recent);
         start = lap(ns, 2, start);
 

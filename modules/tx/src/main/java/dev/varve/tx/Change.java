@@ -8,6 +8,7 @@ import java.util.Comparator;
  * One fact to assert or retract, with the place that asked for it.
  *
  * @param newEntity whether this transaction creates {@code e}, so that nothing need be read of it
+ * @param newValue whether it creates the entity that {@code v} refers to, which so cannot be held
  * @param unheld whether it is known that no other entity had this unique value
  */
 record Change(
@@ -16,6 +17,7 @@ record Change(
     Object v,
     boolean added,
     boolean newEntity,
+    boolean newValue,
     boolean unheld,
     Place place) {
   /** By entity and attribute. */
@@ -23,7 +25,7 @@ record Change(
       (x, y) -> x.e != y.e ? Long.compare(x.e, y.e) : Integer.compare(x.a(), y.a());
 
   static Change retraction(long e, Attribute attribute, Object v, Place place) {
-    return new Change(e, attribute, v, false, false, false, place);
+    return new Change(e, attribute, v, false, false, false, false, place);
   }
 
   int a() {

@@ -143,7 +143,9 @@ final class Changes {
       long e = resolver.idOfRoot(root);
       Object v = add.plain() ? add.value() : resolver.value(add.value());
       boolean isNew = allocator.isNewRoot(root) || e == own;
-      asked.add(new Change(e, add.attribute(), v, true, isNew, add.upserts(), add.place()));
+      boolean newValue = add.value() instanceof Ref.Temp temp && allocator.isNew(temp);
+      asked.add(
+          new Change(e, add.attribute(), v, true, isNew, newValue, add.upserts(), add.place()));
     }
     for (Plan.Retract retract : plan.retracts) {
       long e = resolver.id(retract.entity());
@@ -155,7 +157,8 @@ final class Changes {
       } else if (e != Ids.NONE) {
         Object v = resolver.value(retract.value());
         asked.add(
-            new Change(e, attribute, v, false, !existed(retract.entity()), false, retract.place()));
+            new Change(
+                e, attribute, v, false, !existed(retract.entity()), false, false, retract.place()));
       }
     }
     Set<Long> seen = new HashSet<>();
@@ -219,7 +222,12 @@ final class Changes {
     field.sort(VALUE_ORDER);
     Change first = field.getFirst();
     boolean single = !first.attribute().many();
-    List<Datom> held = first.newEntity() ? List.of() : reads.facts(first.e(), first.a());
+    boolean onlyAddsNew = !single;
+    for (Change change : field) {
+      onlyAddsNew &= change.newValue();
+    }
+    List<Datom> held =
+        first.newEntity() || onlyAddsNew ? List.of() : reads.facts(first.e(), first.a());
     Change previous = null;
     Change asserted = null;
     boolean retracted = false;

@@ -68,7 +68,14 @@ final class Composites {
         if (after != null) {
           derived.add(
               new Change(
-                  cause.e(), composite, after, true, cause.newEntity(), false, cause.place()));
+                  cause.e(),
+                  composite,
+                  after,
+                  true,
+                  cause.newEntity(),
+                  false,
+                  false,
+                  cause.place()));
         }
       }
     }

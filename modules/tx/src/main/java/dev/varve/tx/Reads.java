@@ -3,11 +3,11 @@ package dev.varve.tx;
 import dev.varve.db.Db;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
-import dev.varve.model.Values;
-import java.util.BitSet;
+import dev.varve.tx.present.Present;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frequent reads of the database that a transaction follows. Their answers are noted in the
@@ -60,18 +60,32 @@ final class Reads {
 
   final Db db;
   private final Notes notes;
-  private final BitSet subjects;
-  private final HolderHints hints;
+  private final @Nullable Present present;
 
-  /** Takes the database at which the plan's notes stand. */
-  Reads(Db db, Plan plan, HolderHints hints) {
+  /**
+   * Takes the database at which the plan's notes stand. The summary may be ahead of it, but then
+   * differs only in what has changed since, and no such note is trusted.
+   */
+  Reads(Db db, Plan plan, @Nullable Present present) {
     if (db.t() != plan.notes.basisT) {
       throw new IllegalArgumentException("notes of t = " + plan.notes.basisT + " at " + db.t());
     }
     this.db = db;
     this.notes = plan.notes;
-    this.subjects = plan.subjects;
-    this.hints = hints;
+    this.present = present;
+  }
+
+  /**
+   * Notes who holds a value if that takes no reading, and tells whether it did.
+   *
+   * @param expected whether somebody probably does
+   */
+  boolean recall(int a, Object v, boolean expected) {
+    long holder = present == null ? Present.UNKNOWN : present.holder(a, v, expected);
+    if (holder != Present.UNKNOWN) {
+      notes.holders.put(new UniqueValue(a, v), holder);
+    }
+    return holder != Present.UNKNOWN;
   }
 
   long holder(int a, Object v) {
@@ -79,38 +93,44 @@ final class Reads {
   }
 
   long holder(UniqueValue value, Object v) {
-    return notes.holders.computeIfAbsent(value, _ -> db.lookup(value.a(), v));
+    Long noted = notes.holders.get(value);
+    if (noted != null) {
+      return noted;
+    }
+    long holder = present == null ? Present.UNKNOWN : present.holder(value.a(), v, false);
+    if (holder == Present.UNKNOWN) {
+      holder = db.lookup(value.a(), v);
+      if (present != null && holder != Ids.NONE) {
+        present.hint(value.a(), v, holder);
+      }
+    }
+    notes.holders.put(value, holder);
+    return holder;
   }
 
-  /** Resolves a lookup ref, by a hint if its entity has to be read anyway. */
-  long holder(Ref.Lookup ref, Object v) {
-    int a = ref.attribute().id();
-    return subjects.get(ref.slot())
-        ? notes.holders.computeIfAbsent(new UniqueValue(a, v), _ -> hinted(a, v))
-        : holder(a, v);
-  }
-
+  /** The facts' t may be missing. */
   List<Datom> facts(long e, int a) {
-    return notes.facts.computeIfAbsent(new Field(e, a), _ -> db.facts(e, a));
+    Field field = new Field(e, a);
+    List<Datom> facts = notes.facts.get(field);
+    if (facts == null) {
+      facts = present == null ? null : present.facts(e, a);
+      if (facts == null) {
+        facts = db.facts(e, a);
+        if (present != null && !present.knows(e, a)) {
+          present.load(e, a);
+        }
+      }
+      notes.facts.put(field, facts);
+    }
+    return facts;
   }
 
   int nextMember(long family) {
-    return notes.nextMembers.computeIfAbsent(family, db::nextMember);
-  }
-
-  private long hinted(int a, Object v) {
-    long guess = hints.guess(a, v);
-    if (guess != Ids.NONE) {
-      for (Datom fact : db.facts(guess, a)) {
-        if (Values.compare(fact.v(), v) == 0) {
-          return guess;
-        }
-      }
-    }
-    long holder = db.lookup(a, v);
-    if (holder != Ids.NONE) {
-      hints.put(a, v, holder);
-    }
-    return holder;
+    return notes.nextMembers.computeIfAbsent(
+        family,
+        _ -> {
+          int next = present == null ? -1 : present.nextMember(family);
+          return next >= 0 ? next : db.nextMember(family);
+        });
   }
 }

@@ -118,7 +118,7 @@ final class Resolver {
   private long found(Ref.Lookup ref) {
     Attribute attribute = ref.attribute();
     Object value = value(ref.value());
-    long e = reads.holder(ref, value);
+    long e = reads.holder(attribute.id(), value);
     if (e == Ids.NONE) {
       throw ref.place()
           .conflict(

@@ -13,9 +13,9 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import dev.varve.tx.present.Present;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,17 +40,17 @@ public final class TxRules {
   public record Outcome(Frame frame, TxResult result, boolean changedRules, boolean asRehearsed) {}
 
   private final Extensions extensions = new Extensions();
-  private final HolderHints hints;
+  private final @Nullable Present present;
   private volatile Composites recentComposites = new Composites(Schema.BUILT_IN);
 
   /** Finds the transaction functions and predicates on the class path. */
   public TxRules() {
-    this(0);
+    this(null);
   }
 
-  /** Also spends up to so much memory on remembering who was given which unique value. */
-  public TxRules(long hintBytes) {
-    hints = new HolderHints(hintBytes);
+  /** Makes a writer's rules, which are given only values of this database. */
+  public TxRules(@Nullable Present present) {
+    this.present = present;
   }
 
   /**
@@ -83,65 +83,33 @@ public final class TxRules {
     return plan;
   }
 
-  /** Returns what a plan is known to read before any entity is resolved, to be fetched together. */
-  public List<Scan> firstReads(Plan plan) {
-    List<Scan> scans = new ArrayList<>();
-    for (Ref ref : plan.refs) {
-      if (ref instanceof Ref.Lookup lookup && Ref.within(lookup.value()).isEmpty()) {
-        int a = lookup.attribute().id();
-        long guess = plan.subjects.get(ref.slot()) ? hints.guess(a, lookup.value()) : Ids.NONE;
-        scans.add(guess == Ids.NONE ? Scan.value(a, lookup.value()) : Scan.entity(guess, Scan.ANY));
-      } else if (ref instanceof Ref.Id id
-          && Ids.family(id.e()) != Ids.SCHEMA_FAMILY
-          && !Ids.isTransaction(id.e())
-          && (Ids.member(id.e()) != 0 || plan.subjects.get(id.slot()))) {
-        scans.add(Scan.entity(id.e(), Scan.ANY));
-      }
-    }
-    for (Plan.Assert unique : plan.uniques) {
-      if (unique.plain()) {
-        scans.add(Scan.value(unique.attribute().id(), unique.value()));
-      }
-    }
-    return scans;
-  }
-
   /** Returns the entity of the transaction that has a plan's key, or {@link Ids#NONE}. */
   public long savedAs(Db db, Plan plan) {
     return plan.key == null
         ? Ids.NONE
-        : new Reads(db, plan, hints).holder(BuiltIns.TX_KEY, plan.key);
+        : new Reads(db, plan, present).holder(BuiltIns.TX_KEY, plan.key);
   }
 
   /**
-   * Returns the entities that a plan reads. Call it once its {@link #firstReads} are cached, with
-   * the database that it was made for.
+   * Returns what a plan is known to read before any entity is resolved, its key included, to be
+   * fetched together. Call it with the database that the plan was made for.
    */
+  public List<Scan> firstReads(Db db, Plan plan) {
+    return new Needs(db, plan, present).first();
+  }
+
+  /** Returns the entities that a plan reads. Call it once its {@link #firstReads} are cached. */
   public List<Scan> secondReads(Db db, Plan plan) {
-    Reads reads = new Reads(db, plan, hints);
-    BitSet read = (BitSet) plan.subjects.clone();
-    plan.retracts.forEach(retract -> read.set(retract.entity().slot()));
-    plan.ensures.forEach(ensure -> read.set(ensure.entity().slot()));
-    // What is not found may be in flight, and must not keep the rest from being fetched.
-    List<Scan> scans = new ArrayList<>();
-    for (Ref ref : plan.refs) {
-      if (ref instanceof Ref.Lookup lookup) {
-        long e =
-            Ref.within(lookup.value()).isEmpty() ? reads.holder(lookup, lookup.value()) : Ids.NONE;
-        if (e != Ids.NONE && read.get(ref.slot())) {
-          scans.add(Scan.entity(e, Scan.ANY));
-        }
-      } else if (read.get(ref.slot()) && ref instanceof Ref.Id id) {
-        scans.add(Scan.entity(id.e(), Scan.ANY));
+    return new Needs(db, plan, present).second();
+  }
+
+  /** Keeps the current values of the entities that some scans have just fetched. */
+  public void keep(List<Scan> fetched) {
+    for (Scan scan : fetched) {
+      if (present != null && scan.index() == Index.EAVT) {
+        present.load(scan.firstE(), scan.a());
       }
     }
-    for (Plan.Assert unique : plan.uniques) {
-      long e = unique.plain() ? reads.holder(unique.attribute().id(), unique.value()) : Ids.NONE;
-      if (e != Ids.NONE && unique.upserts()) {
-        scans.add(Scan.entity(e, Scan.ANY));
-      }
-    }
-    return scans;
   }
 
   /**
@@ -156,7 +124,7 @@ public final class TxRules {
     if (savedAs(db, plan) != Ids.NONE) {
       return;
     }
-    Reads reads = new Reads(db, plan, hints);
+    Reads reads = new Reads(db, plan, present);
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()));
     List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
@@ -176,7 +144,6 @@ public final class TxRules {
               RecentChanges.hashes(changes, plan.key),
               body(changes),
               tempids(plan, resolver));
-      hint(changes);
     }
   }
 
@@ -207,7 +174,7 @@ public final class TxRules {
     }
     long t = db.t() + 1;
     long instant = stamp.instantMicros(plan.instant);
-    Reads reads = new Reads(db, plan, hints);
+    Reads reads = new Reads(db, plan, present);
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()));
     List<Change> toSchema = new ArrayList<>();
@@ -256,16 +223,7 @@ public final class TxRules {
       }
     }
     recent.changed(RecentChanges.hashes(changes, plan.key), t);
-    hint(changes);
     return new Outcome(frame, new TxResult(t, instant, tempids), !toSchema.isEmpty(), false);
-  }
-
-  private void hint(List<Change> changes) {
-    for (Change change : changes) {
-      if (change.added() && change.attribute().isUnique()) {
-        hints.put(change.a(), change.v(), change.e());
-      }
-    }
   }
 
   private static List<Datom> datoms(List<Change> changes, long t) {

@@ -3,6 +3,7 @@ package dev.varve.tx;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.LiveDb;
+import dev.varve.db.NoRuns;
 import dev.varve.db.TieredDb;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -20,6 +21,7 @@ import dev.varve.model.text.Edn;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
+import dev.varve.tx.present.Present;
 import java.time.Instant;
 import java.util.List;
 
@@ -44,7 +46,7 @@ final class Ledger {
   static final long NOW_MICROS = Instants.toMicros(Instant.parse("2025-01-01T00:00:00Z"));
 
   final Host host = new SimWorld(1).host("ledger", Role.TRANSACTOR);
-  final TxRules rules = new TxRules();
+  final TxRules rules;
   final RecentChanges recent = new RecentChanges(8);
   final LiveDb live;
   Position position;
@@ -52,7 +54,15 @@ final class Ledger {
   boolean asRehearsed;
 
   Ledger(boolean isLive) {
-    live = TieredDb.empty(host, DbConfig.defaults());
+    this(isLive, 1 << 20);
+  }
+
+  /** Takes the memory for its summary of the present, or 0 to read only the database. */
+  Ledger(boolean isLive, long presentBytes) {
+    TieredDb tiered = TieredDb.empty(host, DbConfig.defaults());
+    Present present = new Present(tiered, new NoRuns(), presentBytes, host.metrics());
+    live = presentBytes == 0 ? tiered : present;
+    rules = new TxRules(presentBytes == 0 ? null : present);
     position = Position.start(isLive);
   }
 

@@ -47,8 +47,11 @@ class RandomHistoryTest {
     int drafted = 0;
     for (int seed = 0; seed < 40; seed++) {
       Random random = new Random(seed);
-      Ledger early = new Ledger(Ledger.CLAIMS);
-      Ledger fresh = new Ledger(Ledger.CLAIMS);
+      // The smaller summary holds a few families, and the fresh ledger has none.
+      Ledger early = new Ledger(true, seed % 2 == 0 ? 1 << 20 : 1500);
+      Ledger fresh = new Ledger(true, 0);
+      early.tx(Ledger.CLAIMS);
+      fresh.tx(Ledger.CLAIMS);
       Set<List<Object>> holding = new HashSet<>();
       Deque<Early> inFlight = new ArrayDeque<>();
       for (int step = 0; step < 300; step++) {
@@ -75,7 +78,8 @@ class RandomHistoryTest {
   }
 
   private static Plan warm(Ledger ledger, Plan plan) {
-    ledger.rules.secondReads(ledger.db(), plan);
+    ledger.rules.keep(ledger.rules.firstReads(ledger.db(), plan));
+    ledger.rules.keep(ledger.rules.secondReads(ledger.db(), plan));
     ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
     return plan;
   }

@@ -1,0 +1,104 @@
+package dev.varve.tx;
+
+import dev.varve.db.Db;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.tx.present.Present;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Works out what has to be fetched for a plan: what it will read, less what is known already. */
+final class Needs {
+  private final Plan plan;
+  private final Reads reads;
+  private final @Nullable Present present;
+  private final List<Scan> scans = new ArrayList<>(0);
+
+  Needs(Db db, Plan plan, @Nullable Present present) {
+    this.plan = plan;
+    this.reads = new Reads(db, plan, present);
+    this.present = present;
+  }
+
+  /** Returns the unique values, and the entities that are given by id. */
+  List<Scan> first() {
+    for (Ref ref : plan.refs) {
+      if (ref instanceof Ref.Lookup lookup && Ref.within(lookup.value()).isEmpty()) {
+        value(lookup.attribute().id(), lookup.value(), true);
+      } else if (ref instanceof Ref.Id id
+          && (Ids.member(id.e()) != 0 || plan.subjects.get(id.slot()))) {
+        entity(id.e(), Scan.ANY);
+      }
+    }
+    for (Plan.Assert unique : plan.uniques) {
+      if (unique.plain()) {
+        value(unique.attribute().id(), unique.value(), false);
+      }
+    }
+    if (plan.key != null) {
+      value(BuiltIns.TX_KEY, plan.key, false);
+    }
+    return scans;
+  }
+
+  /** Returns the entities. What is not found may be in flight, and is passed over. */
+  List<Scan> second() {
+    long[] ids = new long[plan.refs.size()];
+    for (Ref ref : plan.refs) {
+      ids[ref.slot()] =
+          switch (ref) {
+            case Ref.Id id -> id.e();
+            case Ref.Lookup lookup when Ref.within(lookup.value()).isEmpty() -> {
+              long e = reads.holder(lookup.attribute().id(), lookup.value());
+              // Keeping an entity that is only referred to spares the next look-up.
+              entity(plan.subjects.get(ref.slot()) || Ids.member(e) == 0 ? e : Ids.NONE, Scan.ANY);
+              yield e;
+            }
+            default -> Ids.NONE;
+          };
+    }
+    for (Plan.Assert unique : plan.uniques) {
+      if (unique.plain() && unique.upserts() && ids[unique.slot()] == Ids.NONE) {
+        ids[unique.slot()] = reads.holder(unique.attribute().id(), unique.value());
+      }
+    }
+    for (Plan.Assert add : plan.asserts) {
+      boolean addsNew =
+          add.attribute().many()
+              && add.value() instanceof Ref.Temp temp
+              && ids[temp.slot()] == Ids.NONE;
+      entity(ids[add.slot()], addsNew ? Scan.ANY : add.attribute().id());
+    }
+    plan.retracts.forEach(gone -> entity(ids[gone.entity().slot()], gone.attribute().id()));
+    plan.retractEntities.forEach(gone -> whole(ids[gone.entity().slot()]));
+    plan.unchanged.forEach(check -> whole(ids[check.entity().slot()]));
+    plan.ensures.forEach(ensure -> whole(ids[ensure.entity().slot()]));
+    return scans;
+  }
+
+  private void value(int a, Object v, boolean expected) {
+    if (!reads.recall(a, v, expected)) {
+      long suspect = present == null || !expected ? Ids.NONE : present.suspect(a, v);
+      scans.add(suspect == Ids.NONE ? Scan.value(a, v) : Scan.entity(suspect, Scan.ANY));
+    }
+  }
+
+  private void entity(long e, int a) {
+    if (isOrdinary(e) && (present == null || !present.knows(e, a))) {
+      scans.add(Scan.entity(e, a));
+    }
+  }
+
+  /** These operations read the database itself. */
+  private void whole(long e) {
+    if (isOrdinary(e)) {
+      scans.add(Scan.entity(e, Scan.ANY));
+    }
+  }
+
+  private static boolean isOrdinary(long e) {
+    return e > 0 && Ids.family(e) != Ids.SCHEMA_FAMILY && !Ids.isTransaction(e);
+  }
+}

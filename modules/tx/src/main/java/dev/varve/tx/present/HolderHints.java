@@ -1,0 +1,71 @@
+package dev.varve.tx.present;
+
+import dev.varve.model.Ids;
+import java.util.function.LongPredicate;
+
+/**
+ * Guesses which entity holds a unique value. A guess may be missing, stale or wrong, and its user
+ * checks it against the entity's facts, so readers take no lock. One thread at a time writes.
+ *
+ * <p>A cell is an entity id under a fingerprint. When a bucket is full, a hint gives way if its
+ * family is no longer kept.
+ */
+final class HolderHints {
+  private static final long ID_MASK = Ids.FIRST_TRANSACTION - 1;
+  private static final int BUCKET = 8;
+
+  private final Tables tables;
+  private final LongPredicate isKept;
+
+  /** Takes a test of whether a family is probably kept. */
+  HolderHints(long bytes, LongPredicate isKept) {
+    this.tables = new Tables(bytes);
+    this.isKept = isKept;
+  }
+
+  /** Returns {@link Ids#NONE} if there is no guess. */
+  long guess(long hash) {
+    for (long[] table : tables.newestFirst()) {
+      int bucket = bucket(table, hash);
+      for (int i = bucket; i < bucket + BUCKET && table[i] != 0; i++) {
+        if (matches(table[i], hash)) {
+          return table[i] & ID_MASK;
+        }
+      }
+    }
+    return Ids.NONE;
+  }
+
+  void put(long hash, long e) {
+    long[] table = tables.newestFirst()[0];
+    int cell = cellFor(table, hash);
+    int added = table[cell] == 0 ? 1 : 0;
+    table[cell] = (hash & ~ID_MASK) | e;
+    tables.count(added, table.length / 2);
+  }
+
+  private int cellFor(long[] table, long hash) {
+    int bucket = bucket(table, hash);
+    for (int i = bucket; i < bucket + BUCKET; i++) {
+      if (table[i] == 0 || matches(table[i], hash)) {
+        return i;
+      }
+    }
+    int cell = bucket;
+    for (int i = 0; i < BUCKET; i++) {
+      cell = bucket + ((int) (hash + i) & (BUCKET - 1));
+      if (!isKept.test(Ids.family(table[cell] & ID_MASK))) {
+        break;
+      }
+    }
+    return cell;
+  }
+
+  private static boolean matches(long cell, long hash) {
+    return ((cell ^ hash) & ~ID_MASK) == 0;
+  }
+
+  private static int bucket(long[] table, long hash) {
+    return (int) Math.unsignedMultiplyHigh(hash << 12, table.length / BUCKET) * BUCKET;
+  }
+}

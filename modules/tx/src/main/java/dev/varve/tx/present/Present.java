@@ -1,0 +1,347 @@
+package dev.varve.tx.present;
+
+import dev.varve.db.Db;
+import dev.varve.db.LiveDb;
+import dev.varve.db.ValueHash;
+import dev.varve.index.run.Runs;
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.Values;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.ValueCodec;
+import dev.varve.runtime.Metrics;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growing database, with a summary of its newest state.
+ *
+ * <p>The summary has no versions. It changes just before the database does, so an answer holds at
+ * some moment after the reader took {@link #latest}. It is therefore the answer for that value too,
+ * unless its subject has changed since, which the reader must find out for itself. Its methods are
+ * thread-safe, and only {@link #load} blocks.
+ */
+public final class Present implements LiveDb {
+  /** Says that the database must be asked who holds a value. */
+  public static final long UNKNOWN = -2;
+
+  /** A family with more facts is not kept. */
+  private static final int MOST_FACTS = 1 << 17;
+
+  private static final int CHANGE_CELLS = 1 << 16;
+
+  private final LiveDb live;
+  private final long limitBytes;
+  private final LongAdder loads;
+  private final Family.Editor editor = new Family.Editor();
+
+  /** When each family last changed, at the latest. They share cells. */
+  private final long[] changedT = new long[CHANGE_CELLS];
+
+  /** The attributes worth keeping: unique ones, and those that have been read. */
+  private volatile BitSet wanted = new BitSet();
+
+  private volatile Runs runs;
+  private volatile Summary summary;
+
+  /** About the newest t, for readers to mark what they use. */
+  private long usedT;
+
+  /**
+   * All that is known since the start or the last jump.
+   *
+   * @param seenAfterT for each attribute, the t after which {@code seen} has all its values
+   */
+  private record Summary(Families families, HolderHints hints, SeenValues seen, long[] seenAfterT) {
+    long seenAfterT(int a) {
+      return a < seenAfterT.length ? seenAfterT[a] : Long.MAX_VALUE;
+    }
+  }
+
+  /** Takes a database that stands at the end of these runs, and alone appends to it from now on. */
+  public Present(LiveDb live, Runs runs, long limitBytes, Metrics metrics) {
+    this.live = live;
+    this.limitBytes = limitBytes;
+    this.runs = runs;
+    this.summary = start();
+    loads = metrics.counter("present_loads", "Families whose current values had to be read");
+    metrics.gauge(
+        "present_bytes", "Heap taken by current values", () -> (double) summary.families.bytes());
+    metrics.gauge(
+        "present_families",
+        "Families whose current values are kept",
+        () -> summary.families.size());
+  }
+
+  /** Returns an attribute's facts by value, with t = 0, or null if they are not known. {@link Scan#ANY} gives those of every attribute that is kept. */
+  public @Nullable List<Datom> facts(long e, int a) {
+    Family family = summary.families.get(Ids.family(e));
+    return family == null ? null : family.facts(e, a);
+  }
+
+  /** Returns a family's next member, or a negative number if that is not known. */
+  public int nextMember(long id) {
+    Family family = summary.families.get(id);
+    return family == null ? Family.UNKNOWN : family.nextMember();
+  }
+
+  /**
+   * Tells whether an entity's attribute, or with {@link Scan#ANY} its family's next member, is
+   * known. If not, it is wanted from now on.
+   */
+  public boolean knows(long e, int a) {
+    Family family = summary.families.get(Ids.family(e));
+    if (family != null && (a == Scan.ANY ? family.nextMember() >= 0 : family.keeps(a))) {
+      return true;
+    }
+    if (a != Scan.ANY && isKeepable(e)) {
+      want(a);
+    }
+    return false;
+  }
+
+  /**
+   * Returns who holds a unique value, {@link Ids#NONE} or {@link #UNKNOWN}.
+   *
+   * @param expected whether somebody probably does
+   */
+  public long holder(int a, Object v, boolean expected) {
+    Summary now = summary;
+    long hash = ValueHash.of(a, v);
+    if (!expected && isAbsent(a, v, hash, now)) {
+      return Ids.NONE;
+    }
+    long guess = now.hints.guess(hash);
+    Family family = guess == Ids.NONE ? null : now.families.get(Ids.family(guess));
+    List<Datom> facts = family == null ? null : family.facts(guess, a);
+    if (family != null && facts != null) {
+      for (Datom fact : facts) {
+        if (Values.compare(fact.v(), v) == 0) {
+          family.usedT = usedT;
+          return guess;
+        }
+      }
+    }
+    return expected && isAbsent(a, v, hash, now) ? Ids.NONE : UNKNOWN;
+  }
+
+  /** Returns an entity whose family is not kept and that may hold a value, or {@link Ids#NONE}. */
+  public long suspect(int a, Object v) {
+    Summary now = summary;
+    long guess = now.hints.guess(ValueHash.of(a, v));
+    return guess == Ids.NONE || now.families.get(Ids.family(guess)) != null ? Ids.NONE : guess;
+  }
+
+  /** Remembers what the database said of a value whose hint had been lost. */
+  public synchronized void hint(int a, Object v, long holder) {
+    if (isKeepable(holder)) {
+      summary.hints.put(ValueHash.of(a, v), holder);
+    }
+  }
+
+  /**
+   * Reads an entity's family from the database, unless that would add nothing about an attribute.
+   * If the family changes meanwhile, it is left for another time.
+   */
+  public void load(long e, int a) {
+    Family known = summary.families.get(Ids.family(e));
+    if (!isKeepable(e) || (known != null && (a == Scan.ANY || known.wasOffered(a)))) {
+      return;
+    }
+    loads.increment();
+    Db db = live.latest();
+    Family family = new Family(Ids.family(e), wanted);
+    List<Datom> uniques = new ArrayList<>();
+    fill(family, db, uniques);
+    long[] hashes = uniques.stream().mapToLong(fact -> ValueHash.of(fact.a(), fact.v())).toArray();
+    synchronized (this) {
+      // A family that does not exist yet is made when it does.
+      if (changedT[cell(family.id)] <= db.t() && family.id < db.nextFamily()) {
+        summary.families.put(family);
+        summary.families.used(family, usedT);
+        for (int i = 0; i < hashes.length; i++) {
+          summary.hints.put(hashes[i], uniques.get(i).e());
+        }
+      }
+    }
+  }
+
+  private static void fill(Family family, Db db, List<Datom> uniques) {
+    Family.Editor editor = new Family.Editor();
+    ByteWriter value = new ByteWriter();
+    Iterator<Datom> facts =
+        db.scan(Scan.all(Index.EAVT).entities(Ids.of(family.id, 0), Ids.of(family.id + 1, 0) - 1));
+    for (int count = 0; facts.hasNext(); count++) {
+      if (count == MOST_FACTS || family.nextMember() == Family.UNKNOWN) {
+        family.giveUp();
+        uniques.clear();
+        return;
+      }
+      Datom fact = facts.next();
+      if (family.keeps(fact.a())) {
+        value.truncate(0);
+        ValueCodec.write(value, fact.v());
+        editor.change(family, fact.e(), fact.a(), true, value.buffer(), 0, value.size());
+        if (db.schema().attributeOf(fact.a()).isUnique()) {
+          uniques.add(fact);
+        }
+      }
+    }
+    editor.finish(family);
+    family.reach(db.nextMember(family.id) - 1);
+  }
+
+  @Override
+  public synchronized void append(Frame frame) {
+    Db before = live.latest();
+    if (frame.t() == before.t() + 1) {
+      summarize(frame, before);
+    }
+    live.append(frame);
+    Schema schema = live.latest().schema();
+    if (schema.t() == frame.t()) {
+      summary = under(schema, before.schema(), summary, frame.t());
+    }
+  }
+
+  private void summarize(Frame frame, Db before) {
+    Summary now = summary;
+    usedT = frame.t();
+    Frame.Cursor at = frame.cursor();
+    for (boolean more = at.next(); more; ) {
+      long id = Ids.family(at.e());
+      changedT[cell(id)] = frame.t();
+      Family family = isKeepable(at.e()) ? now.families.get(id) : null;
+      if (isKeepable(at.e()) && id >= before.nextFamily()) {
+        family = new Family(id, wanted);
+        now.families.put(family);
+      }
+      synchronized (family == null ? this : family) {
+        do {
+          summarize(frame.bytes(), at, family, now);
+          more = at.next();
+        } while (more && Ids.family(at.e()) == id);
+        if (family != null) {
+          editor.finish(family);
+        }
+      }
+      if (family != null) {
+        now.families.used(family, frame.t());
+      }
+    }
+  }
+
+  private void summarize(byte[] bytes, Frame.Cursor at, @Nullable Family family, Summary now) {
+    int a = at.a();
+    if (family != null) {
+      editor.change(family, at.e(), a, at.added(), bytes, at.valueStart(), at.valueEnd());
+    }
+    if (at.added() && now.seenAfterT(a) != Long.MAX_VALUE) {
+      long hash = ValueHash.of(a, bytes, at.valueStart(), at.valueEnd());
+      now.seen.add(hash);
+      if (isKeepable(at.e())) {
+        now.hints.put(hash, at.e());
+      }
+    }
+  }
+
+  @Override
+  public synchronized void adopt(Runs newer) {
+    boolean jumps = newer.indexedT() > live.latest().t();
+    live.adopt(newer);
+    if (newer.indexedT() >= runs.indexedT()) {
+      runs = newer;
+    }
+    if (jumps) {
+      Arrays.fill(changedT, newer.indexedT());
+      summary = start();
+    }
+  }
+
+  @Override
+  public Db latest() {
+    return live.latest();
+  }
+
+  @Override
+  public long indexedT() {
+    return live.indexedT();
+  }
+
+  @Override
+  public long noveltyDatoms() {
+    return live.noveltyDatoms();
+  }
+
+  @Override
+  public long noveltyBytes() {
+    return live.noveltyBytes();
+  }
+
+  /** The runs' filters speak for the time before this summary's own began. */
+  private boolean isAbsent(int a, Object v, long hash, Summary now) {
+    long afterT = now.seenAfterT(a);
+    Runs indexed = runs;
+    return !now.seen.mayHold(hash)
+        && (afterT == 0
+            || (afterT <= indexed.indexedT() && !indexed.mayHoldValue(a, v, 0, afterT)));
+  }
+
+  private Summary start() {
+    Db db = live.latest();
+    Families families = new Families(limitBytes * 5 / 8);
+    Summary empty =
+        new Summary(
+            families,
+            new HolderHints(limitBytes * 3 / 16, families::probablyHas),
+            new SeenValues(limitBytes * 3 / 16),
+            new long[0]);
+    usedT = db.t();
+    return under(db.schema(), db.schema(), empty, db.t());
+  }
+
+  /** Follows the schema at t. Idents are left out, since no frame or run has the built-in ones. */
+  private Summary under(Schema schema, Schema before, Summary now, long t) {
+    List<Attribute> attributes = schema.attributes();
+    long[] seenAfterT = new long[attributes.getLast().id() + 1];
+    Arrays.fill(seenAfterT, Long.MAX_VALUE);
+    for (Attribute attribute : attributes) {
+      int a = attribute.id();
+      if (attribute.isUnique() && a != BuiltIns.IDENT) {
+        seenAfterT[a] = before.attribute(a) == null ? 0 : Math.min(t, now.seenAfterT(a));
+        want(a);
+      }
+    }
+    return new Summary(now.families, now.hints, now.seen, seenAfterT);
+  }
+
+  /** Keeps an attribute in the families that are made from now on. */
+  private void want(int a) {
+    if (!wanted.get(a)) {
+      synchronized (this) {
+        BitSet more = (BitSet) wanted.clone();
+        more.set(a);
+        wanted = more;
+      }
+    }
+  }
+
+  private static boolean isKeepable(long e) {
+    return Ids.family(e) > Ids.SCHEMA_FAMILY && !Ids.isTransaction(e) && e > 0;
+  }
+
+  private static int cell(long family) {
+    return (int) family & (CHANGE_CELLS - 1);
+  }
+}

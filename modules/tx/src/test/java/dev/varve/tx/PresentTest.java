@@ -1,0 +1,89 @@
+package dev.varve.tx;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.tx.present.Present;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What a writer's summary knows, and that it stays out of the way where it does not. */
+class PresentTest {
+  private final Ledger ledger = new Ledger(Ledger.CLAIMS);
+  private final Present present = (Present) ledger.live;
+
+  @Test
+  void aRevisedAttributeIsKeptFromThenOnAndOthersAreNot() {
+    ledger.tx("{:claim/number \"A\" :claim/amount 1M :claim/notes [{:note/body \"long\"}]}");
+    long claim = Ids.of(1, 0);
+    assertThat(present.facts(claim, id("claim/amount"))).isNull();
+
+    ledger.tx("[:db/add [:claim/number \"A\"] :claim/amount 2M]");
+    ledger.tx("{:claim/number \"A\" :claim/amount 3M :claim/notes [{:note/body \"longer\"}]}");
+
+    assertThat(ledger.show(present.facts(claim, id("claim/amount"))))
+        .containsExactly("+1.0 claim/amount 3");
+    assertThat(present.facts(claim, id("claim/notes"))).isNull();
+    assertThat(present.facts(claim + 1, id("note/body"))).isNull();
+    assertThat(present.nextMember(1)).isEqualTo(3);
+    assertThat(present.holder(id("claim/number"), "A", true)).isEqualTo(claim);
+    assertThat(present.holder(id("claim/number"), "B", false)).isEqualTo(Ids.NONE);
+  }
+
+  @Test
+  void valuesFromBeforeAnAttributeBecameUniqueAreFound() {
+    ledger.tx("{:note/body \"first\"}");
+    ledger.tx("[:db/add :note/body :db/unique :db.unique/value]");
+    assertThat(ledger.refusal("{:note/body \"first\"}")).startsWith("unique");
+
+    ledger.tx("[:db/retract :note/body :db/unique :db.unique/value]");
+    ledger.tx("{:note/body \"second\"}");
+    ledger.tx("[:db/add :note/body :db/unique :db.unique/value]");
+    assertThat(ledger.refusal("{:note/body \"second\"}")).startsWith("unique");
+  }
+
+  @Test
+  void anAttributeThatOutgrowsItsRecordIsLeftToTheDatabase() {
+    ledger.tx("{:claim/number \"A\" :claim/amount 0M}");
+    for (int i = 1; i <= 60; i++) {
+      ledger.tx("{:claim/number \"A\" :claim/amount %sM :claim/tags \"%s\"}".formatted(i, tag(i)));
+    }
+    assertThat(present.facts(Ids.of(1, 0), id("claim/tags"))).isNull();
+    assertThat(present.facts(Ids.of(1, 0), id("claim/amount"))).hasSize(1);
+
+    assertThat(ledger.tx("{:claim/number \"A\" :claim/amount 7M :claim/tags \"" + tag(1) + "\"}"))
+        .containsExactly("-1.0 claim/amount 60", "+1.0 claim/amount 7");
+  }
+
+  @Test
+  void aGiantFamilyIsLeftToTheDatabase() {
+    ledger.tx("{:claim/number \"A\" :claim/notes [" + "{:note/body \"n\"}".repeat(20_000) + "]}");
+    assertThat(present.nextMember(1)).isNegative();
+
+    assertThat(ledger.tx("{:claim/number \"A\" :claim/notes [{:note/body \"last\"}]}"))
+        .containsExactly("+1.0 claim/notes 1.20001", "+1.20001 note/body last");
+  }
+
+  @Test
+  void itsMemoryIsBoundedAndKeepsWhatIsInUse() {
+    Ledger small = new Ledger(true, 64 << 10);
+    small.tx(Ledger.CLAIMS);
+    for (int i = 0; i < 3000; i++) {
+      small.tx("{:claim/number \"C%s\"} {:claim/number \"hot\" :claim/amount %sM}".formatted(i, i));
+    }
+    Map<String, Double> figures = small.host.metrics().values();
+    assertThat(figures.get("present_bytes")).isBetween(30_000.0, 41_000.0);
+    assertThat(figures.get("present_loads")).isEqualTo(1);
+    assertThat(small.tx("{:claim/number \"C0\" :claim/code 1}"))
+        .containsExactly("+1.0 claim/code 1");
+  }
+
+  private static String tag(int number) {
+    return number + "x".repeat(100);
+  }
+
+  private int id(String name) {
+    return ledger.db().schema().attribute(Keyword.of(name)).id();
+  }
+}
