@@ -2,6 +2,7 @@ package dev.varve.indexer;
 
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
+import dev.varve.index.root.Root;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.Batch;
 import dev.varve.model.BuiltIns;
@@ -29,17 +30,24 @@ import org.jspecify.annotations.Nullable;
  * Follows the log, and publishes each piece of it as a run and a sealed stretch.
  *
  * <p>While it keeps up, one small flush is under way at a time. While it is behind, or that flush
- * is slow, frames gather into pieces of the largest size, which are written side by side and
- * published in order. It stops reading when all those places are taken, which bounds its memory.
+ * is slow, frames gather into pieces of the largest size, which are written side by side, by
+ * standbys too, and published in order. It stops reading when all those places are taken, which
+ * bounds its memory.
  */
 final class Flusher {
   private record Piece(
-      List<Frame> frames, Schema schema, Frontier before, Frontier after, Position end) {}
+      List<Frame> frames,
+      boolean full,
+      Schema schema,
+      Frontier before,
+      Frontier after,
+      Position end) {}
 
   private final Host host;
   private final Term term;
   private final LogTail tail;
   private final Workshop workshop;
+  private final Crew crew;
   private final IndexerConfig config;
   private final LongAdder flushedFacts;
   private final LongAdder flushedBytes;
@@ -58,7 +66,8 @@ final class Flusher {
   private @Nullable Schema schema;
   private Frontier tree;
 
-  Flusher(Host host, Term term, LogTail tail, Workshop workshop, IndexerConfig config) {
+  Flusher(Host host, Term term, LogTail tail, Workshop workshop, Crew crew, IndexerConfig config) {
+    this.crew = crew;
     this.host = host;
     this.term = term;
     this.tail = tail;
@@ -89,8 +98,7 @@ final class Flusher {
 
   /** Reads once from the log, starts whatever is due, and returns how long to rest. */
   Duration step() {
-    while (!flushes.isEmpty()
-        && (flushes.element().isDone() || flushes.size() >= config.limits().parallelFlushes())) {
+    while (!flushes.isEmpty() && (flushes.element().isDone() || flushes.size() >= crew.places())) {
       host.await(flushes.element());
       flushes.remove();
     }
@@ -148,7 +156,7 @@ final class Flusher {
 
   /** Returns the schema after the frames taken so far. Before any, it is read from the root. */
   private Schema schema() {
-    return schema != null ? schema : workshop.schema(term.catalog().root());
+    return schema != null ? schema : workshop.schema(term.catalog().root().runs());
   }
 
   private static boolean shapesSchema(Frame frame) {
@@ -170,7 +178,8 @@ final class Flusher {
   }
 
   private void flush() {
-    Piece piece = new Piece(waiting, schema(), tree, tree.plus(waiting), position);
+    boolean full = waitingBytes >= config.limits().flushBytes();
+    Piece piece = new Piece(waiting, full, schema(), tree, tree.plus(waiting), position);
     CompletableFuture<Unit> previous = flushes.isEmpty() ? Unit.done() : flushes.getLast();
     flushes.add(
         host.spawnHeavy("flush", () -> term.retry("a flush", () -> publish(piece, previous))));
@@ -188,11 +197,13 @@ final class Flusher {
     SegmentId.Job runJob = term.begin(Term.Kind.RUN);
     SegmentId.Job logJob = term.begin(Term.Kind.STRETCH);
     try {
-      CompletableFuture<Stretch> sealing =
-          host.spawnHeavy(
-              "seal", () -> workshop.seal(logJob, piece.frames(), piece.before(), piece.after()));
-      RunRef run = workshop.index(runJob, piece.frames(), piece.schema());
-      Stretch stretch = host.await(sealing);
+      Root root = term.catalog().root();
+      Task.Flush task = new Task.Flush(runJob, logJob, piece.before(), piece.after(), root.runs());
+      boolean shared = piece.full() && piece.schema().t() <= root.indexed().t();
+      Task.Made made =
+          crew.perform(task, shared, () -> workshop.flush(task, piece.frames(), piece.schema()));
+      RunRef run = made.runs().getFirst();
+      Stretch stretch = made.stretches().getFirst();
       host.await(previous);
       term.update(catalog -> catalog.flushed(run, stretch, piece.after(), piece.end()));
       progressNs = host.nowNs();

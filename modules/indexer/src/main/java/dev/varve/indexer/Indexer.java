@@ -4,6 +4,7 @@ import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
@@ -11,6 +12,7 @@ import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +32,7 @@ public final class Indexer implements AutoCloseable {
   private static final int STALL_LEASES = 10;
 
   private final Host host;
+  private final List<Address> others;
   private final LogStore log;
   private final Refs refs;
   private final SegmentStore store;
@@ -40,13 +43,20 @@ public final class Indexer implements AutoCloseable {
   private volatile @Nullable Term term;
   private volatile boolean elected;
 
-  private Indexer(Host host, LogStore log, Refs refs, SegmentStore store, IndexerConfig config) {
+  private Indexer(
+      Host host,
+      List<Address> others,
+      LogStore log,
+      Refs refs,
+      SegmentStore store,
+      IndexerConfig config) {
+    this.others = others;
     this.host = host;
     this.log = log;
     this.refs = refs;
     this.store = store;
     this.config = config;
-    workshop = new Workshop(host, store, config);
+    workshop = new Workshop(host, log, store, config);
     beat = config.timing().lease().dividedBy(4);
     host.metrics().gauge("indexer_active", "1 if this indexer is active", () -> active() ? 1 : 0);
     gauge("indexer_epoch", "The epoch of the active indexer", c -> c.lease().epoch());
@@ -55,9 +65,24 @@ public final class Indexer implements AutoCloseable {
     gauge("indexer_stretches", "Stretches in the sealed log", c -> c.log().stretches().size());
   }
 
+  /** Starts an indexer that works alone. */
   public static Indexer start(
       Host host, LogStore log, Refs refs, SegmentStore store, IndexerConfig config) {
-    Indexer indexer = new Indexer(host, log, refs, store, config);
+    return start(host, List.of(), log, refs, store, config);
+  }
+
+  /** Starts an indexer that shares backlogs with the others at these addresses. */
+  public static Indexer start(
+      Host host,
+      List<Address> others,
+      LogStore log,
+      Refs refs,
+      SegmentStore store,
+      IndexerConfig config) {
+    Indexer indexer = new Indexer(host, others, log, refs, store, config);
+    if (!others.isEmpty()) {
+      new Helper(host, indexer.workshop, config).serve();
+    }
     host.spawn(indexer::run);
     return indexer;
   }
@@ -153,7 +178,8 @@ public final class Indexer implements AutoCloseable {
   }
 
   private void startDuties(Term current) {
-    Flusher flusher = new Flusher(host, current, log, workshop, config);
+    Crew crew = new Crew(host, current, others, config);
+    Flusher flusher = new Flusher(host, current, log, workshop, crew, config);
     Duration stallLimit = config.timing().lease().multipliedBy(STALL_LEASES);
     current.repeat(
         "renewing the lease",
@@ -165,9 +191,12 @@ public final class Indexer implements AutoCloseable {
         });
     current.repeat("reading the log", flusher::step);
     Pacer pacer = new Pacer(host, config.limits().mergeBytesPerSecond());
-    Compactor<RunRef> runs = Compactor.ofRuns(host, current, pacer, workshop, config.runTiers());
+    Compactor<RunRef> runs =
+        new Compactor<>(
+            host, current, pacer, workshop, crew, new Pieces.OfRuns(workshop), config.runTiers());
     Compactor<Stretch> stretches =
-        Compactor.ofStretches(host, current, pacer, workshop, config.logTiers());
+        new Compactor<>(
+            host, current, pacer, workshop, crew, new Pieces.OfStretches(), config.logTiers());
     current.repeat(
         "planning merges",
         () -> {

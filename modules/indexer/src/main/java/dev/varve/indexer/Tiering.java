@@ -35,6 +35,13 @@ public record Tiering(int fanIn, long smallSize, long finalSize) {
     return new Tiering(Math.min(IMPORT_FAN_IN, fanIn * fanIn * fanIn), smallSize, finalSize);
   }
 
+  /** As {@link #due}, for imported pieces. Once the import has ended, the last ones become one. */
+  List<Merge> dueInImport(long[] sizes, boolean ended) {
+    long[] walled = Arrays.copyOf(sizes, sizes.length + 1);
+    walled[sizes.length] = finalSize;
+    return forImport().due(ended ? walled : sizes);
+  }
+
   /** Returns the merges that are due, oldest first, given sizes oldest first. None overlap. */
   List<Merge> due(long[] sizes) {
     int[] tiers = new int[sizes.length];

@@ -6,22 +6,25 @@ import dev.varve.index.log.Stretch;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Root;
 import dev.varve.index.run.DatomDigest;
-import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.RunWriter;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.runtime.Host;
 import dev.varve.storage.BlockRequest;
+import dev.varve.storage.LogTail;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import dev.varve.storage.SegmentStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -29,10 +32,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * Thread-safe. Its methods block.
  */
 final class Workshop {
+  /** How often to ask again for transactions that a lagging copy of the log lacks. */
+  private static final int READ_ATTEMPTS = 20;
+
   private final Host host;
+  private final LogTail tail;
+  private final IndexerConfig config;
   private final SegmentStore store;
-  private final StretchWriter.Sizes sizes;
-  private final RunConfig runConfig;
   private final RunWriter writer;
   private final RunOpener opener;
   private final SealedReader sealed;
@@ -40,23 +46,57 @@ final class Workshop {
   /** For each run, the t of a schema whose indexes it is known to have. */
   private final Map<RunRef, Long> complete = new ConcurrentHashMap<>();
 
-  Workshop(Host host, SegmentStore store, IndexerConfig config) {
+  Workshop(Host host, LogTail tail, SegmentStore store, IndexerConfig config) {
+    this.tail = tail;
+    this.config = config;
     this.host = host;
     this.store = store;
-    sizes = config.stretches();
-    runConfig = config.runs();
     writer = new RunWriter(host, store, config.runs());
     opener = new RunOpener(host, store, config.runs());
     sealed = new SealedReader(host, store);
   }
 
-  Schema schema(Root root) {
-    return host.await(opener.open(root.runs())).schema();
+  Task.Made make(Task task, RunWriter.Throttle throttle) {
+    return switch (task) {
+      case Task.Flush flush -> flush(flush, read(flush), schema(flush.indexed()));
+      case Task.MergeRuns merge -> new Task.Made(List.of(mergeRuns(merge, throttle)), List.of());
+      case Task.MergeStretches merge ->
+          new Task.Made(List.of(), List.of(mergeStretches(merge, throttle)));
+    };
+  }
+
+  Task.Made flush(Task.Flush task, List<Frame> frames, Schema schemaAfter) {
+    CompletableFuture<Stretch> sealing =
+        host.spawnHeavy("seal", () -> seal(task.logJob(), frames, task.before(), task.after()));
+    RunRef run = index(task.job(), frames, schemaAfter);
+    return new Task.Made(List.of(run), List.of(host.await(sealing)));
+  }
+
+  /** Sealing checks these frames against the tree. */
+  private List<Frame> read(Task.Flush task) {
+    List<Frame> frames = new ArrayList<>();
+    long t = task.before().size();
+    for (int attempts = 0; t < task.after().size(); ) {
+      List<Frame> more = host.await(tail.read(t, config.limits().readBytes())).frames();
+      if (more.isEmpty()) {
+        if (++attempts == READ_ATTEMPTS) {
+          throw new VarveException(ErrorCode.UNAVAILABLE, "the log's tail ends at t = " + t);
+        }
+        host.await(host.delay(config.timing().poll()));
+      }
+      frames.addAll(more.subList(0, (int) Math.min(more.size(), task.after().size() - t)));
+      t = task.before().size() + frames.size();
+    }
+    return frames;
+  }
+
+  Schema schema(List<RunRef> indexed) {
+    return host.await(opener.open(indexed)).schema();
   }
 
   /** Returns a run that lacks an index which the root's schema asks for, and could be given it. */
   Optional<RunRef> lackingAnIndex(Root root) {
-    Schema schema = schema(root);
+    Schema schema = schema(root.runs());
     complete.keySet().retainAll(root.runs());
     for (RunRef run : root.runs()) {
       if (complete.getOrDefault(run, -1L) != schema.t()
@@ -68,7 +108,7 @@ final class Workshop {
     return Optional.empty();
   }
 
-  RunRef index(SegmentId.Job job, List<Frame> frames, Schema schemaAfter) {
+  private RunRef index(SegmentId.Job job, List<Frame> frames, Schema schemaAfter) {
     return checked(
         writer.write(job, frames, schemaAfter),
         frames.stream().mapToLong(Frame::datomCount).sum(),
@@ -76,12 +116,13 @@ final class Workshop {
         opener);
   }
 
-  RunRef mergeRuns(SegmentId.Job job, List<RunRef> runs, Root root, RunWriter.Throttle throttle) {
+  private RunRef mergeRuns(Task.MergeRuns task, RunWriter.Throttle throttle) {
+    List<RunRef> runs = task.neighbours();
     return checked(
-        writer.merge(job, runs, schema(root), throttle),
+        writer.merge(task.job(), runs, schema(task.indexed()), throttle),
         runs.stream().mapToLong(RunRef::datoms).sum(),
         runs.stream().mapToLong(RunRef::digest).sum(),
-        new RunOpener(host, paced(throttle), runConfig));
+        new RunOpener(host, paced(throttle), config.runs()));
   }
 
   private static RunRef checked(RunRef run, long datoms, long digest, RunOpener reader) {
@@ -93,19 +134,22 @@ final class Workshop {
     return run;
   }
 
-  Stretch seal(SegmentId.Job job, List<Frame> frames, Frontier before, Frontier after) {
-    StretchWriter out = new StretchWriter(host, store, sizes, RunWriter.Throttle.NONE, job, before);
+  private Stretch seal(SegmentId.Job job, List<Frame> frames, Frontier before, Frontier after) {
+    StretchWriter out =
+        new StretchWriter(host, store, config.stretches(), RunWriter.Throttle.NONE, job, before);
     frames.forEach(out::add);
     return checked(out.finish(), before, after, sealed);
   }
 
-  Stretch mergeStretches(
-      SegmentId.Job job, List<Stretch> stretches, SealedLog log, RunWriter.Throttle throttle) {
+  private Stretch mergeStretches(Task.MergeStretches task, RunWriter.Throttle throttle) {
+    List<Stretch> stretches = task.neighbours();
+    SealedLog log = task.log();
     Frontier before = sealed.treeBefore(stretches.getFirst());
     int next = log.stretches().indexOf(stretches.getLast()) + 1;
     Frontier after =
         next == log.stretches().size() ? log.tree() : sealed.treeBefore(log.stretches().get(next));
-    StretchWriter out = new StretchWriter(host, store, sizes, throttle, job, before);
+    StretchWriter out =
+        new StretchWriter(host, store, config.stretches(), throttle, task.job(), before);
     sealed.replay(stretches, before, out::add);
     return checked(out.finish(), before, after, new SealedReader(host, paced(throttle)));
   }

@@ -24,6 +24,7 @@ import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.ValueType;
 import dev.varve.model.merkle.Frontier;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
@@ -60,6 +61,7 @@ final class Rig {
   final LogWriter writer = log.acquire("writer", true).join();
   IndexerConfig config = IndexerConfig.tiny();
   BiFunction<SegmentId, List<Block>, List<Block>> damage = (_, blocks) -> blocks;
+  List<String> crew = List.of();
   RefReader.Ref staleRef;
   boolean copying = true;
   Supplier<Duration> putTime = () -> Duration.ZERO;
@@ -84,9 +86,11 @@ final class Rig {
   }
 
   Node start(String name) {
-    SimHost host = world.host(name, Role.INDEXER);
+    SimHost host = world.host(name, Role.INDEXER, new Address(name, 1));
+    List<Address> others =
+        crew.stream().filter(other -> !other.equals(name)).map(o -> new Address(o, 1)).toList();
     RemoteStorage storage = new RemoteStorage(this, host);
-    return new Node(host, Indexer.start(host, storage, storage, storage, config));
+    return new Node(host, Indexer.start(host, others, storage, storage, storage, config));
   }
 
   Catalog catalog() {

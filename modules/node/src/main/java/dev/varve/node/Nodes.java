@@ -48,6 +48,10 @@ public final class Nodes {
         QuorumClient quorum = new QuorumClient(host, cluster, config.log());
         yield Indexer.start(
                 host,
+                cluster.nodes(Role.INDEXER).stream()
+                    .filter(other -> !other.name().equals(host.name()))
+                    .map(Cluster.Node::address)
+                    .toList(),
                 quorum.log(),
                 quorum.refs(),
                 new SegmentClient(host, cluster, quorum.refs()),
