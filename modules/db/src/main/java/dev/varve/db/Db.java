@@ -70,7 +70,7 @@ public interface Db {
 
   /**
    * Returns a sieve for the entities that hold a value, which is open unless the value is common
-   * and often asked about.
+   * and asked about enough to repay a fetch, for which this may wait.
    *
    * @param candidates how many entities the caller will read to test for the value, if it is open
    */
@@ -93,7 +93,8 @@ public interface Db {
 
   /**
    * As {@link #prefetch}, giving this same value for one thread's brief use. That keeps what was
-   * fetched, which a full cache might not.
+   * fetched, which a full cache might not. Where the scans ask many families for a few single
+   * values each, only those are fetched.
    */
   default CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
     return prefetch(scans).thenApply(_ -> this);

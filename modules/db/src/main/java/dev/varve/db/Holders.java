@@ -1,41 +1,197 @@
 package dev.varve.db;
 
-import dev.varve.model.Datom;
+import dev.varve.index.run.Holding;
 import dev.varve.model.Ids;
 import dev.varve.model.Search;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The families in which an attribute has had one value, as a bitmap for each of a few dozen eras.
- * Immutable.
+ * The families in which an attribute has had one value, as bitmaps for a few dozen eras. Immutable.
  *
- * <p>An era's bitmap has every family that held the value at any moment of it. So it serves as a
- * {@link Sieve} for any date, in a few bits for each holder however long the history is.
+ * <p>For the first members of families it is exact at {@link #coversT}. At any earlier t it is
+ * exact for those that neither gained nor lost the value in t's era, and lets the others through.
  *
- * @param holding the families that hold the value at {@code coversT}, and all of {@code shared}
- * @param shared the families in which a component has held it, which one retraction cannot rule out
+ * @param eras from t = 0 to the start of {@code recent}
+ * @param settled the first members that hold the value at the start of {@code recent}
+ * @param parts the families in which another member held it before then
+ * @param recent kept small, since it is copied whenever it grows
  */
-record Holders(long coversT, List<Era> eras, RoaringBitmap holding, RoaringBitmap shared) {
-  private static final int FIRST_ERAS = 64;
-  private static final int MOST_ERAS = 2 * FIRST_ERAS;
-  private static final int DATOMS_PER_WEIGHING = 1 << 16;
+record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holding recent) {
+  static final Holders NONE =
+      new Holders(List.of(), new RoaringBitmap(), new RoaringBitmap(), Holding.empty(0, 0));
 
-  /** Lasts until the next begins. */
-  record Era(long firstT, RoaringBitmap families) {}
+  private static final int MOST_ERAS = 128;
 
-  /** Goes forward through a bitmap, and starts again when it is asked about a lower entity. */
-  private static final class Cursor implements Sieve {
-    private final RoaringBitmap families;
-    private PeekableIntIterator ahead;
-    private long lastFamily;
+  /** An era is closed once one holder in this many has changed. */
+  private static final int CHANGES_PER_ERA = 32;
 
-    Cursor(RoaringBitmap families) {
-      this.families = families;
-      ahead = families.getIntIterator();
+  /**
+   * A stretch of time, with the holders at its start and those that it gained.
+   *
+   * @param coarse whether it gained so many that it is worth cutting up
+   */
+  record Era(
+      long afterT, long lastT, RoaringBitmap before, RoaringBitmap asserted, boolean coarse) {}
+
+  long coversT() {
+    return recent.lastT();
+  }
+
+  /** Returns null for a t in {@link #recent}. */
+  @Nullable Era eraOf(long t) {
+    return t >= recent.afterT() ? null : eras.get(placeOf(t));
+  }
+
+  /** Takes a t up to {@link #coversT}. */
+  Sieve at(long t) {
+    if (t >= recent.afterT()) {
+      boolean exact = t == coversT();
+      return new Mesh(
+          family ->
+              exact
+                  && recent.released().contains(family)
+                  && !recent.held().contains(family)
+                  && !parts.contains(family)
+                  && !recent.parts().contains(family),
+          family ->
+              (exact && recent.held().contains(family))
+                  || (settled.contains(family) && !recent.released().contains(family)),
+          settled,
+          exact ? recent.held() : recent.asserted(),
+          parts,
+          recent.parts());
+    }
+    int place = placeOf(t);
+    Era era = eras.get(place);
+    RoaringBitmap after = place + 1 < eras.size() ? eras.get(place + 1).before() : settled;
+    return new Mesh(
+        _ -> false,
+        family ->
+            era.before().contains(family)
+                && after.contains(family)
+                && !era.asserted().contains(family),
+        era.before(),
+        era.asserted(),
+        parts);
+  }
+
+  long heapBytes() {
+    return heapBytes(eras) + settled.getLongSizeInBytes() * 9 / 8 + parts.getLongSizeInBytes();
+  }
+
+  /** Goes on through the stretches that follow {@link #coversT}, keeping the eras within a size. */
+  Holders plus(List<Holding> later, long maxBytes) {
+    Holders holders = this;
+    for (Holding next : later) {
+      holders = holders.plus(next, maxBytes);
+    }
+    return holders;
+  }
+
+  private Holders plus(Holding next, long maxBytes) {
+    Holding joined = recent.then(next);
+    long gained = joined.asserted().getLongCardinality();
+    long changes = gained + joined.released().getLongCardinality();
+    if (changes <= settled.getLongCardinality() / CHANGES_PER_ERA) {
+      return new Holders(eras, settled, parts, joined);
+    }
+    RoaringBitmap after = joined.holdersAfter(settled);
+    after.trim();
+    boolean coarse =
+        gained > 2 * Math.max(settled.getLongCardinality(), after.getLongCardinality());
+    List<Era> more = new ArrayList<>(eras);
+    if (coarse && recent.afterT() < recent.lastT()) {
+      // On its own the stretch is a whole run, whose eras may be stored.
+      more.add(new Era(recent.afterT(), recent.lastT(), settled, recent.asserted(), false));
+      more.add(
+          new Era(
+              next.afterT(), next.lastT(), recent.holdersAfter(settled), next.asserted(), true));
+    } else {
+      more.add(new Era(joined.afterT(), joined.lastT(), settled, joined.asserted(), coarse));
+    }
+    return new Holders(
+        shrunk(more, maxBytes),
+        after,
+        RoaringBitmap.or(parts, joined.parts()),
+        Holding.empty(next.lastT(), next.lastT()));
+  }
+
+  /** Puts shorter stretches in place of the era that they tile, if it is still here. */
+  Holders refined(List<Holding> shorter, long maxBytes) {
+    int place = placeOf(shorter.getFirst().afterT());
+    Era era = eras.get(place);
+    if (era.afterT() != shorter.getFirst().afterT() || era.lastT() != shorter.getLast().lastT()) {
+      return this;
+    }
+    List<Era> finer = new ArrayList<>(eras.subList(0, place));
+    RoaringBitmap before = era.before();
+    for (Holding next : shorter) {
+      finer.add(new Era(next.afterT(), next.lastT(), before, next.asserted(), false));
+      before = next.holdersAfter(before);
+    }
+    finer.addAll(eras.subList(place + 1, eras.size()));
+    return new Holders(shrunk(finer, maxBytes), settled, parts, recent);
+  }
+
+  /** Joins the two neighbours that are shortest together, for as long as there is too much. */
+  private static List<Era> shrunk(List<Era> eras, long maxBytes) {
+    while (eras.size() > MOST_ERAS || (eras.size() > 1 && heapBytes(eras) > maxBytes)) {
+      int first = 0;
+      for (int i = 1; i + 1 < eras.size(); i++) {
+        first = lengthOfPair(eras, i) < lengthOfPair(eras, first) ? i : first;
+      }
+      Era later = eras.remove(first + 1);
+      Era earlier = eras.get(first);
+      RoaringBitmap asserted = RoaringBitmap.or(earlier.asserted(), later.asserted());
+      eras.set(first, new Era(earlier.afterT(), later.lastT(), earlier.before(), asserted, false));
+    }
+    return eras;
+  }
+
+  private static long lengthOfPair(List<Era> eras, int first) {
+    return eras.get(first + 1).lastT() - eras.get(first).afterT();
+  }
+
+  private int placeOf(long t) {
+    return Search.first(eras.size(), place -> eras.get(place).lastT() > t);
+  }
+
+  private static long heapBytes(List<Era> eras) {
+    long bytes = 0;
+    for (Era era : eras) {
+      bytes += 256 + era.before().getLongSizeInBytes() + era.asserted().getLongSizeInBytes();
+    }
+    return bytes;
+  }
+
+  /**
+   * Lets through the families of some bitmaps, and always the schema's family and the transactions.
+   * It goes forward through them, and starts again when it is asked about a lower entity.
+   */
+  private static final class Mesh implements Sieve {
+    private static final long END = Ids.family(Ids.FIRST_TRANSACTION);
+
+    private final IntPredicate excluded;
+    private final IntPredicate certain;
+    private final List<RoaringBitmap> bitmaps = new ArrayList<>();
+    private final PeekableIntIterator[] ahead;
+    private long lastFamily = Long.MAX_VALUE;
+
+    Mesh(IntPredicate excluded, IntPredicate certain, RoaringBitmap... all) {
+      this.excluded = excluded;
+      this.certain = certain;
+      for (RoaringBitmap bitmap : all) {
+        if (!bitmap.isEmpty()) {
+          bitmaps.add(bitmap);
+        }
+      }
+      ahead = new PeekableIntIterator[bitmaps.size()];
     }
 
     @Override
@@ -45,118 +201,23 @@ record Holders(long coversT, List<Era> eras, RoaringBitmap holding, RoaringBitma
         return e;
       }
       if (family < lastFamily) {
-        ahead = families.getIntIterator();
+        Arrays.setAll(ahead, i -> bitmaps.get(i).getIntIterator());
       }
       lastFamily = family;
-      ahead.advanceIfNeeded((int) family);
-      return ahead.hasNext()
-          ? Math.max(e, Ids.of(Integer.toUnsignedLong(ahead.peekNext()), 0))
-          : Ids.FIRST_TRANSACTION;
-    }
-  }
-
-  static Holders none() {
-    return new Holders(0, List.of(), new RoaringBitmap(), new RoaringBitmap());
-  }
-
-  /** Takes a t up to {@link #coversT}. The schema's family and the transactions always pass. */
-  Sieve at(long t) {
-    return new Cursor(t == coversT ? holding : eras.get(eraOf(eras, t)).families());
-  }
-
-  long heapBytes() {
-    return heapBytes(eras) + holding.getLongSizeInBytes() + shared.getLongSizeInBytes();
-  }
-
-  /**
-   * Goes on to a later t, joining eras to keep them within a size.
-   *
-   * @param changes the value's history after {@link #coversT}, by entity and then by time
-   */
-  Holders plus(Iterator<Datom> changes, long t, long maxBytes) {
-    if (!changes.hasNext() && !eras.isEmpty()) {
-      return new Holders(t, eras, holding, shared);
-    }
-    List<Era> next = erasUpTo(t);
-    RoaringBitmap nowHolding = holding.clone();
-    RoaringBitmap nowShared = shared.clone();
-    Datom change = Datoms.poll(changes);
-    for (long seen = 1; change != null && !Ids.isTransaction(change.e()); seen++) {
-      Datom following = Datoms.poll(changes);
-      long untilT = following != null && following.e() == change.e() ? following.t() : t + 1;
-      int family = (int) Ids.family(change.e());
-      if (change.added()) {
-        for (int era = eraOf(next, change.t());
-            era < next.size() && next.get(era).firstT() <= untilT;
-            era++) {
-          next.get(era).families().add(family);
-        }
-        if (Ids.member(change.e()) != 0) {
-          nowShared.add(family);
-        }
+      long next = END;
+      for (PeekableIntIterator families : ahead) {
+        families.advanceIfNeeded((int) family);
+        next =
+            families.hasNext() ? Math.min(next, Integer.toUnsignedLong(families.peekNext())) : next;
       }
-      if (untilT > t && (change.added() || nowShared.contains(family))) {
-        nowHolding.add(family);
-      } else if (untilT > t) {
-        nowHolding.remove(family);
-      }
-      if (seen % DATOMS_PER_WEIGHING == 0) {
-        shrink(next, t, maxBytes);
-      }
-      change = following;
+      return next > family
+          ? Ids.of(next, 0)
+          : excluded.test((int) family) ? Ids.of(family + 1, 0) : e;
     }
-    shrink(next, t, maxBytes);
-    return new Holders(t, next, nowHolding, nowShared);
-  }
 
-  /**
-   * Returns the eras, of which those that reach past {@link #coversT} are new and may be changed.
-   */
-  private List<Era> erasUpTo(long t) {
-    List<Era> next = new ArrayList<>(eras);
-    if (eras.isEmpty()) {
-      for (long firstT = 0; firstT <= t; firstT += t / FIRST_ERAS + 1) {
-        next.add(new Era(firstT, new RoaringBitmap()));
-      }
-    } else if (eras.getLast().families().getLongCardinality()
-        > holding.getLongCardinality() * 9 / 8) {
-      next.add(new Era(coversT + 1, holding.clone()));
-    } else {
-      Era last = next.removeLast();
-      next.add(new Era(last.firstT(), last.families().clone()));
+    @Override
+    public boolean vouchesFor(long e) {
+      return Ids.member(e) == 0 && !Ids.isTransaction(e) && certain.test((int) Ids.family(e));
     }
-    return next;
-  }
-
-  /** Joins the two neighbours that are shortest together, for as long as there is too much. */
-  private static void shrink(List<Era> eras, long t, long maxBytes) {
-    while (eras.size() > MOST_ERAS || (eras.size() > 1 && heapBytes(eras) > maxBytes)) {
-      int first = 0;
-      long shortest = Long.MAX_VALUE;
-      for (int i = 0; i + 1 < eras.size(); i++) {
-        long length =
-            (i + 2 < eras.size() ? eras.get(i + 2).firstT() : t + 1) - eras.get(i).firstT();
-        if (length < shortest) {
-          shortest = length;
-          first = i;
-        }
-      }
-      Era later = eras.remove(first + 1);
-      Era earlier = eras.get(first);
-      eras.set(
-          first, new Era(earlier.firstT(), RoaringBitmap.or(earlier.families(), later.families())));
-    }
-  }
-
-  private static int eraOf(List<Era> eras, long t) {
-    return Search.first(eras.size(), place -> eras.get(place).firstT() > t) - 1;
-  }
-
-  private static long heapBytes(List<Era> eras) {
-    long bytes = 0;
-    for (Era era : eras) {
-      bytes += 128 + era.families().getLongSizeInBytes();
-    }
-    return bytes;
   }
 }

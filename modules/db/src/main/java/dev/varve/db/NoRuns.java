@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.index.run.Holding;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
 import dev.varve.model.Schema;
@@ -33,6 +34,21 @@ public final class NoRuns implements Runs {
   @Override
   public boolean mayHoldValue(int a, Object value, long afterT, long upToT) {
     return false;
+  }
+
+  @Override
+  public long reachBack(long e, int a, long upToT, int runs) {
+    return 0;
+  }
+
+  @Override
+  public CompletableFuture<List<Holding>> holdings(Read read, boolean byEra) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  @Override
+  public long holdingsCost(Read read) {
+    return 0;
   }
 
   @Override

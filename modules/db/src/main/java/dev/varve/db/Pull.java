@@ -111,9 +111,7 @@ public final class Pull {
       int end = Math.min(holes.size(), next + Batches.SIZE);
       List<Scan> scans = new ArrayList<>();
       for (Hole hole : holes.subList(next, end)) {
-        if (readsFacts(hole.trail)) {
-          scans.add(Scan.entity(hole.trail.e(), Scan.ANY));
-        }
+        addFactScans(hole.trail, scans);
         scans.addAll(refScans(hole.trail));
       }
       batches.load(scans);
@@ -146,6 +144,20 @@ public final class Pull {
 
   private static boolean readsFacts(Trail trail) {
     return trail.plan().readsFacts || trail.parent() == null;
+  }
+
+  /** A root names the attributes that it reads, so that a list of roots can fetch only those. */
+  private static void addFactScans(Trail trail, List<Scan> scans) {
+    PullPlan plan = trail.plan();
+    if (trail.parent() == null && plan.readsFacts && !plan.wildcard) {
+      for (PullPlan.Step step : plan.steps) {
+        if (step.attribute() != null && !step.reverse()) {
+          scans.add(Scan.entity(trail.e(), step.attribute().id()));
+        }
+      }
+    } else if (readsFacts(trail)) {
+      scans.add(Scan.entity(trail.e(), Scan.ANY));
+    }
   }
 
   private static List<Scan> refScans(Trail trail) {

@@ -140,22 +140,30 @@ final class Scanner {
   }
 
   private CompletableFuture<List<Datom>> last(Scan scan, long t, Tiers now) {
-    long e = scan.firstE();
     long sweptT = Math.min(t, now.sweptT());
-    List<Datom> recent = new ArrayList<>();
-    now.novelty()
-        .visit(
-            Key.entity(e).link(),
-            () -> scan,
-            sweptT,
-            t,
-            datom -> (recent.isEmpty() || datom.t() == recent.getFirst().t()) && recent.add(datom));
-    if (!recent.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of(recent.getLast()));
+    Datom recent = lastInNovelty(scan, t, now);
+    if (recent != null) {
+      return CompletableFuture.completedFuture(List.of(recent));
     }
     return sweptT == 0
         ? CompletableFuture.completedFuture(List.of())
-        : runs.read(newest -> newest.last(e, scan.a(), sweptT));
+        : runs.read(newest -> newest.last(scan.firstE(), scan.a(), sweptT));
+  }
+
+  /** Returns the last datom up to t of one entity's single-valued attribute, if novelty has one. */
+  static @Nullable Datom lastInNovelty(Scan scan, long t, Tiers now) {
+    if (t <= now.sweptT()) {
+      return null;
+    }
+    List<Datom> recent = new ArrayList<>(0);
+    now.novelty()
+        .visit(
+            Key.entity(scan.firstE()).link(),
+            () -> scan,
+            now.sweptT(),
+            t,
+            datom -> (recent.isEmpty() || datom.t() == recent.getFirst().t()) && recent.add(datom));
+    return recent.isEmpty() ? null : recent.getLast();
   }
 
   private Iterator<Datom> open(

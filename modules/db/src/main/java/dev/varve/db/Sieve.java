@@ -10,7 +10,24 @@ public interface Sieve {
   /** Returns the entity itself if it may belong, or else a higher one below which none does. */
   long skipFrom(long e);
 
+  /** Tells whether an entity certainly belongs, so that it need not be read. */
+  default boolean vouchesFor(long e) {
+    return false;
+  }
+
+  /** Lets through what both do, and vouches as this one does. */
   default Sieve and(Sieve other) {
-    return e -> other.skipFrom(skipFrom(e));
+    Sieve first = this;
+    return new Sieve() {
+      @Override
+      public long skipFrom(long e) {
+        return other.skipFrom(first.skipFrom(e));
+      }
+
+      @Override
+      public boolean vouchesFor(long e) {
+        return first.vouchesFor(e);
+      }
+    };
   }
 }

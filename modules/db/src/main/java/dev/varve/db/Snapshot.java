@@ -44,6 +44,7 @@ final class Snapshot implements Db {
 
     final Allowance allowance;
     Map<Key, History> loaded = Map.of();
+    Map<Fields.Field, List<Datom>> fields = Map.of();
 
     /** Histories that were just read, each by a slice that it holds. */
     final long[] slices = new long[RECENT];
@@ -145,6 +146,11 @@ final class Snapshot implements Db {
 
   @Override
   public List<Datom> facts(long e, int a) {
+    List<Datom> field =
+        pins == null || pins.fields.isEmpty() ? null : pins.fields.get(new Fields.Field(e, a));
+    if (field != null) {
+      return field;
+    }
     History history = historyOf(e);
     if (!history.isGiant()) {
       return history.facts(e, a, t, schema);
@@ -251,11 +257,7 @@ final class Snapshot implements Db {
     List<Scan> missing = pinning.missing(scans);
     return missing.isEmpty()
         ? CompletableFuture.completedFuture(pinning)
-        : load(missing)
-            .thenApply(loaded -> {
-              Objects.requireNonNull(pinning.pins).loaded = loaded;
-              return pinning;
-            });
+        : pinning.hold(missing, Fields.spanManyFamilies(scans)).thenApply(_ -> pinning);
   }
 
   @Override
@@ -304,7 +306,28 @@ final class Snapshot implements Db {
 
   /** Fetches these scans together and holds them, in place of those held before. */
   void pin(List<Scan> scans) {
-    Objects.requireNonNull(pins).loaded = source.host.await(load(scans));
+    source.host.await(hold(scans, Fields.spanManyFamilies(scans)));
+  }
+
+  /**
+   * Holds some scans: as single values if that is asked for and suits them, or else in histories.
+   */
+  private CompletableFuture<Unit> hold(List<Scan> scans, boolean asFields) {
+    Pins held = Objects.requireNonNull(pins);
+    Fields.Split split =
+        asFields && t == baseT
+            ? source.fields.split(scans, schema)
+            : new Fields.Split(List.of(), scans);
+    CompletableFuture<Map<Fields.Field, List<Datom>>> fields =
+        source.fields.load(split.narrow(), t);
+    return load(split.whole())
+        .thenCombine(
+            fields,
+            (loaded, found) -> {
+              held.loaded = loaded;
+              held.fields = found;
+              return Unit.UNIT;
+            });
   }
 
   /** Tells whether there is nothing to prefetch for a scan. */

@@ -33,6 +33,7 @@ public final class TieredDb implements LiveDb {
   final HistoryCache cache;
   final Scanner scanner;
   final Sieves sieves;
+  final Fields fields;
   final ReadMemory readMemory;
   final Cache<Long, LastEntity> lastEntities =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build();
@@ -66,6 +67,7 @@ public final class TieredDb implements LiveDb {
     scanner = new Scanner(host, this::tiers, runs, views);
     readMemory = new ReadMemory(config.readBytes(), metrics);
     sieves = new Sieves(this, config, metrics);
+    fields = new Fields(this::tiers, runs, config, metrics);
     sweepTime = metrics.timer("db_sweep", "Time to extend the cache before novelty is dropped");
     metrics.gauge(
         "db_novelty_datoms", "Datoms after the adopted runs", () -> (double) noveltyDatoms());

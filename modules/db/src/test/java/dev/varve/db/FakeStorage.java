@@ -2,6 +2,7 @@ package dev.varve.db;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.index.run.Holding;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
@@ -12,6 +13,7 @@ import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -96,6 +98,40 @@ final class FakeStorage {
     }
 
     @Override
+    public long reachBack(long e, int a, long upToT, int runs) {
+      List<Datom> datoms = stored(new Read(Scan.entity(e, a), 0, upToT, false));
+      long run =
+          datoms.stream()
+              .map(datom -> Math.ceilDiv(datom.t(), runLength()))
+              .distinct()
+              .sorted(Comparator.reverseOrder())
+              .skip(runs)
+              .findFirst()
+              .orElse(0L);
+      return Math.min(upToT, run * runLength());
+    }
+
+    @Override
+    public CompletableFuture<List<Holding>> holdings(Read read, boolean byEra) {
+      return later(() -> {
+        long length = byEra ? 2 : runLength();
+        List<Holding> holdings = new ArrayList<>();
+        for (long afterT = read.afterT(); afterT < read.upToT(); afterT += length) {
+          Holding holding = Holding.empty(afterT, Math.min(read.upToT(), afterT + length));
+          stored(new Read(read.scan(), afterT, holding.lastT(), false))
+              .forEach(datom -> holding.see(datom.e(), datom.added()));
+          holdings.add(holding);
+        }
+        return holdings;
+      });
+    }
+
+    @Override
+    public long holdingsCost(Read read) {
+      return estimate(read);
+    }
+
+    @Override
     public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
       return later(() ->
           reads.stream()
@@ -166,6 +202,10 @@ final class FakeStorage {
             requireKept();
             return read.get();
           });
+    }
+
+    private long runLength() {
+      return 3L + version % 5;
     }
 
     private void requireKept() {

@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import dev.varve.db.Db;
+import dev.varve.model.Attribute;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
@@ -8,6 +9,7 @@ import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a function on each row, to keep or drop the row or to bind the result. */
@@ -18,6 +20,7 @@ final class CallStep implements Step {
   }
 
   private static final long MAX_ARGUMENT_BYTES = 8 << 20;
+  private static final Set<String> READ_ONE_ATTRIBUTE = Set.of("get-else", "missing?");
 
   private final Context context;
   private final Clause.Call call;
@@ -62,9 +65,20 @@ final class CallStep implements Step {
   private Db fetch(Db db, List<@Nullable Object[]> rows) {
     List<Scan> scans = new ArrayList<>(rows.size());
     for (@Nullable Object[] row : rows) {
-      if (Given.plain(call.args().get(1).in(row)) instanceof Long e
-          && Probe.entity(db, e) != Ids.NONE) {
-        scans.add(Scan.entity(e, Scan.ANY));
+      try {
+        long e = Probe.entity(db, Objects.requireNonNull(call.args().get(1).in(row)));
+        Attribute only =
+            READ_ONE_ATTRIBUTE.contains(call.function().name())
+                ? Probe.attribute(db, Objects.requireNonNull(call.args().get(2).in(row)))
+                : null;
+        if (e != Ids.NONE) {
+          scans.add(Scan.entity(e, only == null ? Scan.ANY : only.id()));
+        }
+      } catch (VarveException e) {
+        // The call itself reports an invalid argument, if its row turns out to count.
+        if (e.code() != ErrorCode.INVALID) {
+          throw e;
+        }
       }
     }
     return context.budget().fetch(db, scans);

@@ -177,7 +177,12 @@ public final class Datalog {
 
     Stage.Plan plan =
         new Stage.Plan(
-            context, new Fixpoint(context), Term.slots(find.variables()), results, false);
+            context,
+            new Fixpoint(context),
+            Term.slots(find.variables()),
+            results,
+            false,
+            steering.uses(Steering.Method.PAGE, true) ? results.page() : null);
     Stage first =
         new Stage(
             plan,

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the clauses that are still to run say about a pattern's matches. They run all the same, so a
- * hint saves work and decides nothing.
+ * hint saves work and decides nothing, except where a sieve vouches for the pattern itself.
  */
 final class Hints {
   private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=", "=");
@@ -23,6 +23,7 @@ final class Hints {
   private record Limit(Term term, boolean lower, boolean included) {}
 
   private final Db db;
+  private final Clause.Pattern pattern;
   private final List<Limit> limits = new ArrayList<>(0);
 
   /** The patterns that ask the same entity for a known value of a known attribute. */
@@ -30,6 +31,7 @@ final class Hints {
 
   Hints(Db db, Clause.Pattern pattern, List<Clause> left, BitSet bound) {
     this.db = db;
+    this.pattern = pattern;
     for (Clause clause : left) {
       if (clause instanceof Clause.Call call
           && call.binding() == null
@@ -77,10 +79,12 @@ final class Hints {
   }
 
   /**
-   * Returns a sieve for the entities that can pass the tests on which all these rows agree.
+   * Returns a sieve for the entities that can pass the tests on which all these rows agree. It
+   * vouches only for those that match the pattern itself.
    *
    * @param candidates how many entities are about to be read for those tests
    */
+  @SuppressWarnings("ReferenceEquality")
   Sieve sieve(List<@Nullable Object[]> rows, int candidates) {
     Sieve all = Sieve.OPEN;
     for (Clause.Pattern test : tests) {
@@ -95,7 +99,9 @@ final class Hints {
           attribute == null || value == null
               ? Sieve.OPEN
               : db.sieve(attribute.id(), value, candidates);
-      all = all.equals(Sieve.OPEN) ? one : one.equals(Sieve.OPEN) ? all : all.and(one);
+      if (!one.equals(Sieve.OPEN)) {
+        all = test == pattern ? one.and(all) : all.and(one);
+      }
     }
     return all;
   }

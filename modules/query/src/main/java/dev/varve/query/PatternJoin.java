@@ -10,6 +10,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.ValueType;
 import dev.varve.model.Values;
 import dev.varve.runtime.Unit;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -166,6 +167,7 @@ final class PatternJoin implements Step {
     if (!sieve.equals(Sieve.OPEN)) {
       sieved = true;
       probes.removeIf(probe -> probe.e() != Ids.NONE && sieve.skipFrom(probe.e()) != probe.e());
+      passVouched(probes, sieve, out);
     }
     Scan walk = probes.size() > 1 ? walkIfCheaper(probes) : null;
     if (walk != null) {
@@ -177,12 +179,31 @@ final class PatternJoin implements Step {
     }
   }
 
+  /** Passes rows unread, unless the datom would add a transaction or a finer spelling to them. */
+  private void passVouched(List<Probe> probes, Sieve sieve, Rows.Out out) {
+    if (pattern.terms().size() > Probe.TX) {
+      return;
+    }
+    List<Probe> doubtful = new ArrayList<>();
+    for (Probe probe : probes) {
+      if (probe.e() != Ids.NONE
+          && !(probe.v() instanceof BigDecimal || probe.v() instanceof List)
+          && sieve.vouchesFor(probe.e())) {
+        out.add(probe.row().clone());
+      } else {
+        doubtful.add(probe);
+      }
+    }
+    probes.clear();
+    probes.addAll(doubtful);
+  }
+
   private Sieve sieve(List<@Nullable Object[]> rows, List<Probe> probes) {
     Probe first = probes.getFirst();
     boolean known = first.e() != Ids.NONE;
     boolean worthIt =
         known
-            ? first.v() != null && probes.size() >= WORTH_SIEVING
+            ? probes.size() >= WORTH_SIEVING
             : first.v() == null || first.attribute() == null || !first.attribute().isUnique();
     return !history && steering.uses(Steering.Method.SIEVE, worthIt)
         ? hints().sieve(rows, known ? probes.size() : 0)

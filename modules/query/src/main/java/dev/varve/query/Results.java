@@ -106,6 +106,24 @@ final class Results implements Rows.Sink {
     tuples.forEach(this::remember);
   }
 
+  /** Returns what can stop the query early, or null if every row counts. */
+  @Nullable Page page() {
+    if (aggregates) {
+      return null;
+    }
+    Find.Order by = find.order().isEmpty() ? new Find.Order(0, false) : find.order().getFirst();
+    return new Page(
+        variables.get(by.position()),
+        by.descending(),
+        wanted,
+        () -> {
+          budget.work(distinct.size());
+          List<@Nullable Object> keys = new ArrayList<>(distinct.size());
+          distinct.values().forEach(tuple -> keys.add(tuple[by.position()]));
+          return keys;
+        });
+  }
+
   /**
    * Returns the first tuples in order. Each has the columns and then the variables of {@code
    * :with}.

@@ -27,7 +27,17 @@ final class Stage implements Rows.Sink {
    * @param wanted the variables that the end of the body reads
    * @param lenient whether rows reach the end even though some clauses cannot run
    */
-  record Plan(Context context, Fixpoint rules, BitSet wanted, Rows.Sink end, boolean lenient) {}
+  record Plan(
+      Context context,
+      Fixpoint rules,
+      BitSet wanted,
+      Rows.Sink end,
+      boolean lenient,
+      @Nullable Page page) {
+    Plan(Context context, Fixpoint rules, BitSet wanted, Rows.Sink end, boolean lenient) {
+      this(context, rules, wanted, end, lenient, null);
+    }
+  }
 
   private record Choice(Clause clause, Step step, Stage next, Rows.Out out) {}
 
@@ -40,6 +50,7 @@ final class Stage implements Rows.Sink {
   private final Map<String, Stage> doubts = new HashMap<>();
   private @Nullable Choice choice;
   private long rowsIn;
+  private boolean paged;
 
   Stage(Plan plan, List<Clause> left, BitSet bound) {
     this(plan, left, bound, null);
@@ -55,6 +66,16 @@ final class Stage implements Rows.Sink {
   @Override
   public void accept(List<@Nullable Object[]> rows) {
     rowsIn += rows.size();
+    Page page = plan.page();
+    if (page != null && page.isKeyIn(bound) && page.saves(rows.size(), left)) {
+      paged = true;
+      page.feed(rows, this::run);
+    } else {
+      run(rows);
+    }
+  }
+
+  private void run(List<@Nullable Object[]> rows) {
     if (choice == null) {
       choice = choose(rows);
     }
@@ -80,6 +101,7 @@ final class Stage implements Rows.Sink {
           stage.choice.clause().text()
               + "  "
               + how.getFirst()
+              + (stage.paged ? ", until the page is full" : "")
               + ", "
               + stage.rowsIn
               + " -> "
@@ -117,9 +139,27 @@ final class Stage implements Rows.Sink {
     }
     int forced = context.steering().next(options.size());
     Planner.Option best =
-        forced >= 0 ? options.get(forced) : Planner.choose(options, rows, left, bound);
+        forced >= 0
+            ? options.get(forced)
+            : Planner.choose(forPage(options, rows), rows, left, bound);
     Stage next = after(best.clause());
     return new Choice(best.clause(), best.step(), next, new Rows.Out(context.budget(), next));
+  }
+
+  /** Keeps only the steps that find a page's key for each row, if that lets the rest stop early. */
+  private List<Planner.Option> forPage(
+      List<Planner.Option> options, List<@Nullable Object[]> rows) {
+    Page page = plan.page();
+    if (page == null || page.isKeyIn(bound) || !page.saves(rows.size(), left)) {
+      return options;
+    }
+    List<Planner.Option> keying =
+        options.stream()
+            .filter(option ->
+                page.isKeyIn(option.clause().slots())
+                    && option.step().ifNarrowing(rows.getFirst()) != null)
+            .toList();
+    return keying.isEmpty() ? options : keying;
   }
 
   private Stage after(Clause clause) {

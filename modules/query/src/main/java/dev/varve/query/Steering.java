@@ -16,7 +16,9 @@ public interface Steering {
     /** Drop the entities that cannot have a common value, before reading them. */
     SIEVE,
     /** Leap over those entities inside a scan. */
-    LEAP
+    LEAP,
+    /** Sort rows as soon as a limited answer's order is known, and stop when it is full. */
+    PAGE
   }
 
   /** Returns which of the clauses that can run goes next, or -1 to leave it to the planner. */

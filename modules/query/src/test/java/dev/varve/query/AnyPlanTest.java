@@ -31,6 +31,8 @@ class AnyPlanTest {
           "[?c :claim/status ?wanted]",
           "[?c :claim/status ?s]",
           "[?c :claim/tags 1]",
+          "[?c :claim/reserve ?r]",
+          "[?c :claim/reserve 2M]",
           "[?c :claim/adjuster [:desk/number 2]]",
           "[?c :claim/reserve ?r] [(> ?r 2)]",
           "[?c :claim/reserve ?r] [(<= ?r 3.0M)]",
@@ -134,7 +136,20 @@ class AnyPlanTest {
     String where = String.join(" ", clauses.subList(0, random.nextInt(1, 4)));
     String find =
         !where.contains("?r") ? "?c ?d" : random.nextBoolean() ? "?c ?r" : "?d (sum ?r) :with ?c";
-    return "[:find " + find + " :in $ % ?wanted :where [?c :claim/adjuster ?d] " + where + "]";
+    String page =
+        find.contains("sum") || random.nextBoolean()
+            ? ""
+            : " :order-by ["
+                + find.split(" ", -1)[random.nextInt(2)]
+                + (random.nextBoolean() ? " :asc" : " :desc")
+                + "] :limit "
+                + random.nextInt(1, 4);
+    return "[:find "
+        + find
+        + " :in $ % ?wanted :where [?c :claim/adjuster ?d] "
+        + where
+        + page
+        + "]";
   }
 
   private static String change(Random random) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -48,7 +47,9 @@ class ColdJoinTest {
 
   @Test
   void eachStepFetchesItsRowsTogetherEvenIfTheCacheKeepsNothing() {
-    assertThat(roundTrips(DbConfig.defaults(), OPEN_CLAIMS, 3, 20)).isLessThanOrEqualTo(4);
+    assertThat(roundTrips(DbConfig.defaults(), OPEN_CLAIMS, 3, 20))
+        .as("a filter, four clauses and a pull")
+        .isLessThanOrEqualTo(6);
     assertThat(roundTrips(DbConfig.defaults().withCacheBytes(0), OPEN_CLAIMS, 3, 20))
         .isLessThanOrEqualTo(6);
   }
@@ -61,20 +62,40 @@ class ColdJoinTest {
          :where [(get-else $ ?c :claim/days 0) ?days] (not [?c :claim/status :closed]) [?c :claim/adjuster ?d] [?d :desk/number]]
         """;
     List<?> refs = IntStream.range(1700, 1900).mapToObj(i -> List.of("claim/number", i)).toList();
-    assertThat(roundTrips(DbConfig.defaults(), query, refs, 100)).isLessThanOrEqualTo(6);
+    assertThat(roundTrips(DbConfig.defaults(), query, refs, 100))
+        .as("a filter, the lookups and four clauses")
+        .isLessThanOrEqualTo(6);
   }
 
   @Test
-  void aCommonValueComesToSpareTheClosedClaims() {
+  void aFreshPeerReadsNoClosedClaimAndNoWholeOpenOne() {
     Db db = desk.cold(DbConfig.defaults());
-    assertThat(Desk.ask(datalog, db, OPEN_CLAIMS, 0).plan())
-        .anyMatch(line -> line.contains("200 -> 20 rows"));
-    desk.world.runFor(Duration.ofSeconds(1));
-    long before = fetchedKeys();
+    long keys = count("db_fetched_keys");
+    long searched = count("db_searched_entities");
     assertThat(Desk.ask(datalog, db, OPEN_CLAIMS, 1).toList()).hasSize(20);
-    assertThat(fetchedKeys() - before)
-        .as("a desk, its list of claims, and the open ones")
-        .isEqualTo(22);
+    assertThat(count("db_fetched_keys") - keys).as("a desk and its list of claims").isEqualTo(2);
+    assertThat(count("db_searched_entities") - searched)
+        .as("20 numbers and 20 pulls")
+        .isEqualTo(40);
+  }
+
+  @Test
+  void aPageStopsOnceItIsFull() {
+    String query =
+        "[:find ?n :where [?c :claim/adjuster [:desk/number 4]] [?c :claim/days 3] [?c :claim/number ?n] :order-by [?n :desc] :limit 3]";
+    Answer answer = Desk.ask(datalog, desk.cold(DbConfig.defaults()), query);
+    assertThat(answer.toList()).containsExactly(List.of(1994L), List.of(1984L), List.of(1974L));
+    assertThat(answer.plan().getLast())
+        .isEqualTo("[?c :claim/days 3]  seek EAVT, until the page is full, 200 -> 4 rows");
+  }
+
+  @Test
+  void aListThatIsAskedForAgainCostsNoFetch() {
+    Db db = desk.cold(DbConfig.defaults());
+    Desk.ask(datalog, db, OPEN_CLAIMS, 1).toList();
+    long before = desk.segments.reads();
+    assertThat(Desk.ask(datalog, db, OPEN_CLAIMS, 1).toList()).hasSize(20);
+    assertThat(desk.segments.reads()).isEqualTo(before);
   }
 
   @Test
@@ -85,8 +106,8 @@ class ColdJoinTest {
         .startsWith("[?d :desk/number ?n]");
   }
 
-  private long fetchedKeys() {
-    return Objects.requireNonNull(desk.host.metrics().counts().get("db_fetched_keys"));
+  private long count(String name) {
+    return Objects.requireNonNull(desk.host.metrics().counts().get(name));
   }
 
   /** Leaves out the reads that gather a sieve, by not asking for one. */

@@ -34,6 +34,8 @@ final class Census {
     final long[] retired = new long[4];
     long datoms;
     long pointers;
+    long firstE = Long.MAX_VALUE;
+    long lastE;
 
     void count(long token, long times) {
       frequent.addTo(token, times);
@@ -74,6 +76,8 @@ final class Census {
     Counts counts = counts(rows.a[i]);
     long hash = Key.hash(rows, i);
     counts.datoms++;
+    counts.firstE = Math.min(counts.firstE, e);
+    counts.lastE = Math.max(counts.lastE, e);
     counts.pointers += LongValues.isLong(rows, i) ? 1 : 0;
     counts.distinct.add(hash);
     counts.count(AttributeStats.token(hash, rows.added(i)), 1);
@@ -87,6 +91,8 @@ final class Census {
       Counts to = counts(a);
       to.datoms += from.datoms;
       to.pointers += from.pointers;
+      to.firstE = Math.min(to.firstE, from.firstE);
+      to.lastE = Math.max(to.lastE, from.lastE);
       to.distinct.add(from.distinct);
       Arrays.setAll(to.retired, i -> to.retired[i] + from.retired[i]);
       LongStream.of(from.frequent.keys().toArray())
@@ -97,6 +103,12 @@ final class Census {
 
   List<Datom> schemaDatoms() {
     return schemaDatoms.stream().sorted(Index.EAVT.historyOrder()).toList();
+  }
+
+  List<Zone> zones() {
+    return IntStream.of(ids())
+        .mapToObj(a -> new Zone(a, counts(a).firstE, counts(a).lastE))
+        .toList();
   }
 
   byte[] familyBytes() {

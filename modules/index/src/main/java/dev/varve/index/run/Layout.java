@@ -9,6 +9,7 @@ final class Layout {
   private static final int REF = 1;
   private static final int IN_AVET = 2;
   private static final int SINGLE = 4;
+  private static final int UNIQUE = 8;
 
   private final byte[] flags;
 
@@ -21,19 +22,24 @@ final class Layout {
     List<Attribute> attributes = schema.attributes();
     Layout layout = new Layout(attributes.getLast().id() + 1);
     for (Attribute next : attributes) {
-      layout.set(next.id(), next.isRef(), next.indexed(), !next.everMany());
+      layout.set(next.id(), next.isRef(), next.indexed(), !next.everMany(), next.isUnique());
     }
     return layout;
   }
 
   static Layout of(List<AttributeStats> attributes) {
     Layout layout = new Layout(attributes.isEmpty() ? 0 : attributes.getLast().a() + 1);
-    attributes.forEach(stats -> layout.set(stats.a(), stats.ref(), stats.inAvet(), false));
+    attributes.forEach(stats -> layout.set(stats.a(), stats.ref(), stats.inAvet(), false, false));
     return layout;
   }
 
-  private void set(int a, boolean ref, boolean inAvet, boolean single) {
-    flags[a] = (byte) ((ref ? REF : 0) | (inAvet ? IN_AVET : 0) | (single ? SINGLE : 0));
+  private void set(int a, boolean ref, boolean inAvet, boolean single, boolean unique) {
+    flags[a] =
+        (byte)
+            ((ref ? REF : 0)
+                | (inAvet ? IN_AVET : 0)
+                | (single ? SINGLE : 0)
+                | (unique ? UNIQUE : 0));
   }
 
   boolean holds(Order order, int a) {
@@ -47,6 +53,10 @@ final class Layout {
   /** Tells whether the attribute has always been single-valued. */
   boolean single(int a) {
     return has(a, SINGLE);
+  }
+
+  boolean unique(int a) {
+    return has(a, UNIQUE);
   }
 
   private boolean has(int a, int flag) {

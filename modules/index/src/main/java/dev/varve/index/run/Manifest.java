@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
  * manifest = magic:"VRUN" version:u8 column     (this record, compressed; cut into blocks)
  * </pre>
  *
+ * <p>Version 1 ends before the last two lists, which only save reads. They count as empty.
+ *
  * @param families the portable form of a Roaring bitmap of the families that have a datom
  * @param extents in key order
  */
@@ -36,9 +38,11 @@ record Manifest(
     List<Datom> schemaDatoms,
     List<AttributeStats> attributes,
     List<Extent> extents,
-    byte[] families) {
+    byte[] families,
+    List<Zone> zones,
+    List<CommonValue> commonValues) {
   private static final int MAGIC = 0x5652554E;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int PAGE_BYTES = 256 << 10;
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
@@ -98,11 +102,17 @@ record Manifest(
       throw VarveException.corrupt("a run's first segment holds no manifest");
     }
     int version = in.readByte();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw VarveException.corrupt(
-          "a run has format " + version + ", and this release reads " + VERSION);
+          "a run has format " + version + ", and this release reads 1 to " + VERSION);
     }
-    return CODEC.read(Columns.read(in));
+    ByteReader stored = Columns.read(in);
+    ByteWriter body =
+        new ByteWriter().writeRaw(stored.buffer(), stored.position(), stored.remaining());
+    if (version == 1) {
+      body.writeVarLong(0).writeVarLong(0);
+    }
+    return CODEC.decode(body.toArray());
   }
 
   private Manifest of(RunRef run) {

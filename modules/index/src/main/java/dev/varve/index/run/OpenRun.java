@@ -3,7 +3,9 @@ package dev.varve.index.run;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import dev.varve.model.Search;
+import dev.varve.model.Values;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,9 +21,12 @@ final class OpenRun implements Source {
   final List<Datom> schemaDatoms;
   final List<Extent> extents;
   final ImmutableRoaringBitmap families;
+  final List<Zone> zones;
+  final List<CommonValue> commonValues;
   private final BlockFetcher fetcher;
   private final List<AttributeStats> attributes;
   private final IntObjectHashMap<AttributeStats> attributesById = new IntObjectHashMap<>();
+  private final IntObjectHashMap<Zone> zonesById = new IntObjectHashMap<>();
   private final IntObjectHashMap<FilterCache.Slot> filters = new IntObjectHashMap<>();
 
   private OpenRun(BlockFetcher fetcher, RunRef ref, Manifest manifest) {
@@ -33,6 +38,9 @@ final class OpenRun implements Source {
     this.extents = manifest.extents();
     this.families = new ImmutableRoaringBitmap(ByteBuffer.wrap(manifest.families()));
     this.attributes = manifest.attributes();
+    this.zones = manifest.zones();
+    this.commonValues = manifest.commonValues();
+    zones.forEach(zone -> zonesById.put(zone.a(), zone));
     for (AttributeStats stats : attributes) {
       attributesById.put(stats.a(), stats);
       if (stats.filterWords() > 0) {
@@ -70,6 +78,23 @@ final class OpenRun implements Source {
 
   boolean within(long afterT, long upToT) {
     return afterT <= ref.afterT() && ref.lastT() <= upToT;
+  }
+
+  /** Returns null unless the value's holding is stored. */
+  @Nullable CommonValue common(int a, Object value) {
+    return commonValues.stream()
+        .filter(common -> common.a() == a && Values.compare(common.value(), value) == 0)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Tells whether some entities may have datoms of an attribute here, or of {@link Scan#ANY}. */
+  boolean mayHold(long firstE, long lastE, int a) {
+    Zone zone = zonesById.get(a);
+    return (zone != null
+            ? firstE <= zone.lastE() && zone.firstE() <= lastE
+            : a == Scan.ANY || stats(a) != null)
+        && mayHoldEntities(firstE, lastE);
   }
 
   /** Tells whether some entities may have datoms here. Transactions are left to the directory. */

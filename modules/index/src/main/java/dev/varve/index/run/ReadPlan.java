@@ -51,8 +51,7 @@ final class ReadPlan {
     List<OpenRun> wanted = new ArrayList<>();
     for (OpenRun run : runs) {
       if (run.overlaps(read.afterT(), read.upToT())
-          && (scan.a() == Scan.ANY || run.stats(scan.a()) != null)
-          && run.mayHoldEntities(scan.firstE(), scan.lastE())) {
+          && run.mayHold(scan.firstE(), scan.lastE(), scan.a())) {
         wanted.add(run);
       }
     }

@@ -19,6 +19,7 @@ final class RunBuilder {
   private final List<? extends Source> sources;
   private final Map<Integer, ValueFilter> filters = new TreeMap<>();
   private final Audit audit;
+  private final CommonValues commonValues;
   private final Census census = new Census();
 
   /** The stretch of the log that a run covers, and what it must hold. */
@@ -39,6 +40,7 @@ final class RunBuilder {
     this.layout = Layout.of(schema);
     this.sources = sources;
     this.audit = new Audit(layout);
+    this.commonValues = new CommonValues(layout);
     counts.forEach((a, count) -> {
       if (schema.attributeOf(a).isUnique()) {
         filters.put(a, ValueFilter.sizedFor(count));
@@ -63,6 +65,7 @@ final class RunBuilder {
       census.add(part.census());
     }
     audit.check(job, span.datoms(), span.digest());
+    List<CommonValue> common = commonValues.write(sources, span, output, workers);
     filters.forEach((a, filter) -> filter.write(a, output));
     return output.finish(
         new Manifest(
@@ -75,7 +78,9 @@ final class RunBuilder {
             census.schemaDatoms(),
             census.stats(layout, filters),
             output.directory(),
-            census.familyBytes()));
+            census.familyBytes(),
+            census.zones(),
+            common));
   }
 
   /** Returns the key at which each task ends. EAVT is cut between shards. */
@@ -135,11 +140,13 @@ final class RunBuilder {
     return new SectionWriter(
         order,
         section,
+        layout,
         output,
         encoder,
         block -> {
           part.audit().see(order, section, block);
           part.census().see(order, section, block);
+          commonValues.see(order, block);
           if (order == Order.AVET) {
             addToFilters(block);
           }

@@ -71,6 +71,17 @@ final class RunVerifier {
   /** Checks what reads rely on to pass over a run or a section. */
   private void checkManifest() {
     check(census.families.equals(run.families.toRoaringBitmap()), "its bitmap of families");
+    check(run.zones.isEmpty() || census.zones().equals(run.zones), "its ranges of entities");
+    for (CommonValue common : run.commonValues) {
+      Runs.Read history =
+          CommonValue.history(common.a(), common.value(), layout.holds(Order.VAET, common.a()));
+      List<Holding> eras =
+          CommonValue.gather(history, List.of(run), run.ref.afterT(), run.ref.lastT());
+      check(
+          eras.equals(common.read(run, true).get())
+              && List.of(Holding.joined(eras)).equals(common.read(run, false).get()),
+          "the holders of a common value");
+    }
     check(census.schemaDatoms().equals(run.schemaDatoms), "its schema");
     check(exact(census.stats(layout, Map.of())).equals(exact(run.attributes())), "its counts");
   }

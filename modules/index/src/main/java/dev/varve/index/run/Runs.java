@@ -31,6 +31,25 @@ public interface Runs {
   boolean mayHoldValue(int a, Object value, long afterT, long upToT);
 
   /**
+   * Tells, from memory, how far back from {@code upToT} a read of an entity's attribute can go and
+   * meet at most so many runs that may hold its datoms.
+   *
+   * @return the t after which that stretch starts, which is 0 if there are no more such runs
+   */
+  long reachBack(long e, int a, long upToT, int runs);
+
+  /**
+   * Fetches how the holders of one value changed, for each run of a read of that value. Common
+   * values are stored so, and others are scanned.
+   *
+   * @param byEra whether to cut up a run in which many holders came and went
+   */
+  CompletableFuture<List<Holding>> holdings(Read read, boolean byEra);
+
+  /** Estimates, from memory, what {@link #holdings} costs, in datoms scanned. */
+  long holdingsCost(Read read);
+
+  /**
    * Fetches several short scans together, in one round trip once the filters are loaded: families,
    * transactions' entities, unique values, the refs to an entity.
    *

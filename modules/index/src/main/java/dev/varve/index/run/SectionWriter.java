@@ -13,11 +13,17 @@ final class SectionWriter {
 
   /**
    * A read decodes whole blocks, so where it wants only a few rows they are this many times
-   * smaller: for transactions, for values, and for families that are small in this run.
+   * smaller: for transactions, values and refs, and for families that are small in this run.
    */
   private static final int SMALL_BLOCK_DIVISOR = 4;
 
+  /**
+   * A list of entities seeks each one's unique value in AEVT, so those blocks are smaller still.
+   */
+  private static final int NAME_BLOCK_DIVISOR = 16;
+
   private final Order order;
+  private final Layout layout;
   private final int section;
   private final RunConfig config;
   private final BlockEncoder encoder;
@@ -30,8 +36,14 @@ final class SectionWriter {
   private long shard = RunOutput.ANYWHERE;
 
   SectionWriter(
-      Order order, int section, RunOutput output, BlockEncoder encoder, Consumer<Rows> witness) {
+      Order order,
+      int section,
+      Layout layout,
+      RunOutput output,
+      BlockEncoder encoder,
+      Consumer<Rows> witness) {
     this.order = order;
+    this.layout = layout;
     this.section = section;
     this.config = output.config;
     this.encoder = encoder;
@@ -45,8 +57,16 @@ final class SectionWriter {
     long e = rows.e[i];
     boolean newFamily =
         order == Order.EAVT && lastE != Ids.NONE && Ids.family(e) != Ids.family(lastE);
-    boolean small = order == Order.EAVT ? newFamily || Ids.isTransaction(e) : order == Order.AVET;
-    int limit = config.blockBytes() / (small ? SMALL_BLOCK_DIVISOR : 1);
+    int limit =
+        config.blockBytes()
+            / switch (order) {
+              case EAVT -> newFamily || Ids.isTransaction(e) ? SMALL_BLOCK_DIVISOR : 1;
+              case AEVT ->
+                  Ids.member(e) == 0 && !Ids.isTransaction(e) && layout.unique(rows.a[i])
+                      ? NAME_BLOCK_DIVISOR
+                      : 1;
+              case AVET, VAET -> SMALL_BLOCK_DIVISOR;
+            };
     if (order == Order.EAVT) {
       enter(config.shard(e));
     }

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,10 @@ final class TiledRuns implements Runs {
    */
   private static final int LARGE_FAMILY_DATOMS = 16;
 
+  /** So many bytes of bitmaps cost about as much to fetch as one datom to scan. */
+  private static final int BITMAP_BYTES_PER_DATOM = 16;
+
+  private static final long HEAVY_SCAN_DATOMS = 1 << 17;
   private static final long ALWAYS_FETCHED_BYTES = 4 << 20;
 
   private final Host host;
@@ -96,6 +102,62 @@ final class TiledRuns implements Runs {
   }
 
   @Override
+  public long reachBack(long e, int a, long upToT, int count) {
+    int met = 0;
+    for (int i = runs.size() - 1; i >= 0; i--) {
+      OpenRun run = runs.get(i);
+      if (run.overlaps(0, upToT) && run.mayHold(e, e, a) && met++ == count) {
+        return Math.min(upToT, run.ref.lastT());
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  public CompletableFuture<List<Holding>> holdings(Read read, boolean byEra) {
+    ReadPlan plan = plan();
+    List<Supplier<List<Holding>>> parts = new ArrayList<>();
+    for (OpenRun run : runs) {
+      CommonValue stored = stored(run, read);
+      if (stored != null) {
+        parts.add(stored.read(run, byEra));
+      } else if (run.overlaps(read.afterT(), read.upToT())) {
+        long afterT = Math.max(read.afterT(), run.ref.afterT());
+        long lastT = Math.min(read.upToT(), run.ref.lastT());
+        Cursor rows = plan.add(new Read(read.scan(), afterT, lastT, false));
+        parts.add(() ->
+            byEra ? CommonValue.eras(afterT, lastT, rows) : Holding.of(afterT, lastT, 1, rows));
+      }
+    }
+    plan.start(BlockStream.FIRST_READ_BYTES);
+    Callable<List<Holding>> all =
+        () -> parts.stream().flatMap(part -> part.get().stream()).toList();
+    return holdingsCost(read) > HEAVY_SCAN_DATOMS
+        ? host.spawnHeavy("run-holdings", all)
+        : host.spawn(all);
+  }
+
+  @Override
+  public long holdingsCost(Read read) {
+    double datoms = 0;
+    for (OpenRun run : runs) {
+      CommonValue stored = stored(run, read);
+      if (stored != null) {
+        datoms += stored.wholeBytes() / (double) BITMAP_BYTES_PER_DATOM;
+      } else if (run.overlaps(read.afterT(), read.upToT())) {
+        datoms += Estimates.of(run, new Read(read.scan(), 0, Long.MAX_VALUE, false));
+      }
+    }
+    return (long) datoms;
+  }
+
+  private static @Nullable CommonValue stored(OpenRun run, Read read) {
+    return run.within(read.afterT(), read.upToT())
+        ? run.common(read.scan().a(), Objects.requireNonNull(read.scan().soleValue()))
+        : null;
+  }
+
+  @Override
   public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
     ReadPlan plan = plan();
     List<Supplier<Fetched>> drains = new ArrayList<>(reads.size());
@@ -105,7 +167,9 @@ final class TiledRuns implements Runs {
       int end = plan.streams().size();
       drains.add(() -> {
         Fetched fetched = drain(cursor, maxDatoms);
-        if (read.scan().index() == Index.EAVT && fetched.datoms().size() >= LARGE_FAMILY_DATOMS) {
+        if (read.scan().index() == Index.EAVT
+            && read.scan().firstE() != read.scan().lastE()
+            && fetched.datoms().size() >= LARGE_FAMILY_DATOMS) {
           plan.streams().subList(first, end).forEach(BlockStream::uncache);
         }
         return fetched;
@@ -176,7 +240,7 @@ final class TiledRuns implements Runs {
     byte[] to = key.number(upToT).end();
     List<BlockStream> seeks = new ArrayList<>();
     for (OpenRun run : runs.reversed()) {
-      if (run.overlaps(0, upToT) && run.stats(a) != null && run.mayHoldEntities(e, e)) {
+      if (run.overlaps(0, upToT) && run.mayHold(e, e, a)) {
         seeks.add(run.lastBlock(Order.EAVT.live(), from, to));
       }
     }

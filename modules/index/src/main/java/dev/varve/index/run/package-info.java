@@ -14,8 +14,8 @@
  * 2, 3  AEVT   live, retired      long values are pointers into EAVT (LongValues)
  * 4, 5  AVET   live, retired      the attributes that were indexed when it was written
  * 6, 7  VAET   live, retired
- * 8     a filter for each unique attribute (ValueFilter)
- * 9     the Manifest: directory, bitmap of families, schema datoms and statistics
+ * 8     who holds each CommonValue, and a filter for each unique attribute (ValueFilter)
+ * 9     the Manifest: directory, bitmap of families, schema datoms, statistics and Zones
  * </pre>
  *
  * <p>An assertion that is followed directly by its retraction is <em>retired</em> with it, so a

@@ -67,8 +67,8 @@ final class DamageTest {
 
   @Test
   void aNewerFormatIsNamed() {
-    assertThatThrownBy(() -> Manifest.decode(new byte[] {'V', 'R', 'U', 'N', 2, 0}))
-        .hasMessage("a run has format 2, and this release reads 1");
+    assertThatThrownBy(() -> Manifest.decode(new byte[] {'V', 'R', 'U', 'N', 3, 0}))
+        .hasMessage("a run has format 3, and this release reads 1 to 2");
   }
 
   @Test

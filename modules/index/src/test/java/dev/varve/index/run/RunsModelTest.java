@@ -91,6 +91,7 @@ final class RunsModelTest {
           .isEqualTo(new Runs.Fetched(fits ? found : List.of(), fits));
       assertThat(runs.estimate(read)).isNotNegative();
       checkSeeks(history, shelf, runs, random);
+      checkHoldings(history, shelf, runs, random);
     }
     assertThat(runs.lastFamily())
         .isEqualTo(
@@ -109,6 +110,8 @@ final class RunsModelTest {
         history.answer(new Runs.Read(Scan.entity(e, some.a()), 0, t, false), history.schema);
     assertThat(shelf.host.await(runs.last(e, some.a(), t)))
         .isEqualTo(all.subList(Math.max(0, all.size() - 1), all.size()));
+    long quietSinceT = runs.reachBack(e, some.a(), t, 0);
+    assertThat(all).allMatch(datom -> datom.t() <= quietSinceT);
     assertThat(shelf.host.await(runs.tAt(History.instantMicros(t) + pick(random, 0, 1, 999))))
         .isEqualTo(t);
     if (!Ids.isTransaction(e)) {
@@ -118,6 +121,26 @@ final class RunsModelTest {
                   .anyMatch(datom ->
                       datom.t() <= runs.indexedT() && Ids.family(datom.e()) == Ids.family(e)));
     }
+  }
+
+  private static void checkHoldings(
+      History history, Shelf shelf, Runs runs, RandomGenerator random) {
+    Datom some = history.datoms.get(random.nextInt(history.datoms.size()));
+    Scan scan =
+        CommonValue.history(some.a(), some.v(), history.schema.attributeOf(some.a()).isRef())
+            .scan();
+    long t = random.nextBoolean() ? 0 : random.nextLong(runs.indexedT());
+    for (Holding found :
+        shelf.host.await(
+            runs.holdings(new Runs.Read(scan, t, runs.indexedT(), false), random.nextBoolean()))) {
+      Holding expected = Holding.empty(t, found.lastT());
+      history
+          .answer(new Runs.Read(scan, t, found.lastT(), false), history.schema)
+          .forEach(datom -> expected.see(datom.e(), datom.added()));
+      assertThat(found).isEqualTo(expected);
+      t = found.lastT();
+    }
+    assertThat(t).isEqualTo(runs.indexedT());
   }
 
   /** Drops each assertion and its retraction if the runs left out both. */

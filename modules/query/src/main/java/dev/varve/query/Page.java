@@ -1,0 +1,79 @@
+package dev.varve.query;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a query with a limit early. Once rows have the variable that the answer is first sorted by,
+ * they go on through the other clauses in that order, a few at a time, and those that sort after a
+ * full page are dropped.
+ *
+ * <p>This applies only where the clauses left are data patterns. A function could fail on a row
+ * that was dropped, and the outcome would then depend on the plan.
+ */
+final class Page {
+  private final Term.Variable key;
+  private final Comparator<@Nullable Object> order;
+  private final long wanted;
+  private final Supplier<List<@Nullable Object>> keysFound;
+  private long passed;
+
+  /**
+   * Starts with no rows.
+   *
+   * @param keysFound gives the key of each distinct tuple so far
+   */
+  Page(
+      Term.Variable key,
+      boolean descending,
+      long wanted,
+      Supplier<List<@Nullable Object>> keysFound) {
+    this.key = key;
+    this.order = descending ? (a, b) -> Ordering.compare(b, a) : Ordering::compare;
+    this.wanted = wanted;
+    this.keysFound = keysFound;
+  }
+
+  /** Tells whether some rows are so many that it pays to sort them before these clauses. */
+  boolean saves(int rows, List<Clause> left) {
+    return rows / 2 > wanted
+        && !left.isEmpty()
+        && left.stream().allMatch(Clause.Pattern.class::isInstance);
+  }
+
+  boolean isKeyIn(BitSet slots) {
+    return slots.get(key.slot());
+  }
+
+  /** Sends on the rows that can reach the page. The sink must have finished with them on return. */
+  void feed(List<@Nullable Object[]> rows, Rows.Sink sink) {
+    List<@Nullable Object[]> left = new ArrayList<>(rows);
+    dropLate(left);
+    left.sort((a, b) -> order.compare(keyOf(a), keyOf(b)));
+    while (!left.isEmpty()) {
+      long count = passed == 0 ? wanted : Math.max(wanted, passed) / 2 + 1;
+      List<@Nullable Object[]> next = left.subList(0, (int) Math.min(count, left.size()));
+      passed += next.size();
+      sink.accept(new ArrayList<>(next));
+      next.clear();
+      dropLate(left);
+    }
+  }
+
+  private void dropLate(List<@Nullable Object[]> rows) {
+    List<@Nullable Object> found = keysFound.get();
+    if (found.size() >= wanted) {
+      found.sort(order);
+      Object last = found.get((int) wanted - 1);
+      rows.removeIf(row -> order.compare(keyOf(row), last) > 0);
+    }
+  }
+
+  private @Nullable Object keyOf(@Nullable Object[] row) {
+    return Given.plain(key.in(row));
+  }
+}
