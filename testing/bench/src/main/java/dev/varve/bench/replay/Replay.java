@@ -25,15 +25,22 @@ public final class Replay {
     this(recording.shape(), recording::frame, Roots.of(recording), setup, count);
   }
 
-  /**
-   * Plays on until a second begins, and returns the sum of all peers' traffic since they started.
-   */
-  public Traffic until(int endSecond) {
+  /** Plays on until a second begins. */
+  public void play(int endSecond) {
     for (; second < endSecond; second++) {
       int now = second;
       peers.parallelStream().forEach(peer -> peer.play(now));
     }
+  }
+
+  /** Returns the sum of all peers' traffic since they started. */
+  public Traffic traffic() {
     return sum(ReplayPeer::traffic);
+  }
+
+  public Traffic until(int endSecond) {
+    play(endSecond);
+    return traffic();
   }
 
   Traffic untilFirstAnswers() {
