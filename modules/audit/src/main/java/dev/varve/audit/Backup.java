@@ -136,7 +136,7 @@ public final class Backup {
             List<Block> blocks = source.reading(id.job(), () -> source.readAll(id));
             source.host.await(folder.put(id, blocks));
             copied.add(id);
-            copiedBytes.addAndGet(blocks.stream().mapToLong(block -> block.payload().length).sum());
+            copiedBytes.addAndGet(Source.bytes(blocks));
           }
           sound.add(id);
           done.accept(1);

@@ -6,6 +6,7 @@ import dev.varve.index.log.SealedReader;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.DatomDigest;
+import dev.varve.index.run.KeyedDigest;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -26,12 +27,12 @@ import java.util.function.LongConsumer;
  * remembers what it has read, so that going on from a newer catalog costs only what is new.
  */
 final class ContentCheck {
-  /** The count and the order-free digest of some datoms. */
-  private record Sum(long datoms, long digest) {
-    static final Sum NONE = new Sum(0, 0);
+  /** The count of some datoms, their stored digest, and their digest under this check's key. */
+  private record Sum(long datoms, long digest, long keyed) {
+    static final Sum NONE = new Sum(0, 0, 0);
 
     Sum plus(Sum other) {
-      return new Sum(datoms + other.datoms, digest + other.digest);
+      return new Sum(datoms + other.datoms, digest + other.digest, keyed + other.keyed);
     }
   }
 
@@ -49,6 +50,8 @@ final class ContentCheck {
   private final Set<SegmentId.Job> trusted;
   private final Set<SegmentId.Job> read = ConcurrentHashMap.newKeySet();
   private final Map<Stretch, Replayed> replayed = new ConcurrentHashMap<>();
+  private final KeyedDigest key = new KeyedDigest();
+  private final Map<SegmentId.Job, Long> keyedDigests = new ConcurrentHashMap<>();
 
   /**
    * Takes the jobs that an earlier check has passed, and that need no reading for their own sake.
@@ -91,7 +94,10 @@ final class ContentCheck {
         unread,
         Math.ceilDiv(cores, 4),
         run -> {
-          once(run.job(), name(run), () -> source.runs.verify(run));
+          once(
+              run.job(),
+              name(run),
+              () -> keyedDigests.put(run.job(), source.runs.verify(run, key)));
           runsDone.accept(run.datoms());
         });
     runs.forEach(run -> compare(run, catalog.log()));
@@ -128,7 +134,7 @@ final class ContentCheck {
               instant[0] = frame.instantMicros();
               sums.merge(
                   ends.ceiling(frame.t()),
-                  new Sum(frame.datomCount(), DatomDigest.of(frame)),
+                  new Sum(frame.datomCount(), DatomDigest.of(frame), key.of(frame)),
                   Sum::plus);
               if (frame.t() % 4096 == 0) {
                 done.accept(4096);
@@ -185,7 +191,9 @@ final class ContentCheck {
           found.sums.subMap(run.afterT(), false, run.lastT(), true).values().stream()
               .reduce(sum, Sum::plus);
     }
-    if (!sum.equals(new Sum(run.datoms(), run.digest()))) {
+    // A run without a keyed digest has been reported.
+    long keyed = keyedDigests.getOrDefault(run.job(), sum.keyed);
+    if (!sum.equals(new Sum(run.datoms(), run.digest(), keyed))) {
       findings.add(
           "%s: its %d facts are not the log's %d".formatted(name(run), run.datoms(), sum.datoms));
     }

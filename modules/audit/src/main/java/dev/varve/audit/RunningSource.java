@@ -12,12 +12,14 @@ import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Pace;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.GroupView;
@@ -30,7 +32,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A cluster whose storage nodes are running. Each checks its own files. */
+/**
+ * A cluster whose storage nodes are running. Each checks its own files. It is read at a bounded
+ * rate, since applications are reading too.
+ */
 public final class RunningSource extends Source {
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(10);
@@ -39,19 +44,47 @@ public final class RunningSource extends Source {
   private final Cluster cluster;
   private final QuorumClient quorum;
   private final SegmentClient client;
+  private final long bytesPerSecond;
+  private final Pace fetches;
 
-  /** Takes a host with an operator's credentials. */
-  public static RunningSource of(Host admin, Cluster cluster) {
+  /**
+   * Takes a host with an operator's credentials.
+   *
+   * @param bytesPerSecond bounds what is fetched in all, and what each node reads of its own files
+   */
+  public static RunningSource of(Host admin, Cluster cluster, long bytesPerSecond) {
     QuorumClient quorum = new QuorumClient(admin, cluster, LogConfig.defaults());
     return new RunningSource(
-        admin, cluster, quorum, new SegmentClient(admin, cluster, quorum.refs()));
+        admin,
+        cluster,
+        quorum,
+        new SegmentClient(admin, cluster, quorum.refs()),
+        bytesPerSecond,
+        new Pace(admin, bytesPerSecond));
   }
 
-  private RunningSource(Host host, Cluster cluster, QuorumClient quorum, SegmentClient client) {
-    super(host, quorum.log(), quorum.refs(), client);
+  private RunningSource(
+      Host host,
+      Cluster cluster,
+      QuorumClient quorum,
+      SegmentClient client,
+      long bytesPerSecond,
+      Pace fetches) {
+    super(host, quorum.log(), quorum.refs(), paced(client, fetches));
+    this.bytesPerSecond = bytesPerSecond;
+    this.fetches = fetches;
     this.cluster = cluster;
     this.quorum = quorum;
     this.client = client;
+  }
+
+  private static SegmentReader paced(SegmentReader reader, Pace pace) {
+    return (requests, priority) ->
+        reader
+            .read(requests, priority)
+            .thenCompose(replies ->
+                pace.turn(replies.stream().mapToLong(reply -> bytes(reply.blocks())).sum())
+                    .thenApply(_ -> replies));
   }
 
   @Override
@@ -83,7 +116,9 @@ public final class RunningSource extends Source {
 
   @Override
   List<Block> readAll(SegmentId id) {
-    return host.await(client.readAll(id));
+    List<Block> blocks = host.await(client.readAll(id));
+    host.await(fetches.turn(bytes(blocks)));
+    return blocks;
   }
 
   @Override
@@ -99,6 +134,7 @@ public final class RunningSource extends Source {
     private final String name;
     private final Address address;
     private final LogStatus status;
+    private final Pace disk = new Pace(host, bytesPerSecond);
 
     Node(String name, Address address, LogStatus status) {
       this.name = name;
@@ -149,7 +185,10 @@ public final class RunningSource extends Source {
 
     @Override
     public List<SegmentFolder.Copy> inspect(List<SegmentId> ids) {
-      return call(SegmentFolder.INSPECT, new SegmentFolder.Ids(ids), INSPECT_TIMEOUT).copies();
+      List<SegmentFolder.Copy> copies =
+          call(SegmentFolder.INSPECT, new SegmentFolder.Ids(ids), INSPECT_TIMEOUT).copies();
+      host.await(disk.turn(copies.stream().mapToLong(SegmentFolder.Copy::bytes).sum()));
+      return copies;
     }
 
     private <Q, R> R call(Rpc<Q, R> rpc, Q request, Duration timeout) {

@@ -132,6 +132,10 @@ public abstract sealed class Source permits RunningSource, StoppedSource, Backup
     return byAge.descendingMap().values().stream().flatMap(List::stream).toList();
   }
 
+  static long bytes(List<Block> blocks) {
+    return blocks.stream().mapToLong(block -> block.payload().length).sum();
+  }
+
   static Set<SegmentId.Job> jobs(Catalog catalog) {
     Set<SegmentId.Job> jobs = new HashSet<>();
     catalog.root().runs().forEach(run -> jobs.add(run.job()));

@@ -171,7 +171,8 @@ class BackupTest {
     for (long micros = 0; !outcomes.contains(newT); micros += 1500) {
       SimHost host = world.host("b", Role.ADMIN);
       world.disk("b").restore(old);
-      host.spawn(() -> Backup.run(RunningSource.of(host, rig.cluster), host.disk(), _ -> {}));
+      host.spawn(() ->
+          Backup.run(RunningSource.of(host, rig.cluster, Long.MAX_VALUE), host.disk(), _ -> {}));
       world.runFor(Duration.ofNanos(micros * 1000));
       host.powerLoss();
       assertThat(Rig.problems(open("b"))).as("after %d us", micros).isEmpty();

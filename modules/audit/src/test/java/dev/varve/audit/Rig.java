@@ -62,7 +62,8 @@ final class Rig {
       [{:db/ident :claim/number :db/valueType :db.type/string :db/cardinality :db.cardinality/one :db/unique :db.unique/identity}
        {:db/ident :claim/reserve :db/valueType :db.type/long :db/cardinality :db.cardinality/one :db/index true}
        {:db/ident :claim/notes :db/valueType :db.type/ref :db/cardinality :db.cardinality/many :db/isComponent true}
-       {:db/ident :note/body :db/valueType :db.type/string :db/cardinality :db.cardinality/one}]\
+       {:db/ident :note/body :db/valueType :db.type/string :db/cardinality :db.cardinality/one}
+       {:db/ident :note/scan :db/valueType :db.type/bytes :db/cardinality :db.cardinality/one}]\
       """;
   static final int CLAIMS = 7;
 
@@ -184,7 +185,7 @@ final class Rig {
   }
 
   Source running() {
-    return RunningSource.of(admin, cluster);
+    return RunningSource.of(admin, cluster, Long.MAX_VALUE);
   }
 
   /** Reads copies of the storage nodes' disks as they are now, after a change to them. */
@@ -246,10 +247,14 @@ final class Rig {
 
   /** Returns a log in which one transaction set another reserve. */
   static List<Frame> withAnotherReserve(List<Frame> frames, int t) {
+    return withAnotherValue(frames, t, t * 100L, 1L);
+  }
+
+  static List<Frame> withAnotherValue(List<Frame> frames, int t, Object real, Object forged) {
     Frame old = frames.get(t - 1);
     List<Datom> datoms =
         old.datoms().stream()
-            .map(d -> d.v().equals(t * 100L) ? new Datom(d.e(), d.a(), 1L, t, true) : d)
+            .map(d -> d.v().equals(real) ? new Datom(d.e(), d.a(), forged, t, true) : d)
             .toList();
     List<Frame> changed = new ArrayList<>(frames);
     changed.set(

@@ -3,7 +3,10 @@ package dev.varve.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
+import dev.varve.index.run.DatomDigest;
+import dev.varve.model.Bytes;
 import dev.varve.model.Frame;
+import dev.varve.model.TxRequest;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
@@ -13,6 +16,7 @@ import dev.varve.storage.SegmentId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -156,6 +160,24 @@ class VerifierTest {
   }
 
   @Test
+  void anIndexForgedToMatchTheStoredDigestStillDisagreesWithTheLog() {
+    // Where a value repeats these 8 bytes of XXH3's secret, the next 8 do not affect its hash.
+    byte[] scan = new byte[62];
+    System.arraycopy(HexFormat.of().parseHex("cb79e64eccc0e578"), 0, scan, 14, 8);
+    Bytes saved = Bytes.copyOf(scan);
+    rig.peer().transact(TxRequest.of(List.of(Map.of("note/scan", saved))));
+    scan[22]++;
+    List<Frame> real = sealedAndStill();
+    List<Frame> forged = Rig.withAnotherValue(real, 62, saved, Bytes.copyOf(scan));
+    assertThat(DatomDigest.of(forged.getLast())).isEqualTo(DatomDigest.of(real.getLast()));
+    rig.forge(real, real, forged);
+    assertThat(Rig.problems(rig.running()))
+        .singleElement()
+        .asString()
+        .startsWith("the index of transactions 1 to 62");
+  }
+
+  @Test
   void aHistoryRewrittenWholeIsCaughtOnlyByACheckpointFromAfterTheChange() {
     Checkpoint before = rig.peer().checkpoint(Basis.NEWEST.asOf(57));
     Checkpoint after = rig.peer().checkpoint(Basis.NEWEST.asOf(58));
@@ -165,6 +187,20 @@ class VerifierTest {
     assertThat(Rig.problems(rig.running(), before, after))
         .containsExactly(
             "the checkpoint at t = 58: the log has another hash there, so history has been rewritten");
+  }
+
+  @Test
+  void aRunningClusterIsReadNoFasterThanItsRate() {
+    rig.settle();
+    long bytes =
+        rig.world.disk("storage-1").files().entrySet().stream()
+            .filter(file -> file.getKey().endsWith(".seg"))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    long startNs = rig.admin.nowNs();
+    assertThat(Rig.problems(RunningSource.of(rig.admin, rig.cluster, bytes / 100))).isEmpty();
+    // Each node needs up to 100 s for its copies, and fetching their content takes as long.
+    assertThat(Duration.ofNanos(rig.admin.nowNs() - startNs).toSeconds()).isBetween(100L, 300L);
   }
 
   @Test

@@ -44,6 +44,21 @@ import picocli.CommandLine.Option;
 final class Stores {
   private Stores() {}
 
+  private static final class Rate {
+    @Option(
+        names = "--rate",
+        paramLabel = "MIB",
+        description = "The most MiB a second to read from a running cluster. Default: 40.")
+    private int mib = 40;
+
+    long bytesPerSecond() {
+      if (mib < 1) {
+        throw VarveException.invalid("--rate must be at least 1");
+      }
+      return (long) mib << 20;
+    }
+  }
+
   /**
    * What a directory holds, however it can be reached: through its storage nodes if any is running,
    * and otherwise in their folders, which are then locked against a start.
@@ -51,7 +66,7 @@ final class Stores {
   private static final class Opened implements AutoCloseable {
     private final Deque<Runnable> closers = new ArrayDeque<>();
 
-    Source database(ClusterDir dir) throws IOException {
+    Source database(ClusterDir dir, Rate rate) throws IOException {
       Map<String, Disk> disks = new TreeMap<>();
       Path embedded = dir.root().resolve(Embedded.CLUSTER_FILE);
       if (!dir.exists() && Files.exists(embedded)) {
@@ -66,7 +81,7 @@ final class Stores {
           || new Client(dir).health(stores).stream().anyMatch(Client.Health::answered)) {
         Host admin = dir.admin();
         closers.push(admin::close);
-        return RunningSource.of(admin, dir.cluster());
+        return RunningSource.of(admin, dir.cluster(), rate.bytesPerSecond());
       }
       Console.note("The cluster is stopped, so its files are read as they lie");
       stores.forEach(node -> disks.put(node.name(), read(dir.data(node.name()))));
@@ -138,6 +153,8 @@ final class Stores {
         description = "Public keys that signed them. Default: the one in D.")
     private List<Path> keys = new ArrayList<>();
 
+    @Mixin private final Rate rate = new Rate();
+
     @Override
     public Integer call() throws IOException {
       List<Checkpoint> kept = kept();
@@ -145,7 +162,7 @@ final class Stores {
       try (Opened opened = new Opened()) {
         report =
             Verifier.verify(
-                backup != null ? opened.backup(backup) : opened.database(dir()),
+                backup != null ? opened.backup(backup) : opened.database(dir(), rate),
                 kept,
                 Console::note);
       }
@@ -223,11 +240,13 @@ final class Stores {
         description = "A new directory, or an earlier backup of this database.")
     private Path to = Path.of("");
 
+    @Mixin private final Rate rate = new Rate();
+
     @Override
     public Integer call() throws IOException {
       try (Opened opened = new Opened()) {
         Backup.Result result =
-            Backup.run(opened.database(dir.get()), opened.target(to), Console::note);
+            Backup.run(opened.database(dir.get(), rate), opened.target(to), Console::note);
         result.replaced().forEach(damage -> Console.note("Copied again, because " + damage));
         Console.print(
             "%s holds database %s up to t = %d. Copied %d of its %d segments, %,d bytes"

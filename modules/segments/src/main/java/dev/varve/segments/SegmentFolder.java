@@ -47,7 +47,7 @@ public final class SegmentFolder implements SegmentStore {
    * @param hash its SHA-256, which all copies of a segment share, or null if it is damaged
    * @param damage what is wrong with it, or empty
    */
-  public record Copy(SegmentId id, @Nullable Hash hash, String damage) {}
+  public record Copy(SegmentId id, long bytes, @Nullable Hash hash, String damage) {}
 
   public record Copies(List<Copy> copies) {}
 
@@ -83,11 +83,11 @@ public final class SegmentFolder implements SegmentStore {
       try {
         byte[] file = disk.readAll(path(id));
         new SegmentFile(database, id).verify(file);
-        copies.add(new Copy(id, Hash.of(file), ""));
+        copies.add(new Copy(id, file.length, Hash.of(file), ""));
       } catch (NoSuchFileException absent) {
         // The caller counts the copies.
       } catch (IOException | VarveException e) {
-        copies.add(new Copy(id, null, cause(id, e)));
+        copies.add(new Copy(id, 0, null, cause(id, e)));
       }
     }
     return copies;

@@ -267,7 +267,7 @@ public final class SegmentNode implements AutoCloseable {
             new SegmentFolder(host.disk(), Shelf.DIRECTORY, cluster.database()).inspect(ids));
     for (SegmentId id : ids) {
       if (shelf.has(id) && copies.stream().noneMatch(copy -> copy.id().equals(id))) {
-        copies.add(new SegmentFolder.Copy(id, null, Shelf.path(id) + " is missing"));
+        copies.add(new SegmentFolder.Copy(id, 0, null, Shelf.path(id) + " is missing"));
       }
     }
     copies.stream()

@@ -9,9 +9,32 @@ import org.jspecify.annotations.Nullable;
  * others must hold. An instance is for one thread, and instances add up.
  */
 final class Audit {
+  /** Hashes rows, to be summed. */
+  interface Digest {
+    long of(Rows rows, int i);
+
+    /** Hashes the pointer that AEVT has for a long value. Takes each of EAVT's, in order. */
+    long ofPointerTo(Rows rows, int i);
+  }
+
+  /** The {@link DatomDigest} that is stored with a run. */
+  private static final Digest STORED =
+      new Digest() {
+        @Override
+        public long of(Rows rows, int i) {
+          return digest(rows, i, LongValues.isPointer(rows, i) ? 0 : rows.bytesHash(i));
+        }
+
+        @Override
+        public long ofPointerTo(Rows rows, int i) {
+          return digest(rows, i, 0);
+        }
+      };
+
   private static final int ORDERS = 4;
 
   private final Layout layout;
+  private final Digest hash;
   private final long[] expectedCounts = new long[ORDERS];
   private final long[] expectedDigests = new long[ORDERS];
   private final long[] counts = new long[ORDERS];
@@ -19,7 +42,12 @@ final class Audit {
   private final @Nullable Rows[] lastBlocks = new Rows[2 * ORDERS];
 
   Audit(Layout layout) {
+    this(layout, STORED);
+  }
+
+  Audit(Layout layout, Digest hash) {
     this.layout = layout;
+    this.hash = hash;
   }
 
   /** Takes a section's next block. */
@@ -29,12 +57,12 @@ final class Audit {
     lastBlocks[section] = rows;
     for (int i = 0; i < rows.size; i++) {
       sorted &= i == 0 || order.compare(rows, i - 1, rows, i) <= 0;
-      long digest = digest(rows, i, LongValues.isPointer(rows, i) ? 0 : rows.bytesHash(i));
+      long digest = hash.of(rows, i);
       counts[order.code]++;
       digests[order.code] += digest;
       if (order == Order.EAVT) {
         expect(Order.EAVT, digest);
-        expect(Order.AEVT, LongValues.isLong(rows, i) ? digest(rows, i, 0) : digest);
+        expect(Order.AEVT, LongValues.isLong(rows, i) ? hash.ofPointerTo(rows, i) : digest);
         if (layout.holds(Order.AVET, rows.a[i])) {
           expect(Order.AVET, digest);
         }
@@ -55,6 +83,10 @@ final class Audit {
       counts[i] += other.counts[i];
       digests[i] += other.digests[i];
     }
+  }
+
+  long digestOfEavt() {
+    return digests[Order.EAVT.code];
   }
 
   /** Throws unless every order agrees with EAVT, and EAVT with the given figures. */

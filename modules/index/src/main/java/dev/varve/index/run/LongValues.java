@@ -1,6 +1,7 @@
 package dev.varve.index.run;
 
 import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +32,7 @@ final class LongValues {
   }
 
   /** Numbers the long values of a cursor in EAVT or AEVT order. */
-  private static final class Places {
+  static final class Places {
     private @Nullable Rows lastRows;
     private int last;
     private int place;
@@ -41,6 +42,10 @@ final class LongValues {
       lastRows = rows;
       last = i;
       return place;
+    }
+
+    void writePointer(ByteWriter out, Rows rows, int i) {
+      out.writeByte(POINTER_TAG).writeVarLong(of(rows, i));
     }
   }
 
@@ -59,7 +64,7 @@ final class LongValues {
         if (isLong(rows, at)) {
           pointers = pointers.size < LARGEST_BATCH_ROWS ? pointers : new Rows();
           int start = pointers.values.size();
-          pointers.values.writeByte(POINTER_TAG).writeVarLong(places.of(rows, at));
+          places.writePointer(pointers.values, rows, at);
           pointers.add(
               rows.e[at], rows.a[at], rows.time[at], start, pointers.values.size() - start);
           rows = pointers;

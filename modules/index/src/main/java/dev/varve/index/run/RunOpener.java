@@ -88,7 +88,17 @@ public final class RunOpener {
    * @throws VarveException corrupt, naming what differs
    */
   public void verify(RunRef run) {
-    RunVerifier.verify(host, host.await(OpenRun.open(fetcher, run)));
+    RunVerifier.verify(host, host.await(OpenRun.open(fetcher, run)), null);
+  }
+
+  /**
+   * As {@link #verify(RunRef)}, for a run that may be forged. Its orders must agree under a key
+   * too.
+   *
+   * @return the digest of its datoms under that key, to hold against the log's
+   */
+  public long verify(RunRef run, KeyedDigest key) {
+    return RunVerifier.verify(host, host.await(OpenRun.open(fetcher, run)), key);
   }
 
   private synchronized List<CompletableFuture<OpenRun>> keep(List<RunRef> runs) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a run back in full, and holds each part of it against the others. */
 final class RunVerifier {
@@ -16,25 +17,35 @@ final class RunVerifier {
   private final Layout layout;
   private final Census census = new Census();
   private final Audit audit;
+  private final @Nullable Audit keyed;
 
-  private RunVerifier(OpenRun run) {
+  private RunVerifier(OpenRun run, @Nullable KeyedDigest key) {
     this.run = run;
     this.layout = Layout.of(run.attributes());
     this.audit = new Audit(layout);
+    this.keyed = key == null ? null : new Audit(layout, key.ofRows());
   }
 
-  static void verify(Host host, OpenRun run) {
+  /** Returns the digest of the run's datoms under the key or, without one, the stored digest. */
+  static long verify(Host host, OpenRun run, @Nullable KeyedDigest key) {
     List<Supplier<RunVerifier>> tasks = new ArrayList<>();
     for (Order order : Order.values()) {
-      tasks.add(() -> new RunVerifier(run).read(order, order.live()).read(order, order.retired()));
+      tasks.add(
+          () -> new RunVerifier(run, key).read(order, order.live()).read(order, order.retired()));
     }
-    RunVerifier all = new RunVerifier(run);
+    RunVerifier all = new RunVerifier(run, key);
     for (RunVerifier part : Workers.run(host, host.cores(), tasks)) {
       all.audit.add(part.audit);
       all.census.add(part.census);
+      if (all.keyed != null && part.keyed != null) {
+        all.keyed.add(part.keyed);
+      }
     }
     all.audit.check(run.ref.job(), run.ref.datoms(), run.ref.digest());
     all.checkManifest();
+    Audit strongest = all.keyed == null ? all.audit : all.keyed;
+    strongest.check(run.ref.job(), run.ref.datoms(), strongest.digestOfEavt());
+    return strongest.digestOfEavt();
   }
 
   private RunVerifier read(Order order, int section) {
@@ -44,6 +55,9 @@ final class RunVerifier {
     for (Block block = blocks.next(); block != null; block = blocks.next()) {
       Rows rows = BlockDecoder.decode(block.payload());
       audit.see(order, section, rows);
+      if (keyed != null) {
+        keyed.see(order, section, rows);
+      }
       census.see(order, section, rows);
       byte[] lastKey = Key.stored(section, order.key(rows, rows.size - 1));
       check(

@@ -38,7 +38,7 @@ public record Hash(byte[] bytes) {
     return new Hash(digest.digest(right.bytes));
   }
 
-  private static MessageDigest sha256() {
+  public static MessageDigest sha256() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
