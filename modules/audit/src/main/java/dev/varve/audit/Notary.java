@@ -17,6 +17,7 @@ import dev.varve.storage.tail.TailClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,7 @@ public final class Notary {
   private static final int MAX_WAITING = 64;
 
   private final Host host;
-  private final SigningKey key;
+  private final Supplier<SigningKey> key;
   private final TreeReader tree;
   private final AtomicInteger waiting = new AtomicInteger();
   private CompletableFuture<?> last = Unit.done();
@@ -37,15 +38,27 @@ public final class Notary {
   /** Only the request whose turn it is uses this. */
   private Checkpoint largest;
 
-  private Notary(Host host, SigningKey key, TreeReader tree) {
+  private Notary(Host host, Supplier<SigningKey> key, TreeReader tree) {
     this.host = host;
     this.key = key;
     this.tree = tree;
-    this.largest = key.sign(0, Hash.EMPTY);
+    this.largest = key.get().sign(0, Hash.EMPTY);
   }
 
-  /** Answers for as long as the host runs. */
-  public static void start(Host host, Cluster cluster, SigningKey key) {
+  /**
+   * Answers for as long as the host runs.
+   *
+   * @param key is asked for each signature, so that the key can be replaced. It may block
+   */
+  public static void start(Host host, Cluster cluster, Supplier<SigningKey> key) {
+    StoredReader stored =
+        StoredReader.of(host, cluster, new TailClient(host, cluster), RunConfig.defaults());
+    Notary notary =
+        new Notary(host, () -> checked(key.get(), cluster), new TreeReader(host, stored));
+    host.network().serve(NotaryProtocol.SIGN, (_, t) -> notary.queue(t));
+  }
+
+  private static SigningKey checked(SigningKey key, Cluster cluster) {
     if (!key.publicKey().name().equals(Checkpoint.origin(cluster.database()))) {
       throw VarveException.invalid(
           "the signing key is for "
@@ -53,10 +66,7 @@ public final class Notary {
               + ", not database "
               + cluster.database());
     }
-    StoredReader stored =
-        StoredReader.of(host, cluster, new TailClient(host, cluster), RunConfig.defaults());
-    Notary notary = new Notary(host, key, new TreeReader(host, stored));
-    host.network().serve(NotaryProtocol.SIGN, (_, t) -> notary.queue(t));
+    return key;
   }
 
   private synchronized CompletableFuture<Checkpoint> queue(long t) {
@@ -71,7 +81,7 @@ public final class Notary {
   }
 
   private Checkpoint sign(long t) {
-    Checkpoint next = key.sign(t, tree.root(t));
+    Checkpoint next = key.get().sign(t, tree.root(t));
     Checkpoint older = t < largest.size() ? next : largest;
     Checkpoint newer = t < largest.size() ? largest : next;
     List<Hash> proof = tree.consistency(older.size(), newer.size());

@@ -125,7 +125,7 @@ final class Rig {
           SegmentNode.start(host, cluster, client.refs(), SegmentConfig.defaults());
         } else if (node.role() == Role.INDEXER) {
           Indexer.start(host, client.log(), client.refs(), segments, IndexerConfig.tiny());
-          Notary.start(host, cluster, key);
+          Notary.start(host, cluster, () -> key);
         } else {
           StoredReader stored =
               new StoredReader(host, client.log(), client.refs(), segments, RunConfig.defaults());

@@ -280,6 +280,14 @@ final class Client {
       if (ok) {
         return new Answer(reply, reader.read(in));
       }
+      if (http.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+        throw new VarveException(
+            ErrorCode.UNAUTHORIZED,
+            "%s does not know the token in %s, or it has been revoked. \"varve token add\" makes one to put there"
+                .formatted(
+                    node.name(),
+                    System.getenv("VARVE_TOKEN") != null ? "VARVE_TOKEN" : dir.adminToken()));
+      }
       if (in != null && reply.mediaType().equals(http.getContentType())) {
         new Answer(reply, in.readAllBytes()).throwIfError();
       }

@@ -3,11 +3,14 @@ package dev.varve.cli;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.CertificateAuthority;
+import dev.varve.node.Embedded;
 import dev.varve.node.KeyFiles;
+import dev.varve.node.SmallFiles;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SystemHost;
 import dev.varve.server.Access;
@@ -19,8 +22,6 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
@@ -96,6 +97,20 @@ record ClusterDir(Path root) {
 
   boolean exists() {
     return Files.exists(clusterFile());
+  }
+
+  /** Tells whether this is the directory of an embedded database instead. */
+  boolean isEmbedded() {
+    return !exists() && Files.exists(root.resolve(Embedded.CLUSTER_FILE));
+  }
+
+  Cluster embedded() {
+    return ClusterFile.read(root.resolve(Embedded.CLUSTER_FILE));
+  }
+
+  /** Returns the folder of the keys that sign checkpoints. */
+  Path keys() {
+    return isEmbedded() ? root : credentials();
   }
 
   Cluster cluster() {
@@ -201,7 +216,7 @@ record ClusterDir(Path root) {
   void ensureAdminToken() throws IOException {
     if (!Files.exists(adminToken())
         || TokenFile.find(tokens().read(), Files.readString(adminToken()).strip()) == null) {
-      replace(adminToken(), renewToken(ADMIN, Access.ADMIN) + "\n");
+      SmallFiles.replace(adminToken(), renewToken(ADMIN, Access.ADMIN) + "\n");
     }
   }
 
@@ -215,7 +230,13 @@ record ClusterDir(Path root) {
 
   /** Starts a host that makes calls as the operator. */
   Host admin() {
-    return SystemHost.start(ADMIN, cluster(), null, null, Credentials.load(credentials(ADMIN)));
+    return SystemHost.start(
+        ADMIN,
+        cluster(),
+        null,
+        null,
+        Credentials.load(credentials(ADMIN)),
+        Revocations.beside(clusterFile()));
   }
 
   @Nullable String setting(String name) {
@@ -228,7 +249,7 @@ record ClusterDir(Path root) {
     settings.compute(name, (_, _) -> value == null ? null : value.toString());
     StringWriter text = new StringWriter();
     settings.store(text, "Written by the varve command");
-    replace(settingsFile(), text.toString());
+    SmallFiles.replace(settingsFile(), text.toString());
   }
 
   private Properties settings() {
@@ -249,12 +270,5 @@ record ClusterDir(Path root) {
 
   private void issue(CertificateAuthority authority, Cluster.Node node) {
     authority.issue(node.name(), node.role(), credentials(node.name()), node.http().host());
-  }
-
-  /** Replaces a file at once. Like any temporary file, the new one has mode 600. */
-  void replace(Path file, String content) throws IOException {
-    Path draft = Files.createTempFile(root, ".draft", "");
-    Files.writeString(draft, content, StandardOpenOption.SYNC);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

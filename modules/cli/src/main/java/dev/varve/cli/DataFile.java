@@ -2,6 +2,7 @@ package dev.varve.cli;
 
 import dev.varve.model.Coercion;
 import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.server.Format;
@@ -94,7 +95,10 @@ record DataFile(String name) {
 
   private static String notATransaction(@Nullable Object item) {
     return "a transaction is a list of operations, or an object with that list as \"data\", not "
-        + Coercion.describe(item);
+        + Coercion.describe(item)
+        + (item instanceof Symbol
+            ? ". Files are JSON or EDN, and this looks like plain text or CSV"
+            : "");
   }
 
   /** Returns the top-level values, of which there is at least one. */

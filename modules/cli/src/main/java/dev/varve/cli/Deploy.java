@@ -1,14 +1,12 @@
 package dev.varve.cli;
 
 import dev.varve.model.VarveException;
-import dev.varve.node.CertificateAuthority;
 import dev.varve.node.Nodes;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +16,6 @@ import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** The commands that set up a cluster across machines. */
 final class Deploy {
@@ -142,37 +139,6 @@ final class Deploy {
               .forEach(health -> Console.note("Waiting for storage: " + health.problem()));
       create(dir);
       Console.print("Created database " + dir.cluster().database());
-      return 0;
-    }
-  }
-
-  @Command(
-      name = "credentials",
-      description = "Issue credentials for a node or an application that is not listed.")
-  static final class Issue implements Callable<Integer> {
-    @Mixin private final DirOption dirOption = new DirOption();
-
-    @Parameters(paramLabel = "NAME", description = "Recorded in the author of its transactions.")
-    private String name = "";
-
-    @Option(names = "--role", paramLabel = "ROLE", description = "Default: peer.")
-    private Role role = Role.PEER;
-
-    @Option(
-        names = "--host",
-        split = ",",
-        paramLabel = "HOST",
-        description = "The names under which HTTPS clients reach it.")
-    private List<String> hosts = new ArrayList<>();
-
-    @Override
-    public Integer call() {
-      ClusterDir dir = dirOption.get();
-      dir.checkNewName(name);
-      Path pem = dir.credentials(name);
-      CertificateAuthority.load(dir.credentials("authority"))
-          .issue(name, role, pem, hosts.toArray(String[]::new));
-      Console.print(pem.toString());
       return 0;
     }
   }

@@ -26,12 +26,34 @@ import picocli.CommandLine.Parameters;
 final class Evidence {
   private Evidence() {}
 
+  /** Reads a checkpoint as text, or in the JSON of an export or of the HTTP call's reply. */
   static Checkpoint checkpoint(Path file) throws IOException {
-    return read(file, Checkpoint::parse);
+    return read(file, text -> Checkpoint.parse(text.strip().startsWith("{") ? inJson(text) : text));
   }
 
-  static PublicKey key(Path file) throws IOException {
-    return read(file, PublicKey::parse);
+  private static String inJson(String text) {
+    Client.Answer reply = new Client.Answer(Format.JSON, text.getBytes(StandardCharsets.UTF_8));
+    return String.valueOf(reply.field("checkpoint"));
+  }
+
+  static List<PublicKey> keys(List<Path> files) throws IOException {
+    List<PublicKey> keys = new ArrayList<>();
+    for (Path file : files) {
+      keys.add(read(file, PublicKey::parse));
+    }
+    return keys;
+  }
+
+  /** Returns false if no key is for the checkpoint's log, and throws if none of those signed it. */
+  static boolean checkSignature(Checkpoint checkpoint, List<PublicKey> keys) {
+    List<PublicKey> own =
+        keys.stream().filter(key -> key.name().equals(checkpoint.origin())).toList();
+    if (!own.isEmpty() && own.stream().noneMatch(key -> key.signed(checkpoint))) {
+      throw VarveException.corrupt(
+          "the checkpoint at t = %d has no valid signature of %s. If the key has been replaced since, give the old one as a further --key"
+              .formatted(checkpoint.size(), own));
+    }
+    return !own.isEmpty();
   }
 
   private static <T> T read(Path file, Function<String, T> parse) throws IOException {
@@ -116,8 +138,9 @@ final class Evidence {
         names = "--key",
         required = true,
         paramLabel = "FILE",
-        description = "The database's checkpoint.pub, from a source that you trust.")
-    private Path key = Path.of("");
+        description =
+            "The database's checkpoint.pub, from a source that you trust. Repeat it for a replaced key that signed the kept checkpoint.")
+    private List<Path> keyFiles = new ArrayList<>();
 
     @Option(
         names = "--checkpoint",
@@ -127,15 +150,14 @@ final class Evidence {
 
     @Override
     public Integer call() throws IOException {
-      PublicKey trusted = key(key);
+      List<PublicKey> keys = keys(keyFiles);
+      PublicKey trusted = keys.getFirst();
       Export export = read(file, text -> Export.fromJson(text.getBytes(StandardCharsets.UTF_8)));
       Export.Proven proven = export.check(trusted);
       Checkpoint earlier = kept == null ? null : checkpoint(kept);
       if (earlier != null) {
         // An ancestor's checkpoint has another key. Whoever kept it vouches for it.
-        if (earlier.origin().equals(trusted.name())) {
-          trusted.check(earlier);
-        }
+        checkSignature(earlier, keys);
         export.checkExtends(earlier);
       }
       Map<String, @Nullable Object> shown = new LinkedHashMap<>();

@@ -5,6 +5,7 @@ import dev.varve.api.Import.Mark;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.node.SmallFiles;
 import dev.varve.peer.Importer;
 import dev.varve.runtime.Host;
 import java.io.IOException;
@@ -114,7 +115,7 @@ final class FileImport {
     try {
       Mark mark = progress.saved();
       Files.createDirectories(Objects.requireNonNull(markFile.getParent()));
-      dir.replace(markFile, mark.transactions() + " " + mark.digest() + " " + name + "\n");
+      SmallFiles.replace(markFile, mark.transactions() + " " + mark.digest() + " " + name + "\n");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

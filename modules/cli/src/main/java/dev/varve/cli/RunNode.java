@@ -14,6 +14,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SystemHost;
 import dev.varve.server.Server;
@@ -184,7 +185,10 @@ class RunNode implements Callable<Integer> {
     ClusterDir beside = new ClusterDir(file.resolveSibling("."));
     TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
 
-    Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials));
+    Host host =
+        keep(
+            SystemHost.start(
+                self, cluster, listen, dataDir, credentials, Revocations.beside(file)));
     if (role != Role.PEER) {
       NodeConfig config = NodeConfig.defaults();
       keep(
@@ -201,7 +205,7 @@ class RunNode implements Callable<Integer> {
     if (role == Role.INDEXER) {
       Path key = pemFile.resolveSibling(KeyFiles.SECRET);
       if (Files.exists(key)) {
-        Notary.start(host, cluster, KeyFiles.load(key));
+        Notary.start(host, cluster, () -> KeyFiles.load(key));
       } else {
         log().warn("{} signs no checkpoints: there is no {}", self, key);
       }

@@ -16,7 +16,6 @@ import dev.varve.node.Embedded;
 import dev.varve.node.KeyFiles;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
-import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.DirectoryDisk;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
@@ -29,12 +28,10 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,9 +65,8 @@ final class Stores {
 
     Source database(ClusterDir dir, Rate rate) throws IOException {
       Map<String, Disk> disks = new TreeMap<>();
-      Path embedded = dir.root().resolve(Embedded.CLUSTER_FILE);
-      if (!dir.exists() && Files.exists(embedded)) {
-        Cluster cluster = ClusterFile.read(embedded);
+      if (dir.isEmbedded()) {
+        Cluster cluster = dir.embedded();
         disks.put(cluster.nodes(Role.STORAGE).getFirst().name(), read(dir.root()));
         return StoppedSource.of(host(), cluster, disks);
       }
@@ -150,7 +146,7 @@ final class Stores {
         names = "--key",
         arity = "1..*",
         paramLabel = "FILE",
-        description = "Public keys that signed them. Default: the one in D.")
+        description = "Public keys that signed them. Default: those in D.")
     private List<Path> keys = new ArrayList<>();
 
     @Mixin private final Rate rate = new Rate();
@@ -172,15 +168,15 @@ final class Stores {
             "database " + report.database().id() + " is not known to be sound");
       }
       Console.print(
-          "Sound: database %s up to t = %d, with %,d facts in %d runs up to t = %d, %,d segment files and %d checkpoints"
+          "Sound: database %s up to t = %d, with %s in %s up to t = %d, %s and %s"
               .formatted(
                   report.database().id(),
                   report.t(),
-                  report.facts(),
-                  report.runs(),
+                  Console.count(report.facts(), "fact"),
+                  Console.count(report.runs(), "run"),
                   report.indexedT(),
-                  report.files(),
-                  kept.size()));
+                  Console.count(report.files(), "segment file"),
+                  Console.count(kept.size(), "checkpoint")));
       if (kept.isEmpty()) {
         Console.note(
             "Only a --checkpoint kept outside can show that history was not rewritten whole");
@@ -196,32 +192,20 @@ final class Stores {
     }
 
     private List<Checkpoint> kept() throws IOException {
-      List<Path> files = keys;
-      if (keys.isEmpty() && backup == null && !checkpoints.isEmpty()) {
-        files =
-            Stream.of(dir().credentials(), dir().root())
-                .map(in -> in.resolve(KeyFiles.PUBLIC))
-                .filter(Files::exists)
-                .toList();
-      }
-      Map<String, PublicKey> byOrigin = new HashMap<>();
-      for (Path file : files) {
-        PublicKey key = Evidence.key(file);
-        byOrigin.put(key.name(), key);
-      }
+      boolean own = keys.isEmpty() && backup == null && Files.isDirectory(dir().keys());
+      List<PublicKey> known = Evidence.keys(own ? KeyFiles.publicKeys(dir().keys()) : keys);
       List<Checkpoint> kept = new ArrayList<>();
       for (Path file : checkpoints) {
         Checkpoint checkpoint = Evidence.checkpoint(file);
-        PublicKey key = byOrigin.get(checkpoint.origin());
-        if (key != null) {
-          key.check(checkpoint);
+        if (Evidence.checkSignature(checkpoint, known)) {
+          kept.add(checkpoint);
         } else if (keys.isEmpty()) {
           Console.note("The signature in " + file + " is not checked: give its --key for that");
+          kept.add(checkpoint);
         } else {
           throw VarveException.invalid(
               "no --key is for " + file + ", which is of " + checkpoint.origin());
         }
-        kept.add(checkpoint);
       }
       return kept;
     }

@@ -1,10 +1,14 @@
 package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.cli.Shell.Result;
+import dev.varve.peer.PeerConfig;
+import dev.varve.peer.Varve;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -12,6 +16,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,6 +95,18 @@ class CommandsTest {
   }
 
   @Test
+  @Order(2)
+  void aRefusedTokenOrFileSaysWhatToDo() throws Exception {
+    String token = Files.readString(dir.adminToken());
+    Files.writeString(dir.adminToken(), "varve_revoked");
+    Result refused = varve.run("log");
+    Files.writeString(dir.adminToken(), token);
+    assertThat(refused.err()).contains("unauthorized", "the token in " + dir.adminToken());
+    Files.writeString(home.resolve("claims.csv"), "number,reserve\nC-1,5\n");
+    assertThat(varve.run("transact", "claims.csv").err()).contains("Files are JSON or EDN");
+  }
+
+  @Test
   @Order(3)
   void loadsTheSeattleSample() throws Exception {
     Path sample = Path.of("../../../shared/data/seattle").toAbsolutePath();
@@ -131,6 +148,25 @@ class CommandsTest {
       peer.toHandle().destroy();
     }
     assertThat(peer.waitFor()).isZero();
+  }
+
+  @Test
+  @Order(4)
+  void replacedCredentialsAreRefusedAndTheNewOnesWork() throws Exception {
+    Path elsewhere = Files.createDirectory(home.resolve("elsewhere"));
+    Path clusterFile = Files.copy(dir.clusterFile(), elsewhere.resolve("cluster.json"));
+    Path leaked = Files.copy(dir.credentials("peer-2"), elsewhere.resolve("leaked.pem"));
+    varve.ok("credentials", "peer-2", "--replace");
+    PeerConfig brief = PeerConfig.defaults().withConnectTimeout(Duration.ofSeconds(5));
+    varve.ok("down", "peer-2");
+    varve.ok("start", "peer-2");
+    assertThatThrownBy(() -> Varve.connect(clusterFile, leaked, brief))
+        .hasMessageContaining("could not open");
+    assertThat(
+            Credentials.load(dir.credentials("peer-2")).certificate().getSubjectAlternativeNames())
+        .containsExactly(List.of(7, "127.0.0.1"));
+    assertThat(varve.run("credentials", "authority", "--revoke").err())
+        .contains("cannot be revoked");
   }
 
   @Test

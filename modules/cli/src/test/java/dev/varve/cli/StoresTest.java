@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,7 @@ class StoresTest {
                   .ok("verify", "--checkpoint", "kept", FIXTURE.resolve("checkpoint").toString())
                   .out())
           .contains("2 checkpoints");
+      replacesTheKey(varve, home, dir);
       varve.ok("backup", "--to", "b");
       varve.ok("down");
 
@@ -94,14 +97,30 @@ class StoresTest {
     assertThat(home.resolve("third")).isEmptyDirectory();
   }
 
-  private static int check(Path home, Path key) {
-    return Main.run(
-        "check",
-        home.resolve("export").toString(),
-        "--key",
-        key.toString(),
-        "--checkpoint",
-        home.resolve("kept").toString());
+  private static void replacesTheKey(Shell varve, Path home, ClusterDir dir) throws Exception {
+    Path key = dir.keys().resolve(KeyFiles.PUBLIC);
+    Path old = Files.copy(key, home.resolve("old.pub"));
+    assertThat(varve.ok("rekey").out()).isEqualTo(Files.readString(key));
+    Files.writeString(
+        home.resolve("export"), varve.ok("export", "claim/number=C-1", "--since", "kept").out());
+    assertThat(check(home, key, old)).isZero();
+    assertThat(check(home, key)).isOne();
+    assertThat(check(home, old, key)).isOne();
+    // One was signed by each key, and the second is inside JSON.
+    assertThat(varve.ok("verify", "--checkpoint", "kept", "export").err())
+        .doesNotContain("not checked");
+  }
+
+  private static int check(Path home, Path... keys) {
+    List<String> line =
+        new ArrayList<>(
+            List.of(
+                "check",
+                home.resolve("export").toString(),
+                "--checkpoint",
+                home.resolve("kept").toString()));
+    Stream.of(keys).forEach(key -> line.add("--key=" + key));
+    return Main.run(line.toArray(String[]::new));
   }
 
   private static String flipAByte(Path directory) throws IOException {

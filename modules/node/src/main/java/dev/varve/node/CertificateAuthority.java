@@ -8,17 +8,18 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
@@ -40,7 +41,7 @@ import org.bouncycastle.util.IPAddress;
  * Signs the credentials of one cluster's nodes.
  *
  * <p>Certificates are valid at any date, because a node whose clock jumps must keep its
- * connections. To withdraw credentials, make a new authority and issue them all again.
+ * connections. They end only by being listed in {@link dev.varve.runtime.Revocations}.
  */
 public final class CertificateAuthority {
   private static final Date FIRST = Date.from(Instant.EPOCH);
@@ -93,6 +94,20 @@ public final class CertificateAuthority {
     write(issue(name, role, List.of(hosts)), pem);
   }
 
+  /** Writes new credentials with the name, role and hosts of some old ones. */
+  public void reissue(Credentials old, Path pem) {
+    try {
+      List<String> hosts = new ArrayList<>();
+      Collection<List<?>> names = old.certificate().getSubjectAlternativeNames();
+      if (names != null) {
+        names.forEach(name -> hosts.add((String) name.getLast()));
+      }
+      write(issue(old.holder().name(), old.holder().role(), hosts), pem);
+    } catch (CertificateParsingException e) {
+      throw new VarveException(ErrorCode.INVALID, "cannot read the hosts of " + old + ": " + e, e);
+    }
+  }
+
   private static KeyPair newKeys() {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
@@ -134,10 +149,7 @@ public final class CertificateAuthority {
   private static void write(Credentials credentials, Path pem) {
     try {
       Files.createDirectories(pem.toAbsolutePath().getParent());
-      Files.deleteIfExists(pem);
-      Files.createFile(
-          pem, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-      Files.writeString(pem, credentials.toPem(), StandardOpenOption.SYNC);
+      SmallFiles.replace(pem, credentials.toPem());
     } catch (IOException | GeneralSecurityException e) {
       throw new VarveException(
           ErrorCode.INVALID, "cannot write credentials to " + pem + ": " + e, e);

@@ -120,7 +120,7 @@ public final class Embedded {
     Host indexer = host(node(Role.INDEXER), null);
     run(indexer, cluster, Role.INDEXER, config);
     if (Files.exists(directory.resolve(KeyFiles.SECRET))) {
-      Notary.start(indexer, cluster, KeyFiles.load(directory.resolve(KeyFiles.SECRET)));
+      Notary.start(indexer, cluster, () -> KeyFiles.load(directory.resolve(KeyFiles.SECRET)));
     }
     Connection connection =
         Peer.start(host(node(Role.PEER), null), cluster, peerConfig, this::close);

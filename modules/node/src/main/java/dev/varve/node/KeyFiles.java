@@ -2,12 +2,14 @@ package dev.varve.node;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.model.merkle.PublicKey;
 import dev.varve.model.merkle.SigningKey;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 
 /** The files of the key that signs checkpoints. It has nothing to do with the TLS authority. */
@@ -17,18 +19,30 @@ public final class KeyFiles {
 
   private KeyFiles() {}
 
-  /** Makes a database's key in a directory. Only its owner can read the secret half. */
-  public static void create(Path directory, UUID database) throws IOException {
+  /**
+   * Makes a database's key in a directory. Only its owner can read the secret half. The public half
+   * of a key that it replaces is kept as {@code checkpoint-ID.pub}, to check what that one signed.
+   */
+  public static PublicKey create(Path directory, UUID database) throws IOException {
+    Path current = directory.resolve(PUBLIC);
+    if (Files.exists(current)) {
+      String old = Files.readString(current);
+      SmallFiles.publish(
+          directory.resolve("checkpoint-" + PublicKey.parse(old).id() + ".pub"), old);
+    }
     SigningKey key = SigningKey.generate(database);
-    Files.writeString(
-        directory.resolve(PUBLIC),
-        key.publicKey() + "\n",
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
-    Path draft = Files.createTempFile(directory, ".draft", "");
-    Files.writeString(draft, key.reveal(), StandardOpenOption.SYNC);
-    Files.move(draft, directory.resolve(SECRET), StandardCopyOption.ATOMIC_MOVE);
+    SmallFiles.publish(current, key.publicKey() + "\n");
+    SmallFiles.replace(directory.resolve(SECRET), key.reveal());
+    return key.publicKey();
+  }
+
+  /** Lists the public halves in a directory, present and past. */
+  public static List<Path> publicKeys(Path directory) throws IOException {
+    List<Path> files = new ArrayList<>();
+    try (DirectoryStream<Path> found = Files.newDirectoryStream(directory, "checkpoint{,-*}.pub")) {
+      found.forEach(files::add);
+    }
+    return files;
   }
 
   public static SigningKey load(Path secret) {

@@ -2,6 +2,7 @@ package dev.varve.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -10,6 +11,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.LocalNetwork;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.SystemHost;
@@ -19,7 +21,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class TlsNetworkTest {
@@ -103,6 +108,56 @@ class TlsNetworkTest {
   }
 
   @Test
+  @Timeout(120)
+  void aRevokedCertificateLosesItsConnectionAndIsToldWhy(@TempDir Path directory)
+      throws IOException {
+    Path clusterFile = directory.resolve("cluster.json");
+    Path list = directory.resolve(Revocations.FILE);
+    server.close();
+    server =
+        serve(authority.issue("server", Role.STORAGE, List.of()), Revocations.beside(clusterFile));
+    Credentials leaked = authority.issue("client", Role.PEER, List.of());
+    Host thief = track(SystemHost.start("thief", cluster, null, null, leaked));
+    assertThat(call(thief, WHO, "")).isEqualTo(" client PEER");
+
+    SmallFiles.publish(list, Revocations.beside(clusterFile).textWith(leaked));
+    while (catchThrowable(() -> call(thief, WHO, "")) == null) {
+      thief.await(thief.delay(Duration.ofMillis(20)));
+    }
+    assertFails(() -> call(thief, WHO, ""), ErrorCode.UNAVAILABLE, "refuses these credentials");
+    assertThat(call(client(Role.PEER), WHO, "")).isEqualTo(" client PEER");
+    assertFails(
+        () ->
+            SystemHost.start("again", cluster, null, null, leaked, Revocations.beside(clusterFile)),
+        ErrorCode.UNAUTHORIZED,
+        "have been revoked");
+
+    Files.writeString(list, "");
+    thief.await(thief.delay(Revocations.RELOAD.multipliedBy(2)));
+    assertFails(() -> call(thief, WHO, ""), ErrorCode.UNAVAILABLE, "refuses these credentials");
+    assertFails(() -> Revocations.beside(clusterFile), ErrorCode.INVALID, "does not begin with");
+  }
+
+  @Test
+  void aRevokedServerIsSentNothing(@TempDir Path directory) throws IOException {
+    Path clusterFile = directory.resolve("cluster.json");
+    Credentials leaked = authority.issue("server", Role.STORAGE, List.of());
+    server.close();
+    serve(leaked, Revocations.NONE);
+    Files.writeString(
+        directory.resolve(Revocations.FILE), Revocations.beside(clusterFile).textWith(leaked));
+    Credentials own = authority.issue("client", Role.PEER, List.of());
+    Host peer =
+        track(
+            SystemHost.start("client", cluster, null, null, own, Revocations.beside(clusterFile)));
+    assertFails(
+        () -> call(peer, HANG, Unit.UNIT),
+        ErrorCode.UNAVAILABLE,
+        "the credentials of server have been revoked");
+    assertThat(hanging).isNotDone();
+  }
+
+  @Test
   void plainTextGetsNoAnswer() throws IOException {
     try (Socket socket = new Socket(address.host(), address.port())) {
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
@@ -152,6 +207,10 @@ class TlsNetworkTest {
     LocalNetwork network = new LocalNetwork();
     try (Host first = network.host("a", Role.STORAGE, address, directory)) {
       first.disk().replace("log/meta", new byte[] {7});
+      assertThat(
+              PosixFilePermissions.toString(
+                  Files.getPosixFilePermissions(directory.resolve("log"))))
+          .isEqualTo("rwx------");
       assertFails(
           () -> network.host("b", Role.STORAGE, address, directory),
           ErrorCode.INVALID,
@@ -163,10 +222,11 @@ class TlsNetworkTest {
   }
 
   private Host serve(Role role) {
-    Host host =
-        track(
-            SystemHost.start(
-                "server", cluster, address, null, authority.issue("server", role, List.of())));
+    return serve(authority.issue("server", role, List.of()), Revocations.NONE);
+  }
+
+  private Host serve(Credentials credentials, Revocations revoked) {
+    Host host = track(SystemHost.start("server", cluster, address, null, credentials, revoked));
     host.network()
         .serve(
             WHO,

@@ -5,6 +5,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.SystemHost;
 import java.nio.file.Path;
 
@@ -35,7 +36,9 @@ public final class Varve {
   public static Connection connect(Path clusterFile, Path credentials, PeerConfig config) {
     Cluster cluster = ClusterFile.read(clusterFile);
     Credentials own = Credentials.load(credentials);
-    Host host = SystemHost.start(own.holder().name(), cluster, null, null, own);
+    Host host =
+        SystemHost.start(
+            own.holder().name(), cluster, null, null, own, Revocations.beside(clusterFile));
     try {
       return Peer.start(host, cluster, config, host::close);
     } catch (RuntimeException e) {

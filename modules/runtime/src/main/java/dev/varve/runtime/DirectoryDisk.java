@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -158,12 +159,17 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
     }
   }
 
-  /** Synchronized so that nobody sees a new directory before its entry is durable. */
+  /**
+   * Synchronized so that nobody sees a new directory before its entry is durable. Only its owner
+   * may enter it, since its files hold every fact in the clear.
+   */
   private static synchronized void makeDirectories(Path directory) throws IOException {
     Path parent = directory.getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       makeDirectories(parent);
-      Files.createDirectories(directory);
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       sync(parent);
     }
   }

@@ -15,8 +15,8 @@ final class Inbound extends Wire {
 
   private final Dispatcher dispatcher;
 
-  Inbound(UUID database, Metrics metrics, Dispatcher dispatcher) {
-    super(database, metrics);
+  Inbound(UUID database, Revocations revoked, Metrics metrics, Dispatcher dispatcher) {
+    super(database, revoked, metrics);
     this.dispatcher = dispatcher;
   }
 

@@ -67,8 +67,8 @@ final class Outbound extends Wire {
   private boolean expecting;
   private long expectingSinceNs;
 
-  Outbound(UUID database, Metrics metrics, Address address, EventLoop loop) {
-    super(database, metrics);
+  Outbound(UUID database, Revocations revoked, Metrics metrics, Address address, EventLoop loop) {
+    super(database, revoked, metrics);
     this.address = address;
     this.loop = loop;
   }

@@ -85,9 +85,30 @@ public final class SystemHost implements Host {
       Cluster cluster,
       @Nullable Address listen,
       @Nullable Path dataDir,
+      Credentials credentials,
+      Revocations revoked) {
+    if (revoked.contains(credentials.certificate().getSerialNumber())) {
+      throw new VarveException(
+          ErrorCode.UNAUTHORIZED,
+          "these credentials of " + credentials.holder().name() + " have been revoked");
+    }
+    SystemHost started =
+        new SystemHost(
+            name,
+            dataDir,
+            host -> new TlsNetwork(host, cluster.database(), listen, credentials, revoked));
+    revoked.follow(started);
+    return started;
+  }
+
+  /** Starts a host that accepts every certificate of its authority. */
+  public static SystemHost start(
+      String name,
+      Cluster cluster,
+      @Nullable Address listen,
+      @Nullable Path dataDir,
       Credentials credentials) {
-    return new SystemHost(
-        name, dataDir, host -> new TlsNetwork(host, cluster.database(), listen, credentials));
+    return start(name, cluster, listen, dataDir, credentials, Revocations.NONE);
   }
 
   @Override

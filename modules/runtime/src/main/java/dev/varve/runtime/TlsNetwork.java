@@ -50,13 +50,20 @@ final class TlsNetwork implements SystemHost.Link {
 
   private final SystemHost host;
   private final UUID database;
+  private final Revocations revoked;
   private final Dispatcher dispatcher;
   private final SslContext clientTls;
   private final EventLoopGroup loops;
   private final Map<Address, Route> routes = new ConcurrentHashMap<>();
 
-  TlsNetwork(SystemHost host, UUID database, @Nullable Address listen, Credentials credentials) {
+  TlsNetwork(
+      SystemHost host,
+      UUID database,
+      @Nullable Address listen,
+      Credentials credentials,
+      Revocations revoked) {
     this.host = host;
+    this.revoked = revoked;
     this.database = database;
     this.dispatcher = new Dispatcher(host.name());
     this.clientTls =
@@ -125,7 +132,8 @@ final class TlsNetwork implements SystemHost.Link {
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REPLIES)
             .childHandler(
-                initializer(serverTls, () -> new Inbound(database, host.metrics(), dispatcher)))
+                initializer(
+                    serverTls, () -> new Inbound(database, revoked, host.metrics(), dispatcher)))
             .bind(address.host(), address.port())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -172,7 +180,7 @@ final class TlsNetwork implements SystemHost.Link {
       if (current != null && !current.replaceable(RECONNECT_PAUSE_NS)) {
         return current;
       }
-      Outbound fresh = new Outbound(database, host.metrics(), address, loop);
+      Outbound fresh = new Outbound(database, revoked, host.metrics(), address, loop);
       current = fresh;
       new Bootstrap()
           .group(loop)

@@ -1,5 +1,6 @@
 package dev.varve.runtime;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.math.BigInteger;
 import java.security.cert.CertPathBuilderException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -27,12 +29,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * greeting = "VRVE" version:u8 database:uuid      first, from both ends
+ * refusal  = "RVKD"                               in its place, to a revoked certificate
  * request  = id:varint name:string arguments
  * reply    = id:varint outcome                    in any order
  * </pre>
  */
 abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAGIC = 0x56525645;
+  private static final int REVOKED = 0x52564B44;
   private static final int VERSION = 1;
   private static final int MAX_HEADER = 256;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
@@ -40,9 +44,12 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private final UUID database;
   private final LongAdder sentBytes;
   private final LongAdder receivedBytes;
+  private final Revocations revoked;
   private Network.@Nullable Caller other;
+  private BigInteger serial = BigInteger.ZERO;
 
-  Wire(UUID database, Metrics metrics) {
+  Wire(UUID database, Revocations revoked, Metrics metrics) {
+    this.revoked = revoked;
     this.database = database;
     this.sentBytes = metrics.counter("network_sent_bytes", "Bytes sent to other nodes");
     this.receivedBytes =
@@ -80,8 +87,14 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+  public final void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws SSLPeerUnverifiedException {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      serial = certificate(context).getSerialNumber();
+      if (revoked.contains(serial)) {
+        send(context.channel(), new ByteWriter().writeInt(REVOKED), new byte[0]);
+        return;
+      }
       send(
           context.channel(),
           new ByteWriter()
@@ -96,24 +109,40 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected final void channelRead0(ChannelHandlerContext context, ByteBuf message)
       throws SSLPeerUnverifiedException {
+    if (revoked.contains(serial)) {
+      throw new VarveException(
+          ErrorCode.UNAUTHORIZED,
+          "the credentials of "
+              + Credentials.holder(certificate(context)).name()
+              + " have been revoked");
+    }
     receivedBytes.add(message.readableBytes());
     ByteReader in = new ByteReader(ByteBufUtil.getBytes(message));
     if (other != null) {
       received(context.channel(), other, in.readVarLong(), in);
       return;
     }
-    if (in.readInt() != MAGIC || in.readByte() != VERSION) {
+    int magic = in.readInt();
+    if (magic == REVOKED) {
+      throw new VarveException(
+          ErrorCode.UNAUTHORIZED, "it refuses these credentials, which have been revoked");
+    }
+    if (magic != MAGIC || in.readByte() != VERSION) {
       throw VarveException.invalid("it speaks another version of the protocol");
     }
     UUID theirs = new UUID(in.readLong(), in.readLong());
     if (!theirs.equals(database)) {
       throw VarveException.invalid("it belongs to database " + theirs + ", not " + database);
     }
-    SslHandler tls = context.pipeline().get(SslHandler.class);
-    Network.Caller who =
-        Credentials.holder((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+    Network.Caller who = Credentials.holder(certificate(context));
     greeted(context.channel(), who);
     other = who;
+  }
+
+  private static X509Certificate certificate(ChannelHandlerContext context)
+      throws SSLPeerUnverifiedException {
+    SslHandler tls = context.pipeline().get(SslHandler.class);
+    return (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
   }
 
   /** Returns the innermost explanation of a network failure. */

@@ -56,13 +56,23 @@ public final class PublicKey {
     return name;
   }
 
+  /** Returns the eight hexadecimal digits that tell it from other keys of the same name. */
+  public String id() {
+    return HexFormat.of().formatHex(idBytes());
+  }
+
+  /** Tells whether a checkpoint is of this key's log, and this key signed it. */
+  public boolean signed(Checkpoint checkpoint) {
+    return checkpoint.origin().equals(name) && signed(checkpoint.body(), checkpoint.signatures());
+  }
+
   /** Throws unless a checkpoint is of this key's log, and this key signed it. */
   public void check(Checkpoint checkpoint) {
     if (!checkpoint.origin().equals(name)) {
       throw VarveException.invalid(
           "the checkpoint is of " + checkpoint.origin() + ", and the key is for " + name);
     }
-    if (!signed(checkpoint.body(), checkpoint.signatures())) {
+    if (!signed(checkpoint)) {
       throw VarveException.corrupt(
           "the checkpoint at t = " + checkpoint.size() + " has no valid signature of " + this);
     }
@@ -78,7 +88,7 @@ public final class PublicKey {
             line.startsWith(start)
                 ? Base64.getDecoder().decode(line.substring(start.length()))
                 : new byte[0];
-        if (bytes.length > ID_BYTES && Arrays.equals(bytes, 0, ID_BYTES, id(), 0, ID_BYTES)) {
+        if (bytes.length > ID_BYTES && Arrays.equals(bytes, 0, ID_BYTES, idBytes(), 0, ID_BYTES)) {
           Signature verifier = Signature.getInstance(ALGORITHM);
           byte[] encoded = new ByteWriter().writeRaw(X509_PREFIX).writeRaw(key).toArray();
           verifier.initVerify(
@@ -96,7 +106,7 @@ public final class PublicKey {
     return found;
   }
 
-  byte[] id() {
+  byte[] idBytes() {
     byte[] named = (name + "\n").getBytes(StandardCharsets.UTF_8);
     byte[] input = new ByteWriter().writeRaw(named).writeByte(TYPE).writeRaw(key).toArray();
     return Arrays.copyOf(Hash.of(input).bytes(), ID_BYTES);
@@ -105,11 +115,7 @@ public final class PublicKey {
   /** Writes this key's name and id, and then either half of the pair. */
   String spell(byte[] half) {
     byte[] typed = new ByteWriter().writeByte(TYPE).writeRaw(half).toArray();
-    return name
-        + "+"
-        + HexFormat.of().formatHex(id())
-        + "+"
-        + Base64.getEncoder().encodeToString(typed);
+    return name + "+" + id() + "+" + Base64.getEncoder().encodeToString(typed);
   }
 
   static byte[] untyped(String base64) {

@@ -82,7 +82,8 @@ public final class SigningKey {
           KeyFactory.getInstance(PublicKey.ALGORITHM)
               .generatePrivate(new EdECPrivateKeySpec(NamedParameterSpec.ED25519, seed)));
       signer.update(text.getBytes(StandardCharsets.UTF_8));
-      byte[] bytes = new ByteWriter().writeRaw(publicKey.id()).writeRaw(signer.sign()).toArray();
+      byte[] bytes =
+          new ByteWriter().writeRaw(publicKey.idBytes()).writeRaw(signer.sign()).toArray();
       return Checkpoint.DASH
           + " "
           + publicKey.name()
