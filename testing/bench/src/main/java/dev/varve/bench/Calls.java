@@ -7,9 +7,15 @@ import java.util.concurrent.TimeUnit;
 
 /** Starts calls without waiting for earlier ones, which is what makes the load open-loop. */
 final class Calls {
-  private static final int MOST_IN_FLIGHT = 4096;
+  static final int MOST_IN_FLIGHT = 4096;
 
   private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
+  private final Semaphore turns;
+
+  /** Takes how many calls may run at once. The rest wait in line. */
+  Calls(int workers) {
+    turns = new Semaphore(workers, true);
+  }
 
   /** Runs a call on a thread of its own, or throws an overloaded error if too many are waiting. */
   void start(Runnable call) {
@@ -35,9 +41,11 @@ final class Calls {
 
   private void run(Runnable call) {
     Thread.startVirtualThread(() -> {
+      turns.acquireUninterruptibly();
       try {
         call.run();
       } finally {
+        turns.release();
         room.release();
       }
     });

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,16 @@ final class Checker {
   private final Past past;
   private final Consumer<Statement> evidence;
 
+  private final int retellOneIn;
+  private final AtomicLong answers = new AtomicLong();
+
   Checker(StandardLoad load, Consumer<Statement> evidence) {
+    this(load, evidence, 1);
+  }
+
+  /** Retelling a story costs more than reading it, so a run that is short of cores may sample. */
+  Checker(StandardLoad load, Consumer<Statement> evidence, int retellOneIn) {
+    this.retellOneIn = retellOneIn;
     this.load = load;
     this.past = load.past();
     this.evidence = evidence;
@@ -47,7 +57,8 @@ final class Checker {
     int version = 0;
     if (pulled != null) {
       version = possible(claim, Comparison.get(pulled, ClaimsSchema.VERSION));
-      String difference = Comparison.difference(load.stories().view(claim, version), pulled);
+      String difference =
+          retells() ? Comparison.difference(load.stories().view(claim, version), pulled) : null;
       if (difference != null) {
         throw new WrongAnswer(
             "%s at t = %d, version %d: %s", claim, answer.t(), version, difference);
@@ -77,8 +88,8 @@ final class Checker {
       }
     }
     int version = possible(claim, transactions.size());
-    List<List<Row>> story = load.stories().history(claim, version);
-    for (int i = 0; i < version; i++) {
+    List<List<Row>> story = retells() ? load.stories().history(claim, version) : List.of();
+    for (int i = 0; i < story.size(); i++) {
       checkTransaction(new Write(claim, i + 1), story.get(i), transactions.get(i), owners);
     }
     if (lastT > past.lastT()) {
@@ -151,6 +162,11 @@ final class Checker {
           "%s at t = %d shows version %d, not %d",
           claim, t, version, load.schedule().version(claim, past.ticksAt(t)));
     }
+  }
+
+  /** Tells whether the next answer is one of those whose every value is checked. */
+  boolean retells() {
+    return answers.getAndIncrement() % retellOneIn == 0;
   }
 
   /** Returns the version that an answer shows, if the claim ever has it. */

@@ -18,4 +18,17 @@ final class Pace {
 
   @Option(names = "--route-by-claim", description = "Send all reads of a claim to one peer.")
   boolean routeByClaim;
+
+  @Option(
+      names = "--ramp",
+      description =
+          "Seconds of the warm-up over which reads rise to their rate, while the JVMs compile.")
+  int rampSeconds;
+
+  @Option(
+      names = "--retell",
+      paramLabel = "N",
+      description =
+          "Check every value of one answer in N. The version and basis of each are always checked.")
+  int retellOneIn = 1;
 }

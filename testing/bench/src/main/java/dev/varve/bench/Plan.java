@@ -30,6 +30,8 @@ record Plan(
     double writesPerSecond,
     double readsPerSecond,
     boolean routeByClaim,
+    int rampSeconds,
+    int retellOneIn,
     List<String> drivers,
     List<Long> earlierMicros) {
   static final long SECOND_NS = 1_000_000_000;
@@ -66,6 +68,8 @@ record Plan(
         pace.writesPerSecond,
         pace.readsPerSecond,
         pace.routeByClaim,
+        Math.min(pace.rampSeconds, pace.warmupSeconds),
+        pace.retellOneIn,
         drivers,
         marks);
   }
@@ -73,6 +77,11 @@ record Plan(
   /** Returns when timing ends, counted from the start. */
   long endNs() {
     return (warmupSeconds + seconds) * SECOND_NS;
+  }
+
+  /** Returns the share of the reads that are sent at some moment. */
+  double readShare(long ns) {
+    return ns >= rampSeconds * SECOND_NS ? 1 : (double) ns / (rampSeconds * SECOND_NS);
   }
 
   /** Returns the one driver that writes to a rank's claims. */

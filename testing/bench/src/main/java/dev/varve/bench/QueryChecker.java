@@ -44,7 +44,7 @@ final class QueryChecker {
       checker.checkBasis(listed, version, asked, answer.t());
       // Retelling a story costs more than the query, so one row in each list has its values
       // checked.
-      if (numbers.size() == answer.t() % answer.rows().size()) {
+      if (numbers.size() == answer.t() % answer.rows().size() && checker.retells()) {
         checkValues(listed, version, pulled);
       }
       numbers.add(listed.number());
@@ -83,6 +83,9 @@ final class QueryChecker {
     int version =
         answer.rows().isEmpty() ? 0 : checker.possible(claim, cell(answer.rows().getFirst(), 1));
     checker.checkBasis(claim, version, asked, answer.t());
+    if (!checker.retells()) {
+      return;
+    }
     List<String> expected = new ArrayList<>();
     load.reports()
         .totals(claim, version)

@@ -25,17 +25,20 @@ final class Reads {
   /** Two claims that share a bit make the second count as read before. */
   private static final int SEEN_BITS = 1 << 24;
 
+  /** As in an application server, so many reads run at once. The wait for a turn counts. */
+  private static final int WORKERS = 32;
+
   private final Seat seat;
   private final Plan plan;
   private final Checker checker;
   private final QueryChecker queryChecker;
-  private final Calls calls = new Calls();
+  private final Calls calls = new Calls(WORKERS);
   private final BitSet seen = new BitSet(SEEN_BITS);
 
   Reads(Seat seat) {
     this.seat = seat;
     plan = seat.plan();
-    checker = new Checker(seat.load(), seat.evidence()::add);
+    checker = new Checker(seat.load(), seat.evidence()::add, plan.retellOneIn());
     queryChecker = new QueryChecker(seat.load(), checker, seat.evidence()::add);
   }
 
@@ -49,7 +52,8 @@ final class Reads {
         at += gapNs * dice.exponential()) {
       long ticks = ticks();
       Claim claim = seat.load().readers().claim(dice, ticks);
-      if (!plan.routeByClaim() || plan.ownerOf(claim.rank()) == seat.index()) {
+      if (dice.fraction() < plan.readShare((long) at)
+          && (!plan.routeByClaim() || plan.ownerOf(claim.rank()) == seat.index())) {
         send((long) at, claim, ticks, dice);
       }
     }

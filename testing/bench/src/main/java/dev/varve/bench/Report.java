@@ -107,7 +107,12 @@ record Report(
         "Most unindexed facts: %,d. Drivers: %.1f cores in all, at most %d MiB resident each%n",
         LongStream.of(unindexedFacts).max().orElse(0), driverCores, peakResidentMiB);
     problems.forEach((kind, count) -> out.format("%,d of %s%n", count, kind));
-    out.format("Wrong answers: %,d%n", wrongAnswers);
+    out.format(
+        "Wrong answers: %,d%s%n",
+        wrongAnswers,
+        plan.retellOneIn() == 1
+            ? ""
+            : ", with every value checked in one answer of " + plan.retellOneIn());
     out.format(
         "Whole-claim read p99: %.2f ms%n",
         Objects.requireNonNull(waits.get(Measure.CLAIM)).p99Ms());

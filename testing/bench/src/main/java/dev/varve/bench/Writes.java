@@ -28,7 +28,7 @@ final class Writes {
   private final Seat seat;
   private final Plan plan;
   private final Neighbours neighbours;
-  private final Calls calls = new Calls();
+  private final Calls calls = new Calls(Calls.MOST_IN_FLIGHT);
 
   /** Whether the last write sent to each claim was saved, while that is not known to be so. */
   private final Map<Claim, CompletableFuture<Boolean>> unfinished = new ConcurrentHashMap<>();
@@ -130,7 +130,11 @@ final class Writes {
 
   private void readElsewhere(Write write, long t) {
     Dice dice = new Dice(t);
-    double each = Reads.OWN_WRITE_SHARE * plan.readsPerSecond() / plan.writesPerSecond();
+    double each =
+        Reads.OWN_WRITE_SHARE
+            * plan.readsPerSecond()
+            * plan.readShare(seat.clock().nowNs())
+            / plan.writesPerSecond();
     neighbours.ask((int) (each + dice.fraction()), write, t, dice);
   }
 }

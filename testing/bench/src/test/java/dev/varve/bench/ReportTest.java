@@ -15,7 +15,19 @@ import org.junit.jupiter.api.io.TempDir;
 class ReportTest {
   private static final Plan PLAN =
       new Plan(
-          new Scale(1, 10, 1000), 1000, 0, 5, 20, 0, 1, 1, false, List.of("a:1", "b:1"), List.of());
+          new Scale(1, 10, 1000),
+          1000,
+          0,
+          5,
+          20,
+          0,
+          1,
+          1,
+          false,
+          0,
+          1,
+          List.of("a:1", "b:1"),
+          List.of());
 
   @Test
   void talliesMergeAndARefusalIsOverEveryLimit(@TempDir Path dir) throws IOException {
