@@ -12,7 +12,6 @@ import dev.varve.model.Search;
 import dev.varve.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A value is the last datom of its attribute, so the search goes from the newest run that may
  * have one towards the oldest, and mostly ends at once. What it finds is kept in a small table of
- * its own, so a list pushes no family out of the cache. A family that is searched again and again
- * is fetched whole after all.
+ * its own, so a list pushes no family out of the cache. While the cache has room, a family that is
+ * searched again and again is fetched whole after all.
  */
 final class Fields {
   private static final int MANY_FAMILIES = 4;
-  private static final int FIRST_RUNS = 2;
-  private static final int RUN_GROWTH = 4;
+  private static final int FIRST_RUNS = 1;
+  private static final int RUN_GROWTH = 2;
   private static final int MAX_DATOMS = 4096;
   private static final int MAX_KEPT_VALUE_BYTES = 128;
 
@@ -104,7 +103,7 @@ final class Fields {
   }
 
   /** A family is read here if all that is asked of it is single values of one entity. */
-  Split split(List<Scan> scans, Schema schema) {
+  Split split(List<Scan> scans, Schema schema, boolean cacheHasRoom) {
     Map<Long, Long> entityOf = new HashMap<>();
     for (Scan scan : scans) {
       long e = scan.firstE();
@@ -116,7 +115,7 @@ final class Fields {
               && !Ids.isTransaction(e)
               && attribute != null
               && !attribute.everMany()
-              && searchesOf(Ids.family(e)) < SEARCHES_BEFORE_FETCHING;
+              && !(cacheHasRoom && searchesOf(Ids.family(e)) >= SEARCHES_BEFORE_FETCHING);
       entityOf.merge(
           Ids.family(e), single ? e : Ids.NONE, (x, y) -> x.equals(y) ? x : (Long) Ids.NONE);
     }
@@ -137,7 +136,7 @@ final class Fields {
     Tiers now = tiers.get();
     long sweptT = Math.min(t, now.sweptT());
     Map<Field, List<Datom>> found = HashMap.newHashMap(scans.size());
-    Map<Long, Wanted> wanted = new LinkedHashMap<>();
+    List<Wanted> wanted = new ArrayList<>();
     for (Scan scan : scans) {
       Field field = new Field(scan.firstE(), scan.a());
       Datom recent = Scanner.lastInNovelty(scan, t, now);
@@ -145,15 +144,29 @@ final class Fields {
       if (recent != null || kept != null) {
         found.put(field, holding(kept != null ? kept.last() : recent));
       } else {
-        wanted
-            .computeIfAbsent(field.e(), e -> new Wanted(e, new ArrayList<>(), sweptT))
-            .attributes()
-            .add(field.a());
+        if (wanted.isEmpty() || wanted.getLast().e() != field.e()) {
+          countSearch(Ids.family(field.e()));
+          searched.increment();
+        }
+        want(field, sweptT, wanted);
       }
     }
-    wanted.keySet().forEach(e -> countSearch(Ids.family(e)));
-    searched.add(wanted.size());
-    return search(List.copyOf(wanted.values()), FIRST_RUNS, sweptT, found);
+    return search(wanted, FIRST_RUNS, sweptT, found);
+  }
+
+  /** Attributes of the last entity whose searches start in the same run are read together. */
+  private void want(Field field, long upToT, List<Wanted> all) {
+    long startT = runs.get().reachBack(field.e(), field.a(), upToT, 0);
+    for (Wanted wanted : all.reversed()) {
+      if (wanted.e() != field.e()) {
+        break;
+      }
+      if (wanted.upToT() == startT) {
+        wanted.attributes().add(field.a());
+        return;
+      }
+    }
+    all.add(new Wanted(field.e(), new ArrayList<>(List.of(field.a())), startT));
   }
 
   /** Reads some runs for each entity, and then more for those that still lack a value. */
@@ -168,11 +181,7 @@ final class Fields {
           List<Wanted> left = new ArrayList<>();
           for (int i = 0; i < open.size(); i++) {
             if (results.get(i).complete()) {
-              Wanted rest =
-                  take(open.get(i), results.get(i).datoms(), reads.get(i).afterT(), t, found);
-              if (!rest.attributes().isEmpty()) {
-                left.add(rest);
-              }
+              take(open.get(i), results.get(i).datoms(), reads.get(i).afterT(), t, found, left);
             }
           }
           return search(left, runCount * RUN_GROWTH, t, found);
@@ -194,24 +203,27 @@ final class Fields {
         name ? Scan.attribute(a).entities(e, e) : Scan.entity(e, a), afterT, search.upToT(), false);
   }
 
-  /** Takes what the datoms after some t settle, and returns what is left to search. */
-  private Wanted take(
-      Wanted search, List<Datom> datoms, long afterT, long t, Map<Field, List<Datom>> found) {
-    Wanted rest = new Wanted(search.e(), new ArrayList<>(0), afterT);
+  /** Takes what the datoms after some t settle, and adds to what is left to search. */
+  private void take(
+      Wanted search,
+      List<Datom> datoms,
+      long afterT,
+      long t,
+      Map<Field, List<Datom>> found,
+      List<Wanted> left) {
     for (int a : search.attributes()) {
       int end = Search.first(datoms.size(), i -> datoms.get(i).a() > a);
       Datom last = end > 0 && datoms.get(end - 1).a() == a ? datoms.get(end - 1) : null;
+      Field field = new Field(search.e(), a);
       if (last == null && afterT > 0) {
-        rest.attributes().add(a);
+        want(field, afterT, left);
       } else {
-        Field field = new Field(search.e(), a);
         found.put(field, holding(last));
         if (last == null || Views.heapBytes(last.v()) <= MAX_KEPT_VALUE_BYTES) {
           known.set(placeOf(field), new Known(field, last, t));
         }
       }
     }
-    return rest;
   }
 
   private @Nullable Known kept(Field field, long t) {

@@ -116,6 +116,10 @@ final class HistoryCache {
     }
   }
 
+  boolean hasRoom() {
+    return entries.bytes() < config.cacheBytes() / 4 * 3;
+  }
+
   /** Returns a key's history up to t at least, or null if that takes a fetch. */
   @Nullable History peek(Key key, long t) {
     Tiers now = tiers.get();

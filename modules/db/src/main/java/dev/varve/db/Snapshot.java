@@ -316,7 +316,7 @@ final class Snapshot implements Db {
     Pins held = Objects.requireNonNull(pins);
     Fields.Split split =
         asFields && t == baseT
-            ? source.fields.split(scans, schema)
+            ? source.fields.split(scans, schema, source.cache.hasRoom())
             : new Fields.Split(List.of(), scans);
     CompletableFuture<Map<Fields.Field, List<Datom>>> fields =
         source.fields.load(split.narrow(), t);

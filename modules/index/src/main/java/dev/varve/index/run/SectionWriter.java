@@ -18,9 +18,10 @@ final class SectionWriter {
   private static final int SMALL_BLOCK_DIVISOR = 4;
 
   /**
-   * A list of entities seeks each one's unique value in AEVT, so those blocks are smaller still.
+   * A list of first members asks the VAET of every run for them, and AEVT for the unique value of
+   * each, so those blocks are smaller still.
    */
-  private static final int NAME_BLOCK_DIVISOR = 16;
+  private static final int LIST_BLOCK_DIVISOR = 16;
 
   private final Order order;
   private final Layout layout;
@@ -63,9 +64,13 @@ final class SectionWriter {
               case EAVT -> newFamily || Ids.isTransaction(e) ? SMALL_BLOCK_DIVISOR : 1;
               case AEVT ->
                   Ids.member(e) == 0 && !Ids.isTransaction(e) && layout.unique(rows.a[i])
-                      ? NAME_BLOCK_DIVISOR
+                      ? LIST_BLOCK_DIVISOR
                       : 1;
-              case AVET, VAET -> SMALL_BLOCK_DIVISOR;
+              case AVET -> SMALL_BLOCK_DIVISOR;
+              case VAET ->
+                  Ids.member(lastE) == 0 && Ids.family(rows.body(i).readSigned()) != Ids.family(e)
+                      ? LIST_BLOCK_DIVISOR
+                      : SMALL_BLOCK_DIVISOR;
             };
     if (order == Order.EAVT) {
       enter(config.shard(e));
