@@ -64,6 +64,13 @@ final class History {
         : EMPTY.plus(changes(Scan.all(Index.EAVT), -1, t));
   }
 
+  /** Speeds up a walk through every entity that follows at once. */
+  void prefetch() {
+    for (Layer layer : layers) {
+      layer.prefetch();
+    }
+  }
+
   int datoms() {
     int datoms = 0;
     for (Layer layer : layers) {
@@ -88,6 +95,24 @@ final class History {
     }
     List<Datom> out = new ArrayList<>(a == Scan.ANY ? 12 : 1);
     addFacts(groups, a, t, schema, out);
+    return out;
+  }
+
+  /** As {@link #facts(long, int, long, Schema)}, for some attributes in rising order. */
+  List<Datom> facts(long e, int[] wanted, long t, Schema schema) {
+    List<Datom> out = new ArrayList<>(wanted.length);
+    Attributes at = attributes(e, t, schema);
+    Attribute attribute = at == null ? null : at.next();
+    for (int i = 0; at != null && attribute != null && i < wanted.length; ) {
+      if (attribute.id() == wanted[i]) {
+        at.addFacts(attribute, out);
+      }
+      if (attribute.id() < wanted[i]) {
+        attribute = at.next();
+      } else {
+        i++;
+      }
+    }
     return out;
   }
 

@@ -30,6 +30,9 @@ final class Layer {
   private static final int STRIDE = 8;
   private static final int MARK_BYTES = Long.BYTES + Integer.BYTES;
 
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCHED_ENTITY_BYTES = 1024;
+
   final long[] entities;
   final int datoms;
   final long lastT;
@@ -111,6 +114,23 @@ final class Layer {
   Groups groups(int place, @Nullable Groups older) {
     return new Groups(
         entities[place], new ByteReader(bytes, starts[place], starts[place + 1]), older);
+  }
+
+  /**
+   * Brings the bytes into the processor's cache, unless they are mostly revisions that a walk would
+   * skip. These loads overlap, where each of a walk's has to wait for the one before.
+   */
+  void prefetch() {
+    if (bytes.length / entities.length <= MAX_PREFETCHED_ENTITY_BYTES) {
+      int sum = 0;
+      for (int at = 0; at < bytes.length; at += CACHE_LINE_BYTES) {
+        sum += bytes[at];
+      }
+      if (sum == Integer.MIN_VALUE) {
+        // Never true, which the compiler cannot tell, so it keeps the loads.
+        Thread.onSpinWait();
+      }
+    }
   }
 
   int heapBytes() {

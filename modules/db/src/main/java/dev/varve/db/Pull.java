@@ -177,8 +177,8 @@ public final class Pull {
   private @Nullable Row row(Trail trail) {
     PullPlan plan = trail.plan();
     int base = top;
-    List<Datom> all = plan.wildcard ? pushEverything(trail) : List.of();
-    boolean exists = !all.isEmpty() || top > base + 2;
+    List<Datom> all = plan.wildcard ? pushEverything(trail) : selectedFacts(trail);
+    boolean exists = (all != null && !all.isEmpty()) || top > base + 2;
     for (PullPlan.Step step : plan.steps) {
       if (isSkipped(step, trail)) {
         continue;
@@ -191,7 +191,7 @@ public final class Pull {
         value = values(referrers(trail.e(), attribute, options), attribute, step, trail);
       } else if (attribute != null) {
         List<Datom> facts =
-            plan.wildcard ? only(attribute.id(), all) : db.facts(trail.e(), attribute.id());
+            all != null ? only(attribute.id(), all) : db.facts(trail.e(), attribute.id());
         exists |= !facts.isEmpty();
         value = values(attribute.many() ? page(facts, options) : facts, attribute, step, trail);
       } else if (step.selection().name().equals(PullPattern.ID)) {
@@ -200,7 +200,7 @@ public final class Pull {
       value =
           holes.size() == holesBefore ? complete(value, options) : new Unfinished(value, options);
       if (value != null) {
-        put(base, options.key(), value);
+        put(plan.keysMayRepeat ? base : top, options.key(), value);
       }
     }
     Row row = new Row(Arrays.copyOfRange(stack, base, top));
@@ -220,14 +220,29 @@ public final class Pull {
     return start == end ? List.of() : facts.subList(start, end);
   }
 
+  /** Reads all selections in one walk, or returns null if each has to be read alone. */
+  private @Nullable List<Datom> selectedFacts(Trail trail) {
+    int[] selected = trail.plan().selected;
+    History history = selected.length > 1 ? historyOf(trail) : History.GIANT;
+    return history.isGiant() ? null : history.facts(trail.e(), selected, db.t(), schema);
+  }
+
+  private History historyOf(Trail trail) {
+    History history =
+        db instanceof Snapshot snapshot ? snapshot.historyOf(trail.e()) : History.GIANT;
+    if (trail.parent() == null && trail.plan().descends && Ids.member(trail.e()) == 0) {
+      history.prefetch();
+    }
+    return history;
+  }
+
   /**
    * Pushes what a wildcard gives, and returns facts that include those of the selections. Plain
    * values go straight from a cached history into the row.
    */
   private List<Datom> pushEverything(Trail trail) {
     push(PullPattern.ID, trail.e());
-    History history =
-        db instanceof Snapshot snapshot ? snapshot.historyOf(trail.e()) : History.GIANT;
+    History history = historyOf(trail);
     if (history.isGiant()) {
       List<Datom> facts = db.facts(trail.e());
       pushFacts(facts, 0, trail);

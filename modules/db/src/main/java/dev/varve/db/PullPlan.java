@@ -4,6 +4,8 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A pull pattern whose names have been resolved against one database value. */
@@ -13,9 +15,19 @@ final class PullPlan {
 
   final boolean wildcard;
   final Step[] steps;
+
+  /** The attributes that steps read forwards, in rising order. */
+  final int[] selected;
+
+  /** Whether a step's key can already be in the row, and must then replace that value. */
+  final boolean keysMayRepeat;
+
   final boolean readsFacts;
   final boolean readsRefs;
   final boolean recurses;
+
+  /** Whether components are read. */
+  final boolean descends;
 
   /** Whether {@code db/id} is selected, which is all that is left where a recursion ends. */
   final boolean selectsId;
@@ -36,19 +48,31 @@ final class PullPlan {
   private PullPlan(boolean wildcard, Step[] steps) {
     this.wildcard = wildcard;
     this.steps = steps;
-    boolean forward = wildcard;
+    selected =
+        Arrays.stream(steps)
+            .filter(step -> step.attribute() != null && !step.reverse())
+            .mapToInt(step -> Objects.requireNonNull(step.attribute()).id())
+            .sorted()
+            .distinct()
+            .toArray();
+    keysMayRepeat =
+        wildcard
+            || Arrays.stream(steps).map(step -> step.selection().options().key()).distinct().count()
+                < steps.length;
     boolean backward = false;
     boolean id = wildcard;
+    boolean components = wildcard;
     boolean recursion = false;
     for (Step step : steps) {
       recursion |= step.selection().recursion() > 0;
       id |= step.selection().name().equals(PullPattern.ID);
-      forward |= step.attribute() != null && !step.reverse();
+      components |= step.attribute() != null && step.attribute().component() && !step.reverse();
       backward |= step.attribute() != null && step.reverse();
     }
-    readsFacts = forward;
+    readsFacts = wildcard || selected.length > 0;
     readsRefs = backward;
     selectsId = id;
+    descends = components;
     recurses = recursion;
   }
 
@@ -74,8 +98,8 @@ final class PullPlan {
 
   /** Tells whether a step takes an attribute away from the wildcard. */
   boolean selects(int a) {
-    for (Step step : steps) {
-      if (step.attribute() != null && step.attribute().id() == a && !step.reverse()) {
+    for (int id : selected) {
+      if (id == a) {
         return true;
       }
     }
