@@ -1,51 +1,54 @@
 package dev.varve.rivals;
 
-import java.io.BufferedInputStream;
-import java.io.EOFException;
+import com.alibaba.fastjson2.JSON;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import tools.jackson.databind.json.JsonMapper;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.apache.hc.core5.http.message.BasicHeader;
 
 /**
- * Reads from a peer over one blocking socket, as PostgreSQL's driver does, and parses each reply
- * into maps and lists. The JDK's client would add thread hand-offs that take longer than the call.
+ * Reads from a peer over one blocking connection, as PostgreSQL's driver does, and parses each
+ * reply into maps and lists. The JDK's client would add thread hand-offs that take longer than the
+ * call.
  */
 final class HttpReader implements Store.Reader {
-  static final JsonMapper JSON = new JsonMapper();
+  private static final String WORKLIST = JSON.toJSONString(FactModel.WORKLIST);
 
-  private static final String LENGTH = "content-length: ";
-  private static final String WORKLIST = JSON.writeValueAsString(FactModel.WORKLIST);
-
-  private final Socket socket;
-  private final InputStream in;
-  private final String headers;
+  private final DefaultBHttpClientConnection connection =
+      new DefaultBHttpClientConnection(Http1Config.custom().setBufferSize(64 << 10).build());
+  private final Header[] headers;
   private final Store store;
-  private final byte[] line = new byte[256];
 
   HttpReader(URI peer, String token, Store store) throws IOException {
     this.store = store;
-    socket = new Socket(peer.getHost(), peer.getPort());
+    Socket socket = new Socket(peer.getHost(), peer.getPort());
     socket.setTcpNoDelay(true);
-    in = new BufferedInputStream(socket.getInputStream(), 1 << 16);
+    connection.bind(socket);
     headers =
-        " HTTP/1.1\r\nHost: "
-            + peer.getAuthority()
-            + "\r\nAuthorization: Bearer "
-            + token
-            + "\r\n"
-            + LENGTH;
+        new Header[] {
+          new BasicHeader(HttpHeaders.HOST, peer.getAuthority()),
+          new BasicHeader(HttpHeaders.AUTHORIZATION, "Bearer " + token)
+        };
   }
 
   @Override
-  public Object claim(String number, int basis) throws IOException {
+  public Object claim(String number, int basis) throws IOException, HttpException {
     return call(
-        "pull", "\"pattern\":\"[*]\",\"entity\":[\"claim/number\",\"" + number + "\"]", basis);
+        "/v1/pull", "\"pattern\":\"[*]\",\"entity\":[\"claim/number\",\"" + number + "\"]", basis);
   }
 
   @Override
@@ -55,35 +58,27 @@ final class HttpReader implements Store.Reader {
 
   @Override
   @SuppressWarnings("unchecked")
-  public List<List<?>> worklist(long adjuster, int basis) throws IOException {
+  public List<List<?>> worklist(long adjuster, int basis) throws IOException, HttpException {
     return (List<List<?>>)
-        call("query", "\"query\":" + WORKLIST + ",\"args\":[" + adjuster + "]", basis);
+        call("/v1/query", "\"query\":" + WORKLIST + ",\"args\":[" + adjuster + "]", basis);
   }
 
-  private Object call(String name, String fields, int basis) throws IOException {
-    String body =
-        "{" + fields + (basis == Store.NOW ? "" : ",\"asOf\":" + store.position(basis)) + "}";
-    String request = "POST /v1/" + name + headers + body.length() + "\r\n\r\n" + body;
-    socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
-    int length = 0;
-    for (String header = readLine(); !header.isEmpty(); header = readLine()) {
-      length =
-          header.startsWith(LENGTH) ? Integer.parseInt(header.substring(LENGTH.length())) : length;
-    }
-    byte[] bytes = new byte[length];
-    in.readNBytes(bytes, 0, length);
-    Map<?, ?> reply = JSON.readValue(bytes, Map.class);
+  private Object call(String path, String fields, int basis) throws IOException, HttpException {
+    byte[] body =
+        ("{" + fields + (basis == Store.NOW ? "" : ",\"asOf\":" + store.position(basis)) + "}")
+            .getBytes(StandardCharsets.UTF_8);
+    ClassicHttpRequest request = new BasicClassicHttpRequest("POST", null, null, path);
+    request.setHeaders(headers);
+    request.addHeader(HttpHeaders.CONTENT_LENGTH, body.length);
+    request.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_JSON));
+    connection.sendRequestHeader(request);
+    connection.sendRequestEntity(request);
+    connection.flush();
+    ClassicHttpResponse response = connection.receiveResponseHeader();
+    connection.receiveResponseEntity(response);
+    byte[] bytes = new byte[(int) response.getEntity().getContentLength()];
+    response.getEntity().getContent().readNBytes(bytes, 0, bytes.length);
+    Map<?, ?> reply = JSON.parseObject(bytes);
     return Objects.requireNonNull(reply.get("result"), reply::toString);
-  }
-
-  private String readLine() throws IOException {
-    int length = 0;
-    for (int next = in.read(); next != '\n'; next = in.read()) {
-      if (next < 0) {
-        throw new EOFException("the peer hung up");
-      }
-      line[length++] = (byte) next;
-    }
-    return new String(line, 0, length - 1, StandardCharsets.US_ASCII);
   }
 }

@@ -31,7 +31,8 @@ final class Reads {
 
   private record Tally(long reads, List<Runnable> checks) {}
 
-  private record Rates(double aSecond, double aCpuSecond) {}
+  /** The last two are the processor time of a read, in µs. */
+  private record Rates(double aSecond, double client, double servers) {}
 
   private final Store store;
   private final Workload workload;
@@ -55,7 +56,8 @@ final class Reads {
   void timeClaimsAndWorklists() throws Exception {
     int claims = workload.claims.size();
     int end = workload.txs.size();
-    System.out.println("reads/s on one thread; a CPU-second of client and server, on 8 threads");
+    System.out.println(
+        "reads/s on one thread; on 8, reads a CPU-second (us a read in client + server)");
     for (String way : store.ways()) {
       Store.Reader first = Objects.requireNonNull(readers.get(way)).getFirst();
       for (Workload.Claim claim : workload.claims) {
@@ -113,18 +115,26 @@ final class Reads {
     window(way, read, THREADS, warmUpMs, checked);
     Figure alone = new Figure();
     Figure aCore = new Figure();
+    Figure client = new Figure();
+    Figure servers = new Figure();
     for (int i = 0; i < Comparison.WINDOWS; i++) {
       alone.add(window(way, read, 1, Comparison.WINDOW_MS, checked).aSecond());
-      aCore.add(window(way, read, THREADS, Comparison.WINDOW_MS / 2, checked / 2).aCpuSecond());
+      Rates together = window(way, read, THREADS, Comparison.WINDOW_MS, checked / 2);
+      aCore.add(1e6 / (together.client() + together.servers()));
+      client.add(together.client());
+      servers.add(together.servers());
     }
-    System.out.printf("%s %s: %s; %s%n", way, label, alone, aCore);
+    System.out.printf(
+        "%s %s: %s; %s (%.0f + %.0f)%n",
+        way, label, alone, aCore, client.median(), servers.median());
   }
 
   private Rates window(String way, Read read, int threadCount, int ms, int checked)
       throws Exception {
-    List<ProcessHandle> working = new ArrayList<>(store.servers(way));
-    working.add(ProcessHandle.current());
-    double startCpu = Commands.cpuSeconds(working);
+    List<ProcessHandle> client = List.of(ProcessHandle.current());
+    List<ProcessHandle> servers = store.servers(way);
+    double serversStart = Commands.cpuSeconds(servers);
+    double clientStart = Commands.cpuSeconds(client);
     long startNs = System.nanoTime();
     List<Future<Tally>> running = new ArrayList<>();
     for (Store.Reader reader : Objects.requireNonNull(readers.get(way)).subList(0, threadCount)) {
@@ -137,10 +147,11 @@ final class Reads {
       tallies.add(tally.get());
     }
     double seconds = (System.nanoTime() - startNs) / 1e9;
-    double cpu = Commands.cpuSeconds(working) - startCpu;
+    double clientCpu = Commands.cpuSeconds(client) - clientStart;
+    double serversCpu = Commands.cpuSeconds(servers) - serversStart;
     tallies.parallelStream().forEach(tally -> tally.checks().forEach(Runnable::run));
     long reads = tallies.stream().mapToLong(Tally::reads).sum();
-    return new Rates(reads / seconds, reads / cpu);
+    return new Rates(reads / seconds, 1e6 * clientCpu / reads, 1e6 * serversCpu / reads);
   }
 
   /** Every answer is stored, so none can be optimized away, and the last few remain. */

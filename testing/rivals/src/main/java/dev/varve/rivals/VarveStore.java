@@ -1,5 +1,7 @@
 package dev.varve.rivals;
 
+import com.alibaba.fastjson2.JSON;
+import com.alibaba.fastjson2.JSONObject;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.Keyword;
@@ -16,7 +18,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import tools.jackson.databind.JsonNode;
 
 /**
  * A cluster as {@code varve up} starts it, with default settings: every commit is synced on two of
@@ -40,16 +41,13 @@ final class VarveStore implements Store {
   VarveStore(Path directory) throws IOException {
     this.directory = directory;
     varve("up", "--port", "0", "--peers", "1");
-    JsonNode node =
-        HttpReader.JSON
-            .readTree(varve("status", "--json"))
-            .required("nodes")
-            .valueStream()
-            .filter(one -> one.required("role").asString().equals("peer"))
+    JSONObject node =
+        JSON.parseObject(varve("status", "--json")).getList("nodes", JSONObject.class).stream()
+            .filter(one -> one.getString("role").equals("peer"))
             .findFirst()
             .orElseThrow();
-    peer = ProcessHandle.of(node.required("pid").asLong()).orElseThrow();
-    peerUrl = URI.create(node.required("url").asString());
+    peer = ProcessHandle.of(node.getLongValue("pid")).orElseThrow();
+    peerUrl = URI.create(node.getString("url"));
     token = Files.readString(directory.resolve("token")).strip();
     connection = Varve.connect(directory);
     connection.transact(model.schema());
