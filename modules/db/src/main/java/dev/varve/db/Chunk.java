@@ -47,6 +47,10 @@ final class Chunk {
   private volatile int linkCount;
   private volatile long heapBytes;
 
+  /** Keeps a pass that reads ahead, so that a frame's cache misses overlap. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
+
   Chunk(long firstT, int links) {
     this.firstT = firstT;
     frames = new Frame[links / 4 + 1];
@@ -72,6 +76,9 @@ final class Chunk {
     datomsBefore[place + 1] = datomsBefore[place] + frame.datomCount();
     System.arraycopy(links.wide, 0, wide, first * Links.WIDE, links.size * Links.WIDE);
     System.arraycopy(links.narrow, 0, narrow, first * Links.NARROW, links.size * Links.NARROW);
+    for (int link = first; link < first + links.size; link++) {
+      touched += heads[high(hash(link)) & mask];
+    }
     for (int link = first; link < first + links.size; link++) {
       long hash = hash(link);
       int slot = high(hash) & mask;

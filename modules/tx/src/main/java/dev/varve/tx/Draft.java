@@ -5,8 +5,6 @@ import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.ValueType;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * What a rehearsal made of a plan, encoded. It becomes the transaction if nothing that it read has
@@ -17,7 +15,7 @@ import java.util.TreeMap;
  * @param written those of what it changes
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Draft(long basisT, int[] read, int[] written, Frame.Body body, Map<String, Long> tempids) {
+record Draft(long basisT, int[] read, int[] written, Frame.Template frame) {
   /**
    * Tells whether some changes depend only on a plan's notes. A new family's id, or the
    * transaction's own, depends on every transaction before it.
@@ -40,13 +38,5 @@ record Draft(long basisT, int[] read, int[] written, Frame.Body body, Map<String
       }
     }
     return true;
-  }
-
-  /** Returns the tempids of transaction t, which may name its own entity. */
-  Map<String, Long> tempidsAt(long t) {
-    Map<String, Long> moved = new TreeMap<>();
-    long own = Ids.transaction(basisT + 1);
-    tempids.forEach((name, e) -> moved.put(name, e == own ? Ids.transaction(t) : e));
-    return moved;
   }
 }

@@ -37,7 +37,11 @@ public final class TxRules {
    * @param changedRules whether plans that were made before it must be made again
    * @param asRehearsed whether its draft stood, so that the rules did not run again
    */
-  public record Outcome(Frame frame, TxResult result, boolean changedRules, boolean asRehearsed) {}
+  public record Outcome(Frame frame, boolean changedRules, boolean asRehearsed) {
+    public TxResult result() {
+      return TxResult.of(frame);
+    }
+  }
 
   private final Extensions extensions = new Extensions();
   private final @Nullable Present present;
@@ -137,13 +141,15 @@ public final class TxRules {
         }
       }
     } else if (Draft.isPossible(db, plan, changes)) {
+      long own = Ids.transaction(db.t() + 1);
       plan.draft =
           new Draft(
               db.t(),
               plan.notes.hashes(),
               RecentChanges.hashes(changes, plan.key),
-              body(changes),
-              tempids(plan, resolver));
+              body(changes)
+                  .template(
+                      own, described(plan, db.t() + 1), tempids(plan, resolver), plan.digest));
     }
   }
 
@@ -160,11 +166,9 @@ public final class TxRules {
     }
     long t = db.t() + 1;
     long instant = stamp.instantMicros(plan.instant);
-    Map<String, Long> tempids = draft.tempidsAt(t);
-    Frame frame =
-        frame(draft.body(), new ArrayList<>(5), plan, t, instant, stamp.author(), tempids);
+    Frame frame = checked(draft.frame().frame(t, instant, checked(stamp.author())));
     recent.changed(draft.written(), t);
-    return new Outcome(frame, new TxResult(t, instant, tempids), false, true);
+    return new Outcome(frame, false, true);
   }
 
   private Outcome judge(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
@@ -223,7 +227,7 @@ public final class TxRules {
       }
     }
     recent.changed(RecentChanges.hashes(changes, plan.key), t);
-    return new Outcome(frame, new TxResult(t, instant, tempids), !toSchema.isEmpty(), false);
+    return new Outcome(frame, !toSchema.isEmpty(), false);
   }
 
   private static List<Datom> datoms(List<Change> changes, long t) {
@@ -254,14 +258,27 @@ public final class TxRules {
       long instant,
       String author,
       Map<String, Long> tempids) {
-    Limits.check("the length of the author", author.length(), Limits.NAME_LENGTH);
     describe(own, t, BuiltIns.TX_INSTANT, Instants.ofMicros(instant));
-    describe(own, t, BuiltIns.TX_AUTHOR, author);
-    describe(own, t, BuiltIns.TX_KEY, plan.key);
-    describe(own, t, BuiltIns.TX_USER, plan.user);
-    describe(own, t, BuiltIns.TX_REASON, plan.reason);
+    describe(own, t, BuiltIns.TX_AUTHOR, checked(author));
+    own.addAll(described(plan, t));
     own.sort(Index.EAVT.historyOrder());
-    Frame frame = body.frame(t, instant, own, tempids, plan.digest);
+    return checked(body.frame(t, instant, own, tempids, plan.digest));
+  }
+
+  private static List<Datom> described(Plan plan, long t) {
+    List<Datom> described = new ArrayList<>(3);
+    describe(described, t, BuiltIns.TX_KEY, plan.key);
+    describe(described, t, BuiltIns.TX_USER, plan.user);
+    describe(described, t, BuiltIns.TX_REASON, plan.reason);
+    return described;
+  }
+
+  private static String checked(String author) {
+    Limits.check("the length of the author", author.length(), Limits.NAME_LENGTH);
+    return author;
+  }
+
+  private static Frame checked(Frame frame) {
     Limits.check(
         "the size of the transaction in bytes", frame.bytes().length, Limits.TRANSACTION_BYTES);
     return frame;

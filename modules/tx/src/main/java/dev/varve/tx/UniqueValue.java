@@ -1,6 +1,7 @@
 package dev.varve.tx;
 
 import dev.varve.model.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An attribute and a value as a hash key, with decimals compared by value. It is comparable so that
@@ -9,6 +10,17 @@ import dev.varve.model.Values;
 record UniqueValue(int a, Object v) implements Comparable<UniqueValue> {
   UniqueValue {
     v = v instanceof String ? v : Values.key(v);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof UniqueValue that && a == that.a && v.equals(that.v);
+  }
+
+  /** Most are strings, which so get a direct call. */
+  @Override
+  public int hashCode() {
+    return 31 * a + (v instanceof String text ? text.hashCode() : v.hashCode());
   }
 
   @Override

@@ -1,10 +1,8 @@
 package dev.varve.tx.present;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** The families that are kept, within a size. Any thread reads, and one at a time writes. */
@@ -14,26 +12,39 @@ final class Families {
   /** Fetching a family costs a round trip besides its bytes, which is worth about so many. */
   private static final int FETCH_BYTES = 2048;
 
-  private static final int MARK_MASK = (1 << 25) - 1;
+  private static final int BYTES_PER_CHAIN = 256;
 
   private final long limitBytes;
-  private final Map<Long, Family> byId = new ConcurrentHashMap<>();
+
+  /** Ids are dense, so their low bits spread them evenly. */
+  private final AtomicReferenceArray<@Nullable Family> chains;
+
   private final List<Family> all = new ArrayList<>();
-  private final BitSet marks = new BitSet();
   private int hand;
   private volatile long bytes;
 
   Families(long limitBytes) {
     this.limitBytes = limitBytes;
+    chains =
+        new AtomicReferenceArray<>(
+            Integer.highestOneBit(Math.clamp(limitBytes / BYTES_PER_CHAIN, 1, 1 << 28)));
   }
 
   @Nullable Family get(long id) {
-    return byId.get(id);
+    Family family = chains.get(chain(id));
+    while (family != null && family.id != id) {
+      family = family.next;
+    }
+    return family;
   }
 
-  /** Is cheaper than {@link #get}, and may be wrong. For the thread that writes. */
+  /** Is cheaper than {@link #get}, and may be wrong. */
   boolean probablyHas(long id) {
-    return marks.get((int) id & MARK_MASK);
+    return chains.get(chain(id)) != null;
+  }
+
+  private int chain(long id) {
+    return (int) id & (chains.length() - 1);
   }
 
   long bytes() {
@@ -41,19 +52,19 @@ final class Families {
   }
 
   int size() {
-    return byId.size();
+    return all.size();
   }
 
   /** Adds a family, in the place of any with its id. It is then to be {@link #used}. */
   void put(Family family) {
-    Family replaced = byId.get(family.id);
+    Family replaced = get(family.id);
     if (replaced != null) {
       remove(replaced);
     }
     family.place = all.size();
     all.add(family);
-    marks.set((int) family.id & MARK_MASK);
-    byId.put(family.id, family);
+    family.next = chains.get(chain(family.id));
+    chains.set(chain(family.id), family);
   }
 
   /** Weighs a family again, and makes room for it. */
@@ -89,8 +100,15 @@ final class Families {
 
   @SuppressWarnings("NonAtomicVolatileUpdate")
   private void remove(Family family) {
-    byId.remove(family.id);
-    marks.clear((int) family.id & MARK_MASK);
+    Family before = null;
+    for (Family at = chains.get(chain(family.id)); at != null && at.id != family.id; at = at.next) {
+      before = at;
+    }
+    if (before == null) {
+      chains.set(chain(family.id), family.next);
+    } else {
+      before.next = family.next;
+    }
     bytes -= family.countedBytes;
     Family last = all.removeLast();
     if (family.place < all.size()) {

@@ -1,8 +1,8 @@
 package dev.varve.tx.present;
 
-import dev.varve.model.Scan;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
@@ -33,7 +33,7 @@ final class Family {
   private static final int MOST_RECORD_BYTES = 4 << 10;
 
   /** This object, its arrays' headers and its place in the table. */
-  private static final int OVERHEAD_BYTES = 144;
+  private static final int OVERHEAD_BYTES = 104;
 
   private static final BitSet NONE = new BitSet();
 
@@ -54,6 +54,7 @@ final class Family {
   int place;
 
   int countedBytes;
+  volatile @Nullable Family next;
 
   /** Starts with no members. The set must not change afterwards. */
   Family(long id, BitSet wanted) {
@@ -76,7 +77,10 @@ final class Family {
     return members;
   }
 
-  /** Returns an attribute's facts by value, with t = 0, or null if it is not kept. {@link Scan#ANY} gives all that are. */
+  /**
+   * Returns an attribute's facts by value, with t = 0, or null if it is not kept. {@link Scan#ANY}
+   * gives all that are.
+   */
   synchronized @Nullable List<Datom> facts(long e, int a) {
     if (a != Scan.ANY && !kept.get(a)) {
       return null;

@@ -1,5 +1,6 @@
 package dev.varve.tx.present;
 
+import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.db.ValueHash;
@@ -46,6 +47,11 @@ public final class Present implements LiveDb {
   private final LongAdder loads;
   private final Family.Editor editor = new Family.Editor();
 
+  /** A frame's unique values and their entities, gathered so that their cache misses overlap. */
+  private final LongArrayList hashes = new LongArrayList();
+
+  private final LongArrayList holders = new LongArrayList();
+
   /** When each family last changed, at the latest. They share cells. */
   private final long[] changedT = new long[CHANGE_CELLS];
 
@@ -84,7 +90,10 @@ public final class Present implements LiveDb {
         () -> summary.families.size());
   }
 
-  /** Returns an attribute's facts by value, with t = 0, or null if they are not known. {@link Scan#ANY} gives those of every attribute that is kept. */
+  /**
+   * Returns an attribute's facts by value, with t = 0, or null if they are not known. {@link
+   * Scan#ANY} gives those of every attribute that is kept.
+   */
   public @Nullable List<Datom> facts(long e, int a) {
     Family family = summary.families.get(Ids.family(e));
     return family == null ? null : family.facts(e, a);
@@ -164,14 +173,14 @@ public final class Present implements LiveDb {
     Family family = new Family(Ids.family(e), wanted);
     List<Datom> uniques = new ArrayList<>();
     fill(family, db, uniques);
-    long[] hashes = uniques.stream().mapToLong(fact -> ValueHash.of(fact.a(), fact.v())).toArray();
+    long[] hinted = uniques.stream().mapToLong(fact -> ValueHash.of(fact.a(), fact.v())).toArray();
     synchronized (this) {
       // A family that does not exist yet is made when it does.
       if (changedT[cell(family.id)] <= db.t() && family.id < db.nextFamily()) {
         summary.families.put(family);
         summary.families.used(family, usedT);
-        for (int i = 0; i < hashes.length; i++) {
-          summary.hints.put(hashes[i], uniques.get(i).e());
+        for (int i = 0; i < hinted.length; i++) {
+          summary.hints.put(hinted[i], uniques.get(i).e());
         }
       }
     }
@@ -240,6 +249,16 @@ public final class Present implements LiveDb {
         now.families.used(family, frame.t());
       }
     }
+    for (int i = 0; i < hashes.size(); i++) {
+      now.seen.add(hashes.get(i));
+    }
+    for (int i = 0; i < hashes.size(); i++) {
+      if (isKeepable(holders.get(i))) {
+        now.hints.put(hashes.get(i), holders.get(i));
+      }
+    }
+    hashes.elementsCount = 0;
+    holders.elementsCount = 0;
   }
 
   private void summarize(byte[] bytes, Frame.Cursor at, @Nullable Family family, Summary now) {
@@ -248,11 +267,8 @@ public final class Present implements LiveDb {
       editor.change(family, at.e(), a, at.added(), bytes, at.valueStart(), at.valueEnd());
     }
     if (at.added() && now.seenAfterT(a) != Long.MAX_VALUE) {
-      long hash = ValueHash.of(a, bytes, at.valueStart(), at.valueEnd());
-      now.seen.add(hash);
-      if (isKeepable(at.e())) {
-        now.hints.put(hash, at.e());
-      }
+      hashes.add(ValueHash.of(a, bytes, at.valueStart(), at.valueEnd()));
+      holders.add(at.e());
     }
   }
 
