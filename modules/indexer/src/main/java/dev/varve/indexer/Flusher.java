@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows the log, and publishes each piece of it as a run and a sealed stretch.
  *
- * <p>While it keeps up, one small flush is under way at a time. While it is behind, or that flush
- * is slow, frames gather into pieces of the largest size, which are written side by side, by
- * standbys too, and published in order. It stops reading when all those places are taken, which
- * bounds its memory.
+ * <p>While it keeps up, one small flush is under way at a time, or in a surge a few. While it is
+ * behind, or those are slow, frames gather into pieces of the largest size, which are written side
+ * by side, by standbys too, and published in order. It stops reading when all those places are
+ * taken, which bounds its memory.
  */
 final class Flusher {
   private record Piece(
@@ -42,6 +42,8 @@ final class Flusher {
       Frontier before,
       Frontier after,
       Position end) {}
+
+  private static final int MOST_SMALL_FLUSHES = 3;
 
   private final Host host;
   private final Term term;
@@ -112,6 +114,8 @@ final class Flusher {
     boolean caughtUp = batch.size() < config.limits().readBytes() / 2;
     if (waitingBytes >= config.limits().flushBytes()) {
       flush();
+    } else if (caughtUp && isSurging()) {
+      flush();
     } else if (caughtUp && flushes.isEmpty()) {
       if (waiting.isEmpty()) {
         carryWatermark();
@@ -121,6 +125,15 @@ final class Flusher {
       }
     }
     return caughtUp ? config.timing().poll() : Duration.ZERO;
+  }
+
+  /**
+   * Waiting for the flush before would let unindexed facts slow the writer. One place stays free.
+   */
+  private boolean isSurging() {
+    return position.live()
+        && waitingFacts >= config.flushAfterFacts()
+        && flushes.size() < Math.min(MOST_SMALL_FLUSHES, config.limits().parallelFlushes() - 1);
   }
 
   /** Small flushes of an import would only have to be merged once more. */

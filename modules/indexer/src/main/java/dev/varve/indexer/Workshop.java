@@ -5,7 +5,6 @@ import dev.varve.index.log.SealedReader;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Root;
-import dev.varve.index.run.DatomDigest;
 import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.RunWriter;
@@ -59,7 +58,11 @@ final class Workshop {
   Task.Made make(Task task, RunWriter.Throttle throttle) {
     return switch (task) {
       case Task.Flush flush -> flush(flush, read(flush), schema(flush.indexed()));
-      case Task.MergeRuns merge -> new Task.Made(List.of(mergeRuns(merge, throttle)), List.of());
+      case Task.MergeRuns merge -> {
+        Schema schema = schema(merge.indexed());
+        RunRef run = writer.merge(merge.job(), merge.neighbours(), schema, throttle);
+        yield new Task.Made(List.of(run), List.of());
+      }
       case Task.MergeStretches merge ->
           new Task.Made(List.of(), List.of(mergeStretches(merge, throttle)));
     };
@@ -68,7 +71,7 @@ final class Workshop {
   Task.Made flush(Task.Flush task, List<Frame> frames, Schema schemaAfter) {
     CompletableFuture<Stretch> sealing =
         host.spawnHeavy("seal", () -> seal(task.logJob(), frames, task.before(), task.after()));
-    RunRef run = index(task.job(), frames, schemaAfter);
+    RunRef run = writer.write(task.job(), frames, schemaAfter);
     return new Task.Made(List.of(run), List.of(host.await(sealing)));
   }
 
@@ -106,32 +109,6 @@ final class Workshop {
       complete.put(run, schema.t());
     }
     return Optional.empty();
-  }
-
-  private RunRef index(SegmentId.Job job, List<Frame> frames, Schema schemaAfter) {
-    return checked(
-        writer.write(job, frames, schemaAfter),
-        frames.stream().mapToLong(Frame::datomCount).sum(),
-        frames.stream().mapToLong(DatomDigest::of).sum(),
-        opener);
-  }
-
-  private RunRef mergeRuns(Task.MergeRuns task, RunWriter.Throttle throttle) {
-    List<RunRef> runs = task.neighbours();
-    return checked(
-        writer.merge(task.job(), runs, schema(task.indexed()), throttle),
-        runs.stream().mapToLong(RunRef::datoms).sum(),
-        runs.stream().mapToLong(RunRef::digest).sum(),
-        new RunOpener(host, paced(throttle), config.runs()));
-  }
-
-  private static RunRef checked(RunRef run, long datoms, long digest, RunOpener reader) {
-    if (run.datoms() != datoms || run.digest() != digest) {
-      throw VarveException.corrupt(
-          run + " should hold the log's " + datoms + " datoms, with digest " + digest);
-    }
-    reader.verify(run);
-    return run;
   }
 
   private Stretch seal(SegmentId.Job job, List<Frame> frames, Frontier before, Frontier after) {

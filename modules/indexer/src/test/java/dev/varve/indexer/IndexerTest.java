@@ -22,9 +22,11 @@ import dev.varve.runtime.Role;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.simhost.SimWorld;
+import dev.varve.storage.Block;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -154,6 +156,25 @@ class IndexerTest {
       garbling.damage = (_, blocks) -> blocks;
       garbling.settleAndCheck();
     }
+  }
+
+  @Test
+  void aRunWithOneChangedBitIsNotPublished() {
+    rig.damage =
+        (id, blocks) -> {
+          Block first = blocks.getFirst();
+          byte[] payload = first.payload().clone();
+          payload[payload.length - 1] ^= (byte) (Term.Kind.of(id.job()) == Term.Kind.RUN ? 1 : 0);
+          List<Block> changed = new ArrayList<>(blocks);
+          changed.set(0, new Block(first.number(), first.firstKey(), first.lastKey(), payload));
+          return changed;
+        };
+    rig.start("a");
+    rig.write(20);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(rig.catalog().root().indexed().t()).isZero();
+    rig.damage = (_, blocks) -> blocks;
+    rig.settleAndCheck();
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.varve.index.run;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import com.carrotsearch.hppc.LongLongHashMap;
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
@@ -10,17 +9,15 @@ import dev.varve.model.Index;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Gathers what a manifest says of a run's datoms. For one thread; instances add up. */
 final class Census {
-  /** Misra-Gries counters. They miss no value that has over one datom in this many. */
-  private static final int COUNTERS = 128;
+  /** A value that has fewer than one datom in this many is not common. */
+  private static final int RAREST = 512;
 
   private static final int COMMON_VALUES = 16;
 
@@ -30,27 +27,12 @@ final class Census {
 
   private static final class Counts {
     final UltraLogLog distinct = UltraLogLog.create(9);
-    final LongLongHashMap frequent = new LongLongHashMap();
+    final Frequent frequent = new Frequent();
     final long[] retired = new long[4];
     long datoms;
     long pointers;
     long firstE = Long.MAX_VALUE;
     long lastE;
-
-    void count(long token, long times) {
-      frequent.addTo(token, times);
-      if (frequent.size() > 2 * COUNTERS) {
-        long[] tokens = frequent.keys().toArray();
-        long[] counts = LongStream.of(tokens).map(frequent::get).toArray();
-        long floor = LongStream.of(counts).sorted().skip(COUNTERS).findFirst().orElseThrow();
-        frequent.clear();
-        for (int i = 0; i < tokens.length; i++) {
-          if (counts[i] > floor) {
-            frequent.put(tokens[i], counts[i] - floor);
-          }
-        }
-      }
-    }
   }
 
   void see(Order order, int section, Rows rows) {
@@ -80,7 +62,7 @@ final class Census {
     counts.lastE = Math.max(counts.lastE, e);
     counts.pointers += LongValues.isLong(rows, i) ? 1 : 0;
     counts.distinct.add(hash);
-    counts.count(AttributeStats.token(hash, rows.added(i)), 1);
+    counts.frequent.count(AttributeStats.token(hash, rows.added(i)), 1);
   }
 
   void add(Census other) {
@@ -95,9 +77,7 @@ final class Census {
       to.lastE = Math.max(to.lastE, from.lastE);
       to.distinct.add(from.distinct);
       Arrays.setAll(to.retired, i -> to.retired[i] + from.retired[i]);
-      LongStream.of(from.frequent.keys().toArray())
-          .sorted()
-          .forEach(token -> to.count(token, from.frequent.get(token)));
+      to.frequent.add(from.frequent);
     }
   }
 
@@ -138,20 +118,9 @@ final class Census {
               counts.pointers,
               counts.retired,
               distinct,
-              common(counts)));
+              counts.frequent.above(Math.max(1, counts.datoms / RAREST), COMMON_VALUES)));
     }
     return all;
-  }
-
-  private static long[] common(Counts counts) {
-    LongLongHashMap frequent = counts.frequent;
-    return LongStream.of(frequent.keys().toArray())
-        .filter(token -> frequent.get(token) > Math.max(1, counts.datoms / (4 * COUNTERS)))
-        .boxed()
-        .sorted(Comparator.<Long>comparingLong(token -> -frequent.get(token)).thenComparing(t -> t))
-        .limit(COMMON_VALUES)
-        .flatMapToLong(token -> LongStream.of(token, frequent.get(token)))
-        .toArray();
   }
 
   private int[] ids() {

@@ -2,7 +2,6 @@ package dev.varve.index.run;
 
 import java.util.Iterator;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Walks sorted rows. The {@link Rows} that it has stood on stay valid after it moves on. */
@@ -78,41 +77,6 @@ abstract class Cursor {
   }
 
   static Cursor merge(Order order, List<Cursor> cursors) {
-    return cursors.size() == 1 ? cursors.getFirst() : new Merge(order, cursors);
-  }
-
-  /**
-   * Keeps the leader outside the queue, so a stretch from one source costs one comparison a row.
-   */
-  private static final class Merge extends Cursor {
-    private final Order order;
-    private final PriorityQueue<Cursor> waiting;
-    private List<Cursor> unstarted;
-    private @Nullable Cursor leader;
-
-    Merge(Order order, List<Cursor> cursors) {
-      this.order = order;
-      this.waiting = new PriorityQueue<>(cursors.size() + 1, this::compare);
-      this.unstarted = cursors;
-    }
-
-    @Override
-    boolean next() {
-      if (leader != null && leader.next()) {
-        if (waiting.isEmpty() || compare(leader, waiting.element()) <= 0) {
-          return follow(leader);
-        }
-        waiting.add(leader);
-      } else if (!unstarted.isEmpty()) {
-        unstarted.stream().filter(Cursor::next).forEach(waiting::add);
-        unstarted = List.of();
-      }
-      leader = waiting.poll();
-      return leader != null && follow(leader);
-    }
-
-    private int compare(Cursor x, Cursor y) {
-      return order.compare(x.rows, x.at, y.rows, y.at);
-    }
+    return cursors.size() == 1 ? cursors.getFirst() : new Tournament(order, cursors);
   }
 }

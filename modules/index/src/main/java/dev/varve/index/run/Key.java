@@ -167,7 +167,12 @@ final class Key {
       BigDecimal plain = number.stripTrailingZeros();
       int flip = number.signum() < 0 ? -1 : 0;
       out.writeLong(((long) plain.precision() - plain.scale()) ^ Long.MIN_VALUE ^ flip);
-      plain.unscaledValue().abs().toString().chars().forEach(digit -> out.writeByte(digit ^ flip));
+      BigInteger whole = plain.unscaledValue().abs();
+      String digits =
+          whole.bitLength() < Long.SIZE ? Long.toString(whole.longValue()) : whole.toString();
+      for (int i = 0; i < digits.length(); i++) {
+        out.writeByte(digits.charAt(i) ^ flip);
+      }
       out.writeByte(flip);
     }
   }

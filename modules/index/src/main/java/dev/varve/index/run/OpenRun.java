@@ -29,7 +29,7 @@ final class OpenRun implements Source {
   private final IntObjectHashMap<Zone> zonesById = new IntObjectHashMap<>();
   private final IntObjectHashMap<FilterCache.Slot> filters = new IntObjectHashMap<>();
 
-  private OpenRun(BlockFetcher fetcher, RunRef ref, Manifest manifest) {
+  OpenRun(BlockFetcher fetcher, RunRef ref, Manifest manifest) {
     this.fetcher = fetcher;
     this.ref = ref;
     this.firstInstantMicros = manifest.firstInstantMicros();

@@ -61,6 +61,47 @@ enum Order {
         : compareValues(x, i, y, j);
   }
 
+  /** With {@link #minor}, orders rows as {@link #compare} does, except that it has more ties. */
+  long major(Rows rows, int i) {
+    return switch (this) {
+      case EAVT -> rows.e[i];
+      case AEVT, AVET -> rows.a[i];
+      case VAET -> prefix(rows, i);
+    };
+  }
+
+  long minor(Rows rows, int i) {
+    return switch (this) {
+      case EAVT -> rows.a[i];
+      case AEVT -> rows.e[i];
+      case AVET -> prefix(rows, i);
+      case VAET -> rows.tag(i) == ValueCodec.LONG ? rows.a[i] : 0;
+    };
+  }
+
+  /** Returns a number that never falls as the values of one type rise. */
+  static long prefix(Rows rows, int i) {
+    ByteReader body = rows.body(i);
+    switch (rows.tag(i)) {
+      case ValueCodec.LONG, ValueCodec.INSTANT -> {
+        return body.readSigned();
+      }
+      case ValueCodec.STRING, ValueCodec.KEYWORD, ValueCodec.BYTES -> body.readVarLong();
+      case ValueCodec.UUID_TAG -> {}
+      default -> {
+        return 0;
+      }
+    }
+    if (body.remaining() >= Long.BYTES) {
+      return body.readLong() ^ Long.MIN_VALUE;
+    }
+    long prefix = 0;
+    for (int shift = 56; body.remaining() > 0; shift -= 8) {
+      prefix |= (long) body.readByte() << shift;
+    }
+    return prefix ^ Long.MIN_VALUE;
+  }
+
   /** Returns a row's key, which never falls as rows rise, though neighbours may share one. */
   byte[] key(Rows rows, int i) {
     Key key = new Key();

@@ -38,6 +38,8 @@ final class RunOutput {
   final Host host;
   final RunConfig config;
   private final SegmentStore store;
+  private final BlockFetcher fetcher;
+  private final ReadBack readBack = new ReadBack();
   private final SegmentId.Job job;
   private final RunWriter.Throttle throttle;
   private final boolean small;
@@ -57,6 +59,7 @@ final class RunOutput {
       RunWriter.Throttle throttle) {
     this.host = host;
     this.store = store;
+    this.fetcher = new BlockFetcher(host, store, 0);
     this.config = config;
     this.job = job;
     this.throttle = throttle;
@@ -77,6 +80,7 @@ final class RunOutput {
     List<Block> blocks = piece.blocks();
     long shard = piece.shard();
     long bytes = blocks.stream().mapToLong(RunOutput::bytes).sum();
+    readBack.expect(blocks);
     SegmentId id;
     synchronized (this) {
       if ((small || (shard == ANYWHERE && bytes < config.smallSegmentBytes()))
@@ -104,12 +108,16 @@ final class RunOutput {
     return List.copyOf(extents.values());
   }
 
+  /** Stores the manifest, and reads the run back. */
   RunRef finish(Manifest manifest) {
     shared.addAll(manifest.toBlocks(shared.size()));
     host.await(store.put(Manifest.scattered(job, 0), shared));
     long bytes = storedBytes.get() + shared.stream().mapToLong(RunOutput::bytes).sum();
-    return new RunRef(
-        job, manifest.afterT(), manifest.lastT(), manifest.datoms(), manifest.digest(), bytes);
+    RunRef run =
+        new RunRef(
+            job, manifest.afterT(), manifest.lastT(), manifest.datoms(), manifest.digest(), bytes);
+    readBack.check(fetcher, run, manifest, throttle);
+    return run;
   }
 
   private static Extent extent(SegmentId id, int firstBlock, Piece piece) {

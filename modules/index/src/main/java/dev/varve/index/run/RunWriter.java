@@ -16,14 +16,14 @@ import java.util.function.Supplier;
  * Writes runs, from the log or from other runs. Thread-safe. Its methods block.
  *
  * <p>Before it stores a run's manifest, it checks that the blocks, decoded again, have the count
- * and digest of the input, and that all four orders agree. A job that failed is not to be used
- * again.
+ * and digest of the input, and that all four orders agree. Then it reads the run back. A job that
+ * failed is not to be used again.
  */
 public final class RunWriter {
-  /** Frames are sorted in chunks of about this size, between these limits. */
+  /** Frames are sorted in chunks between these sizes, which keeps a sort in a core's caches. */
   private static final int LEAST_CHUNK_BYTES = 512 << 10;
 
-  private static final int MOST_CHUNK_BYTES = 32 << 20;
+  private static final int MOST_CHUNK_BYTES = 2 << 20;
 
   private final Host host;
   private final SegmentStore store;
@@ -34,7 +34,9 @@ public final class RunWriter {
   public interface Throttle {
     Throttle NONE = _ -> {};
 
-    /** Hears of bytes about to be stored. May block to slow the merge, or throw to end it. */
+    /**
+     * Hears of bytes that are stored or read back. May block to slow the merge, or throw to end it.
+     */
     void pass(long bytes);
   }
 

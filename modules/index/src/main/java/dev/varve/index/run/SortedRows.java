@@ -43,9 +43,34 @@ record SortedRows(Rows rows, Map<Order, int[]> orders) implements Source {
             Order.AEVT,
             all,
             Order.AVET,
-            IndirectSort.mergesort(indexed, (i, j) -> Order.AVET.compare(rows, i, rows, j)),
+            byValue(rows, indexed),
             Order.VAET,
             RadixSort.by(refs, i -> rows.body(i).readSigned())));
+  }
+
+  /** Takes rows in AEVT order. Only those whose values begin alike have to be compared. */
+  private static int[] byValue(Rows rows, int[] indexed) {
+    long[] prefixes = new long[rows.size];
+    for (int i : indexed) {
+      prefixes[i] = Order.prefix(rows, i);
+    }
+    int[] sorted = RadixSort.by(RadixSort.by(indexed, i -> prefixes[i]), i -> rows.a[i]);
+    for (int from = 0, to = 0; from < sorted.length; from = to) {
+      int first = sorted[from];
+      while (to < sorted.length
+          && prefixes[sorted[to]] == prefixes[first]
+          && rows.a[sorted[to]] == rows.a[first]) {
+        to++;
+      }
+      if (to - from > 1) {
+        int[] alike =
+            IndirectSort.mergesort(
+                Arrays.copyOfRange(sorted, from, to),
+                (i, j) -> Order.AVET.compare(rows, i, rows, j));
+        System.arraycopy(alike, 0, sorted, from, alike.length);
+      }
+    }
+    return sorted;
   }
 
   private static Rows rowsOf(List<Frame> frames) {

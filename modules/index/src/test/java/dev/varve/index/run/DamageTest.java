@@ -134,7 +134,9 @@ final class DamageTest {
     AtomicLong passed = new AtomicLong();
     RunRef merged =
         writer.merge(new SegmentId.Job(2, 0), shelf.runs, history.schema, passed::addAndGet);
-    assertThat(passed.get()).isBetween(merged.bytes() * 3 / 4, merged.bytes() * 5 / 4);
+    assertThat(passed.get())
+        .as("written, and read back")
+        .isBetween(merged.bytes() * 3 / 2, merged.bytes() * 2);
     assertFails(
         ErrorCode.FENCED,
         () ->
