@@ -9,6 +9,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,9 +30,15 @@ final class Canvass<R extends Stamped> {
     /** The future fails only if the caller's role may not ask. */
     <Q, R extends Stamped> CompletableFuture<Outcome<R>> ask(
         Rpc<Q, R> rpc, Q request, Predicate<R> agrees) {
+      return ask(rpc, request, agrees, config.patience());
+    }
+
+    <Q, R extends Stamped> CompletableFuture<Outcome<R>> ask(
+        Rpc<Q, R> rpc, Q request, Predicate<R> agrees, Duration timeout) {
       Canvass<R> canvass = new Canvass<>(this, agrees);
       for (Member member : canvass.group.everyone()) {
-        call(member, rpc, request)
+        host.network()
+            .call(view.address(member), rpc, request, timeout)
             .whenComplete((reply, failure) -> canvass.heard(member.name(), reply, failure));
       }
       return canvass.outcome;

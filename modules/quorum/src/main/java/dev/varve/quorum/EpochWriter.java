@@ -17,6 +17,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -39,6 +40,7 @@ final class EpochWriter implements LogWriter {
   private static final int MAX_CALLS_PER_MEMBER = 1024;
   private static final int TICKS_BETWEEN_RESENDS = 4;
   private static final int MAX_BYTES_TO_OVERTAKE = 1 << 20;
+  private static final Duration ANNOUNCE_AFTER = Duration.ofMillis(5);
 
   /** An append or a confirmation that a caller is waiting for. */
   private record Call(CompletableFuture<Unit> future) {}
@@ -96,13 +98,14 @@ final class EpochWriter implements LogWriter {
   private int unheardTicks;
   private int idleTicks;
   private boolean confirming;
+  private boolean announcementIsDue;
 
   /** Takes over a log that ends at a mark. Nothing is committed until the first append is. */
   EpochWriter(Electorate electorate, Claim claim, Mark recovered, LongConsumer onFenced) {
     this.electorate = electorate;
     this.host = electorate.host();
     this.config = electorate.config();
-    this.loop = host.newLoop("log-writer");
+    this.loop = host.newStrand("log-writer");
     this.claim = claim;
     this.start = recovered.position();
     this.onFenced = onFenced;
@@ -288,12 +291,26 @@ final class EpochWriter implements LogWriter {
     committed = done.getLast().record.mark();
     stalledTicks = 0;
     if (pending.isEmpty()) {
-      // No append is about to carry the news.
-      announce(true);
+      announceUnlessAppending();
     }
     for (Pending append : done) {
       commitTime.accept(host.nowNs() - append.sinceNs);
       succeed(append.done);
+    }
+  }
+
+  /** Under load the next append carries the news of a commit, which halves the messages. */
+  private void announceUnlessAppending() {
+    if (!announcementIsDue) {
+      announcementIsDue = true;
+      loop.schedule(
+          ANNOUNCE_AFTER,
+          () -> {
+            announcementIsDue = false;
+            if (pending.isEmpty() && !ended.isDone()) {
+              announce(true);
+            }
+          });
     }
   }
 

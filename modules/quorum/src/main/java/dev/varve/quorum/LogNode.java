@@ -44,7 +44,7 @@ public final class LogNode implements AutoCloseable {
     this.cluster = cluster;
     this.config = config;
     this.view = new GroupView(cluster);
-    this.loop = host.newLoop("log");
+    this.loop = host.newStrand("log");
     this.diskLoop = host.newLoop("log-disk");
   }
 

@@ -15,6 +15,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.LogWriter;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -86,8 +87,11 @@ final class QuorumLog implements LogStore {
 
   private long nextEpoch(boolean force) {
     long generation = electorate.view().group().generation();
+    // A standby asks again soon, and must not sit out a probe that a passing fault has swallowed.
+    Duration timeout = force ? electorate.config().patience() : electorate.config().lease();
     Outcome<Report> probes =
-        host.await(electorate.ask(Protocol.PROBE, Unit.UNIT, r -> force || r.writer() == null));
+        host.await(
+            electorate.ask(Protocol.PROBE, Unit.UNIT, r -> force || r.writer() == null, timeout));
     if (probes.won()) {
       probes.ayes().forEach(report -> noteObstacle(report.promised()));
       return obstacle.get() + 1;

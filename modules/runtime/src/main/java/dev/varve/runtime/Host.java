@@ -42,6 +42,11 @@ public interface Host extends AutoCloseable {
   /** Returns an executor that runs tasks one at a time, in order, on a thread of its own. */
   Loop newLoop(String name);
 
+  /** Returns a loop for tasks that never block, which saves thread hops: see {@link Strand}. */
+  default Loop newStrand(String name) {
+    return newLoop(name);
+  }
+
   /** Runs a task that may block, on a cheap thread of its own. */
   <T> CompletableFuture<T> spawn(Callable<T> task);
 

@@ -169,6 +169,11 @@ public final class SystemHost implements Host {
   }
 
   @Override
+  public Loop newStrand(String loopName) {
+    return new Strand(newLoop(loopName), () -> !closed);
+  }
+
+  @Override
   public <T> CompletableFuture<T> spawn(Callable<T> task) {
     return submit(cheapThreads, task);
   }

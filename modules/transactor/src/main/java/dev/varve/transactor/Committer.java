@@ -51,7 +51,7 @@ final class Committer implements AutoCloseable {
     this.appends = host.metrics().counter("transactor_appends", "Groups and watermarks appended");
     this.transactions = host.metrics().counter("transactions", "Transactions committed");
     this.facts = host.metrics().counter("transactor_facts", "Facts committed");
-    this.loop = host.newLoop("commit");
+    this.loop = host.newStrand("commit");
     loop.every(config.watermarkEvery(), this::renewLease);
   }
 

@@ -7,6 +7,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
+import dev.varve.runtime.Strand;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -186,6 +187,12 @@ public final class SimHost implements Host {
   @Override
   public Loop newLoop(String name) {
     return new SimLoop();
+  }
+
+  /** Chance stands in for whether another thread happens to be running the strand. */
+  @Override
+  public Loop newStrand(String name) {
+    return new Strand(newLoop(name), () -> alive() && !paused() && random().nextBoolean());
   }
 
   private void start(Runnable body) {

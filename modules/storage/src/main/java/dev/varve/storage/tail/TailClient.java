@@ -6,16 +6,20 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Timer;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.tail.TailProtocol.Frames;
 import dev.varve.storage.tail.TailProtocol.Peeked;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Reads the committed log tail and refs from whichever member has them. Thread-safe. */
 public final class TailClient implements LogTail, RefReader {
+  private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(700);
+
   private final Host host;
   private final GroupView view;
   private final AtomicReference<Group.Member> favourite = new AtomicReference<>();
@@ -59,6 +63,24 @@ public final class TailClient implements LogTail, RefReader {
 
   @Override
   public CompletableFuture<Ref> peek(String name) {
+    CompletableFuture<Ref> found = search(name);
+    askAgainLater(name, found);
+    return found;
+  }
+
+  /** Questions that a passing fault has swallowed would otherwise be waited for to the end. */
+  private void askAgainLater(String name, CompletableFuture<Ref> found) {
+    Timer timer =
+        host.schedule(
+            ASK_AGAIN_AFTER,
+            () -> {
+              search(name).thenAccept(found::complete);
+              askAgainLater(name, found);
+            });
+    found.whenComplete((_, _) -> timer.cancel());
+  }
+
+  private CompletableFuture<Ref> search(String name) {
     return new Search<>(host, view, favourite, TailProtocol.PEEK, new TailProtocol.Peek(name))
         .run(0)
         .thenApply(answers -> newest(name, answers));
