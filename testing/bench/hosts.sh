@@ -46,7 +46,7 @@ for node in json.load(open(sys.argv[1]))["nodes"]:
 start() {
   nodes | while read -r name role; do
     # A relay shares its machine with peers.
-    [[ $role == relay ]] && local -x VARVE_JAVA_OPTS="-Xmx1g -XX:ActiveProcessorCount=2 ${VARVE_JAVA_OPTS:-}"
+    [[ $role == relay ]] && local -x VARVE_JAVA_OPTS="-Xmx6g ${VARVE_JAVA_OPTS:-}"
     "$here/bin/varve" "$role" --dir "$cluster" --name "$name" --data "$work/$name" \
       --pid-file "$work/$name.pid" >>"$work/logs/$name.log" 2>&1 </dev/null &
   done

@@ -16,8 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes the feed on from the transactor to many peers. It keeps nothing durable, so it starts at
- * the newest root, and skips to a newer one if it falls behind.
+ * Passes the feed on from the transactor to many peers, and reads the runs for those on its
+ * machine. It keeps nothing durable, so it starts at the newest root, and skips to a newer one if
+ * it falls behind.
  */
 public final class Relay implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
@@ -31,6 +32,7 @@ public final class Relay implements AutoCloseable {
   private final FeedServer server;
   private final Upstream upstream;
   private final Loop loop;
+  private final Loop roots;
   private volatile @Nullable Position position;
   private boolean behind;
 
@@ -41,6 +43,7 @@ public final class Relay implements AutoCloseable {
     this.server = new FeedServer(host, config);
     this.upstream = new Upstream(host, config, stored, Upstream.transactors(host, cluster));
     this.loop = host.newLoop("relay");
+    this.roots = host.newLoop("relay-roots");
   }
 
   public static Relay start(Host host, Cluster cluster, StoredDatabase stored, FeedConfig config) {
@@ -50,6 +53,7 @@ public final class Relay implements AutoCloseable {
             "t",
             "The last transaction that this node holds",
             () -> Objects.requireNonNullElse(relay.position, Position.start(false)).t());
+    RunsServer.start(host, stored, relay.roots, config);
     relay.loop.execute(relay::step);
     return relay;
   }
@@ -57,6 +61,7 @@ public final class Relay implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+    roots.close();
   }
 
   private void step() {

@@ -59,7 +59,7 @@ public final class Nodes {
             ::close;
       }
       case RELAY ->
-          Relay.start(host, cluster, stored(host, cluster, RunConfig.defaults()), config.feed())
+          Relay.start(host, cluster, stored(host, cluster, RunConfig.forRelay()), config.feed())
               ::close;
       case PEER, ADMIN ->
           throw new IllegalArgumentException(

@@ -14,6 +14,7 @@ import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
+import dev.varve.feed.LocalRelay;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.root.StoredReader;
 import dev.varve.model.DatabaseInfo;
@@ -75,15 +76,16 @@ public final class Peer implements Connection {
     this.onClose = onClose;
     this.tail = new TailClient(host, cluster);
     this.stored = StoredReader.of(host, cluster, tail, config.runs());
-    StoredDatabase.Opened root = openRoot(config.connectTimeout());
+    StoredDatabase near = LocalRelay.before(stored, host, cluster, config.feed());
+    StoredDatabase.Opened root = openRoot(near, config.connectTimeout());
     this.info = root.root().database();
     this.live =
         new TieredDb(
             host,
             root.runs(),
-            () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
+            () -> near.newest().thenApply(StoredDatabase.Opened::runs),
             config.db());
-    this.follower = Follower.start(host, cluster, stored, root, live, config.feed());
+    this.follower = Follower.start(host, cluster, near, root, live, config.feed());
     this.writer = new WriterClient(host, cluster);
     this.exports = new Exports(host, cluster, stored);
     this.bases = new Bases(host, info, follower, writer);
@@ -246,11 +248,11 @@ public final class Peer implements Connection {
     }
   }
 
-  private StoredDatabase.Opened openRoot(Duration timeout) {
+  private StoredDatabase.Opened openRoot(StoredDatabase near, Duration timeout) {
     long startNs = host.nowNs();
     while (true) {
       try {
-        return host.await(stored.newest());
+        return host.await(near.newest());
       } catch (VarveException e) {
         if (Duration.ofNanos(host.nowNs() - startNs).compareTo(timeout) > 0) {
           throw new VarveException(

@@ -19,6 +19,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
+import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
@@ -124,7 +125,16 @@ final class PeerDatabase implements Database {
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
     PullPattern parsed = shared.patterns().parse(pattern);
     if (entities.size() > 1 || !cut.isDone()) {
-      shared.host().await(origin.db().prefetch(Lookups.scans(origin.db(), entities)));
+      List<Scan> lookups = Lookups.scans(origin.db(), entities);
+      shared.host().await(origin.db().prefetch(lookups));
+      if (lookups.size() == 1 && !cut.isDone()) {
+        // Today's holder of the value was most likely its holder on the date too.
+        origin
+            .db()
+            .scan(lookups.getFirst())
+            .forEachRemaining(
+                holder -> origin.db().prefetch(List.of(Scan.entity(holder.e(), Scan.ANY))));
+      }
     }
     Db db = db();
     long[] ids = new long[entities.size()];

@@ -5,12 +5,14 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.PeerStatus;
+import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.ClaimsSchema;
 import dev.varve.oracle.load.Tx;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -28,7 +30,9 @@ record EmbeddedTarget(Connection connection) implements Target {
   @Override
   public Pulled pull(Claim claim, Basis basis) {
     Database db = connection.db(basis);
-    return new Pulled(db.t(), db.pull(ClaimsSchema.WHOLE_CLAIM, claim.lookupRef()));
+    // Asking for t first would wait for a date, which the pull looks up beside the claim.
+    Map<Keyword, Object> pulled = db.pull(ClaimsSchema.WHOLE_CLAIM, claim.lookupRef());
+    return new Pulled(db.t(), pulled);
   }
 
   @Override

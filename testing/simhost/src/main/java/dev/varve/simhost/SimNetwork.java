@@ -106,6 +106,12 @@ public final class SimNetwork {
       return call.result;
     }
 
+    /** Nodes whose names end alike share a machine, though they fail apart. */
+    @Override
+    public boolean isLocal(Address address) {
+      return address.host().endsWith(host.name().substring(host.name().length() - 1));
+    }
+
     void detach(boolean closeConnections) {
       silent = !closeConnections;
       if (closeConnections) {

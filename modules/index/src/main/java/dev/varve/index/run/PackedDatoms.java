@@ -2,6 +2,7 @@ package dev.varve.index.run;
 
 import dev.varve.model.Datom;
 import dev.varve.model.Index;
+import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
 import java.util.AbstractList;
@@ -17,6 +18,7 @@ import java.util.RandomAccess;
 public final class PackedDatoms extends AbstractList<Datom> implements RandomAccess {
   private final Rows rows;
 
+  /** Takes rows whose values lie one after another, with none shared. */
   PackedDatoms(Rows rows) {
     this.rows = rows;
   }
@@ -28,8 +30,16 @@ public final class PackedDatoms extends AbstractList<Datom> implements RandomAcc
     }
     List<Datom> sorted = new ArrayList<>(datoms);
     sorted.sort(Index.EAVT.historyOrder());
-    Rows rows = new Rows(sorted.size(), 16 * sorted.size());
-    for (Datom datom : sorted) {
+    return of(sorted);
+  }
+
+  /** Packs some datoms, unless they are packed already. */
+  public static PackedDatoms of(List<Datom> datoms) {
+    if (datoms instanceof PackedDatoms packed) {
+      return packed;
+    }
+    Rows rows = new Rows(datoms.size(), 16 * datoms.size());
+    for (Datom datom : datoms) {
       int start = rows.values.size();
       ValueCodec.write(rows.values, datom.v());
       rows.add(
@@ -40,6 +50,35 @@ public final class PackedDatoms extends AbstractList<Datom> implements RandomAcc
           rows.values.size() - start);
     }
     return new PackedDatoms(rows);
+  }
+
+  /** Reads what {@link #write} wrote. */
+  public static PackedDatoms read(ByteReader in) {
+    int size = in.readLength();
+    int valueBytes = in.readLength();
+    Rows rows = new Rows(size, valueBytes);
+    rows.values.writeRaw(in.buffer(), in.skip(valueBytes), valueBytes);
+    long e = 0;
+    long time = 0;
+    for (int i = 0, start = 0; i < size; start += rows.length[i++]) {
+      e += in.readSigned();
+      time += in.readSigned();
+      rows.add(e, in.readVarInt(), time, start, in.readVarInt());
+    }
+    return new PackedDatoms(rows);
+  }
+
+  /** Writes the datoms for another node. The form is never stored. */
+  public void write(ByteWriter out) {
+    out.writeVarLong(rows.size).writeVarLong(valueBytes()).writeRaw(rows.bytes(), 0, valueBytes());
+    long e = 0;
+    long time = 0;
+    for (int i = 0; i < rows.size; i++) {
+      out.writeSigned(rows.e[i] - e).writeSigned(rows.time[i] - time);
+      out.writeVarLong(rows.a[i]).writeVarLong(rows.length[i]);
+      e = rows.e[i];
+      time = rows.time[i];
+    }
   }
 
   @Override

@@ -50,6 +50,12 @@ public record RunConfig(
         .withPreloadedFilters();
   }
 
+  /** Returns the limits of a relay, which keeps blocks for all the peers on its machine. */
+  public static RunConfig forRelay() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return defaults().withCaches(Math.min(8L << 30, heapBytes / 2), heapBytes / 16);
+  }
+
   public RunConfig withSizes(int newBlockBytes, int newSegmentBytes) {
     return new RunConfig(
         newBlockBytes,
@@ -81,6 +87,13 @@ public record RunConfig(
         blockCacheBytes,
         filterCacheBytes,
         true);
+  }
+
+  /**
+   * Tells whether the cache has room for the blocks of whole families, besides those of look-ups.
+   */
+  boolean keepsFamilies() {
+    return blockCacheBytes > 256L << 20;
   }
 
   /** Returns the size below which an extent is not worth a file of its own. */

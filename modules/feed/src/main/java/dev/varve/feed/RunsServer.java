@@ -1,0 +1,107 @@
+package dev.varve.feed;
+
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.index.run.Runs;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
+import dev.varve.runtime.Unit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes short reads for the peers on this machine, through one large cache of blocks. Any failure
+ * goes back to the peer, which then reads storage itself. Thread-safe.
+ */
+final class RunsServer {
+  private static final int MOST_IN_FLIGHT = 1024;
+
+  /** A batch of up to so many reads is quick enough to make on the network thread. */
+  private static final int FEW_READS = 8;
+
+  private final Host host;
+  private final StoredDatabase stored;
+  private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
+  private final LongConsumer serviceTimes;
+  private volatile @Nullable Runs newest;
+  private volatile boolean asked;
+  private CompletableFuture<?> opening = Unit.done();
+
+  private RunsServer(Host host, StoredDatabase stored) {
+    this.host = host;
+    this.stored = stored;
+    this.serviceTimes = host.metrics().timer("relay_read", "Time to make a peer's short reads");
+  }
+
+  /** Takes a loop on which to look for new roots, so that it mostly has one before its peers do. */
+  static void start(Host host, StoredDatabase stored, Loop loop, FeedConfig config) {
+    RunsServer server = new RunsServer(host, stored);
+    host.network().serve(RunsProtocol.FETCH, (_, request) -> server.fetch(request));
+    host.network()
+        .serve(
+            RunsProtocol.DATE,
+            (_, date) ->
+                server
+                    .read(date.upToT(), runs -> runs.tAt(date.instantMicros()))
+                    .thenApply(t -> Math.min(t, date.upToT())));
+    loop.every(
+        config.rootPace().dividedBy(4),
+        () -> {
+          if (server.asked) {
+            server.open();
+          }
+        });
+  }
+
+  private CompletableFuture<List<Runs.Fetched>> fetch(RunsProtocol.Fetch request) {
+    long upToT = 0;
+    for (Runs.Read read : request.reads()) {
+      upToT = Math.max(upToT, read.upToT());
+    }
+    return read(
+        upToT,
+        runs ->
+            request.reads().size() <= FEW_READS
+                ? runs.fetch(request.reads(), request.maxDatoms())
+                : host.spawn(() -> runs.fetch(request.reads(), request.maxDatoms()))
+                    .thenCompose(fetched -> fetched));
+  }
+
+  private <T> CompletableFuture<T> read(long upToT, Function<Runs, CompletableFuture<T>> read) {
+    if (!room.tryAcquire()) {
+      throw new VarveException(ErrorCode.OVERLOADED, "too many reads are waiting");
+    }
+    long startNs = host.nowNs();
+    return reaching(upToT, 2)
+        .thenCompose(read)
+        .whenComplete((_, _) -> {
+          room.release();
+          serviceTimes.accept(host.nowNs() - startNs);
+        });
+  }
+
+  /** A look that is under way may have begun before the peer's root existed, so it takes two. */
+  private CompletableFuture<Runs> reaching(long t, int looks) {
+    Runs runs = newest;
+    if (runs != null && runs.indexedT() >= t) {
+      return CompletableFuture.completedFuture(runs);
+    }
+    asked = true;
+    return looks > 0
+        ? open().thenCompose(_ -> reaching(t, looks - 1))
+        : CompletableFuture.failedFuture(
+            new VarveException(ErrorCode.NOT_READY, "no root has been found that reaches " + t));
+  }
+
+  private synchronized CompletableFuture<?> open() {
+    if (opening.isDone()) {
+      opening = stored.newest().thenAccept(opened -> newest = opened.runs());
+    }
+    return opening;
+  }
+}
