@@ -155,7 +155,7 @@ public final class Follower implements AutoCloseable {
     try {
       adoptFoundRoot();
       if (live.noveltyBytes() > config.maxNoveltyBytes()) {
-        host.await(CompletableFuture.anyOf(host.delay(config.hold()), urgent));
+        host.awaitAtMost(config.hold(), urgent);
         return;
       }
       Batch batch =
@@ -166,9 +166,8 @@ public final class Follower implements AutoCloseable {
       long restNs =
           config.restAfter(batch, position(), config.pace()).toNanos() - (host.nowNs() - startNs);
       if (restNs > 0) {
-        host.await(
-            CompletableFuture.anyOf(
-                progress.wanted(), urgent, host.delay(Duration.ofNanos(restNs))));
+        host.awaitAtMost(
+            Duration.ofNanos(restNs), CompletableFuture.anyOf(progress.wanted(), urgent));
       }
     } catch (RuntimeException e) {
       LOG.error("Cannot follow past {}", position(), e);

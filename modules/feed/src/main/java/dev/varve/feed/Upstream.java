@@ -8,7 +8,6 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,7 +120,7 @@ final class Upstream {
     if (offered == null && failuresInARow >= servers.size()) {
       Batch logged = fromLog(after, interruption);
       if (logged.size() < config.replyBytes()) {
-        host.await(CompletableFuture.anyOf(host.delay(IDLE), interruption));
+        host.awaitAtMost(IDLE, interruption);
       }
       return logged;
     }
@@ -159,11 +158,10 @@ final class Upstream {
             asked,
             _ -> host.network().call(servers.get(asked), FeedProtocol.POLL, after, LATEST_REPLY));
     CompletableFuture<Unit> woken = interruption.copy();
-    Timer patience = host.schedule(config.patience(), () -> woken.complete(Unit.UNIT));
+
     unanswered.values().forEach(each -> each.thenRun(() -> woken.complete(Unit.UNIT)));
     call.whenComplete((_, _) -> woken.complete(Unit.UNIT));
-    host.await(woken);
-    patience.cancel();
+    host.awaitAtMost(config.patience(), woken);
 
     Batch best = null;
     for (int server : List.copyOf(unanswered.keySet())) {

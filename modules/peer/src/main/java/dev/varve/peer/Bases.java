@@ -8,7 +8,6 @@ import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Timer;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -51,22 +50,14 @@ final class Bases {
         basis.sync() ? host.await(writer.sync(basis.timeout())) : Position.start(false);
     Position goal = synced.max(new Position(t, micros, false));
     CompletableFuture<Position> reached = follower.when(position -> !goal.isAfter(position));
-    Timer timer =
-        host.schedule(
-            basis.timeout().minusNanos(host.nowNs() - startNs),
-            () -> {
-              Position held = follower.position();
-              if (goal.isAfter(held)) {
-                reached.completeExceptionally(notReady(held, goal));
-              } else {
-                reached.complete(held);
-              }
-            });
     try {
-      host.await(reached);
+      host.awaitAtMost(basis.timeout().minusNanos(host.nowNs() - startNs), reached);
     } finally {
-      timer.cancel();
       reached.cancel(false);
+    }
+    Position held = follower.position();
+    if (goal.isAfter(held)) {
+      throw notReady(held, goal);
     }
     return follower.view();
   }

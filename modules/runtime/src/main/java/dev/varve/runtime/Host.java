@@ -63,6 +63,14 @@ public interface Host extends AutoCloseable {
    */
   <T> T await(CompletableFuture<T> future);
 
+  /** Waits until a future is done, however it ends, or until time is up. */
+  default void awaitAtMost(Duration limit, CompletableFuture<?> future) {
+    CompletableFuture<Unit> over = future.handle((_, _) -> Unit.UNIT);
+    Timer timer = schedule(limit, () -> over.complete(Unit.UNIT));
+    await(over);
+    timer.cancel();
+  }
+
   Network network();
 
   /** Returns the node's data directory. Only storage nodes have one. */

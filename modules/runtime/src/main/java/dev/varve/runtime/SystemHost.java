@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -22,6 +23,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -195,16 +197,26 @@ public final class SystemHost implements Host {
 
   @Override
   public <T> T await(CompletableFuture<T> future) {
+    return outcome(future.isDone() && !closed ? future : block(future.copy(), Long.MAX_VALUE));
+  }
+
+  /** The waiting thread keeps the time itself, which saves waking the timers' thread twice. */
+  @Override
+  public void awaitAtMost(Duration limit, CompletableFuture<?> future) {
+    CompletableFuture<Unit> wait =
+        block(future.handle((_, _) -> Unit.UNIT), TimeUnit.NANOSECONDS.convert(limit));
+    wait.complete(Unit.UNIT);
+    outcome(wait);
+  }
+
+  private <T> T outcome(CompletableFuture<T> done) {
     try {
-      return future.isDone() && !closed ? future.get() : block(future.copy());
-    } catch (ExecutionException | CancellationException e) {
+      return done.join();
+    } catch (CompletionException | CancellationException e) {
       if (closed && OWNER.isBound()) {
         throw new Stopped();
       }
       throw VarveException.from(e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e);
     }
   }
 
@@ -265,14 +277,25 @@ public final class SystemHost implements Host {
     }
   }
 
-  private <T> T block(CompletableFuture<T> wait) throws ExecutionException, InterruptedException {
+  /** Returns the future once it is done or time is up. */
+  private <T> CompletableFuture<T> block(CompletableFuture<T> wait, long limitNs) {
     Hurry.beforeSlowWork();
     awaited.put(Thread.currentThread(), wait);
     try {
       if (closed) {
-        throw new ExecutionException(closedError());
+        return CompletableFuture.failedFuture(closedError());
       }
-      return wait.get();
+      if (limitNs == Long.MAX_VALUE) {
+        wait.get();
+      } else {
+        wait.get(limitNs, TimeUnit.NANOSECONDS);
+      }
+      return wait;
+    } catch (ExecutionException | TimeoutException _) {
+      return wait;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e);
     } finally {
       awaited.remove(Thread.currentThread());
     }

@@ -39,6 +39,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int REVOKED = 0x52564B44;
   private static final int VERSION = 1;
   private static final int MAX_HEADER = 256;
+  private static final int GATHERED_BYTES = 128 << 10;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
 
   private final UUID database;
@@ -76,14 +77,19 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   final void send(Channel channel, ByteWriter header, byte[] body) {
     int length = header.size() + body.length;
     sentBytes.add(length);
-    channel.write(
+    // TLS would gather the parts in one direct buffer anyway. A large body it takes piece by piece.
+    boolean gathered = body.length <= GATHERED_BYTES;
+    ByteBuf message =
         channel
             .alloc()
-            .heapBuffer(4 + header.size())
+            .directBuffer(4 + (gathered ? length : header.size()))
             .writeInt(length)
-            .writeBytes(header.buffer(), 0, header.size()),
-        channel.voidPromise());
-    channel.writeAndFlush(Unpooled.wrappedBuffer(body), channel.voidPromise());
+            .writeBytes(header.buffer(), 0, header.size());
+    if (!gathered) {
+      channel.write(message, channel.voidPromise());
+    }
+    channel.writeAndFlush(
+        gathered ? message.writeBytes(body) : Unpooled.wrappedBuffer(body), channel.voidPromise());
   }
 
   @Override

@@ -1,0 +1,135 @@
+package dev.varve.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.index.run.Runs;
+import dev.varve.model.Batch;
+import dev.varve.model.Datom;
+import dev.varve.model.Position;
+import dev.varve.model.Scan;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LocalRelayTest {
+  private static final Address RELAY = new Address("r1", 1);
+  private static final Cluster CLUSTER =
+      new Cluster(
+          new UUID(1, 1), List.of(new Cluster.Node("r1", Role.RELAY, RELAY, RELAY, false, false)));
+  private static final List<Datom> DATOMS =
+      List.of(
+          new Datom(9, 70, "open", 3, true),
+          new Datom(9, 70, "open", 5, false),
+          new Datom(4, 71, 12L, 2, true));
+
+  private final SimWorld world = new SimWorld(1);
+  private final Storage relays = new Storage();
+  private final Storage own = new Storage();
+  private Host host;
+
+  LocalRelayTest() {
+    Host relay = world.host("r1", Role.RELAY, RELAY);
+    RunsServer.start(relay, relays, relay.newLoop("roots"), FeedConfig.defaults());
+  }
+
+  @Test
+  void aPeerOnTheRelaysMachineReadsThroughIt() {
+    assertThat(fetch(open("p1")))
+        .containsExactly(new Runs.Fetched(DATOMS, true), new Runs.Fetched(List.of(), false));
+    assertThat(List.of(relays.reads, own.reads)).containsExactly(1, 0);
+  }
+
+  @Test
+  void aPeerElsewhereReadsStorage() {
+    fetch(open("p2"));
+    assertThat(List.of(relays.reads, own.reads)).containsExactly(0, 1);
+  }
+
+  @Test
+  void aRelayWhoseRootIsOlderAnswersNothing() {
+    relays.indexedT = 9;
+    assertThat(fetch(open("p1")).getFirst().datoms()).isEqualTo(DATOMS);
+    assertThat(List.of(relays.reads, own.reads)).containsExactly(0, 1);
+  }
+
+  @Test
+  void aDateIsCutAtThePeersOwnRoot() {
+    relays.indexedT = 20;
+    Runs runs = open("p1");
+    assertThat(world.<Long>run(() -> host.await(runs.tAt(99)))).isEqualTo(10);
+  }
+
+  @Test
+  void aSilentRelayCostsOneWaitAndIsUsedAgainOnceItAnswers() {
+    Runs runs = open("p1");
+    world.network().isolate("r1");
+    fetch(runs);
+    long startNs = host.nowNs();
+    fetch(runs);
+    assertThat(host.nowNs() - startNs).isLessThan(1_000_000);
+
+    world.network().heal();
+    for (int i = 0; i < 3; i++) {
+      world.run(() -> host.await(host.delay(Duration.ofSeconds(1))));
+      fetch(runs);
+    }
+    assertThat(relays.reads).isPositive();
+  }
+
+  private Runs open(String peer) {
+    host = world.host(peer, Role.PEER, new Address(peer, 1));
+    return LocalRelay.before(own, host, CLUSTER, FeedConfig.defaults()).newest().join().runs();
+  }
+
+  private List<Runs.Fetched> fetch(Runs runs) {
+    Runs.Read read = new Runs.Read(Scan.value(70, "open"), 0, runs.indexedT(), false);
+    return world.run(() -> host.await(runs.fetch(List.of(read, read), 100)));
+  }
+
+  /** Counts its short reads, and dates everything at its last transaction. */
+  private static final class Storage implements StoredDatabase {
+    long indexedT = 10;
+    int reads;
+
+    @Override
+    public CompletableFuture<Opened> newest() {
+      Runs runs =
+          (Runs)
+              Proxy.newProxyInstance(
+                  Runs.class.getClassLoader(),
+                  new Class<?>[] {Runs.class},
+                  (_, method, _) ->
+                      switch (method.getName()) {
+                        case "indexedT" -> indexedT;
+                        case "tAt" -> CompletableFuture.completedFuture(indexedT);
+                        default -> {
+                          reads++;
+                          yield CompletableFuture.completedFuture(
+                              List.of(
+                                  new Runs.Fetched(DATOMS, true),
+                                  new Runs.Fetched(List.of(), false)));
+                        }
+                      });
+      return CompletableFuture.completedFuture(new Opened(null, runs));
+    }
+
+    @Override
+    public CompletableFuture<Position> indexed() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Batch> log(long afterT, int maxBytes) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
