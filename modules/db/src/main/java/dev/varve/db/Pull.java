@@ -223,7 +223,11 @@ public final class Pull {
   /** Reads all selections in one walk, or returns null if each has to be read alone. */
   private @Nullable List<Datom> selectedFacts(Trail trail) {
     int[] selected = trail.plan().selected;
-    History history = selected.length > 1 ? historyOf(trail) : History.GIANT;
+    boolean apart =
+        selected.length < 2
+            || (db instanceof Snapshot snapshot
+                && snapshot.pinnedField(trail.e(), selected[0]) != null);
+    History history = apart ? History.GIANT : historyOf(trail);
     return history.isGiant() ? null : history.facts(trail.e(), selected, db.t(), schema);
   }
 

@@ -146,8 +146,7 @@ final class Snapshot implements Db {
 
   @Override
   public List<Datom> facts(long e, int a) {
-    List<Datom> field =
-        pins == null || pins.fields.isEmpty() ? null : pins.fields.get(new Fields.Field(e, a));
+    List<Datom> field = pinnedField(e, a);
     if (field != null) {
       return field;
     }
@@ -338,6 +337,11 @@ final class Snapshot implements Db {
   /** Returns the history that holds an entity, which may be giant. */
   History historyOf(long e) {
     return Objects.requireNonNull(entityHistory(e, true));
+  }
+
+  /** Returns null unless the value was fetched without its entity's history. */
+  @Nullable List<Datom> pinnedField(long e, int a) {
+    return pins == null || pins.fields.isEmpty() ? null : pins.fields.get(new Fields.Field(e, a));
   }
 
   boolean isInMemory(long e) {

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class ColdJoinTest {
   private static final String OPEN_CLAIMS =
       """
-      [:find ?n (pull ?c [:claim/days]) :in $ ?desk
+      [:find ?n (pull ?c [:claim/days :claim/reserve]) :in $ ?desk
        :where [?c :claim/number ?n] [?c :claim/status :open] [?c :claim/adjuster ?d] [?d :desk/number ?desk]]
       """;
   private static final Steering SEEKS =
