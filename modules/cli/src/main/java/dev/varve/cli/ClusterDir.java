@@ -179,6 +179,16 @@ record ClusterDir(Path root) {
                 + " but no cluster.json: put that file back, or use another directory");
       }
     }
+    newAuthority(nodes);
+    ensureAdminToken();
+    set(CREATE_IMPORTING, importing);
+    UUID database = UUID.randomUUID();
+    KeyFiles.create(credentials(), database);
+    ClusterFile.write(clusterFile(), new Cluster(database, nodes));
+  }
+
+  /** Makes an authority, and credentials for commands, applications and some nodes. */
+  void newAuthority(List<Cluster.Node> nodes) throws IOException {
     CertificateAuthority authority = CertificateAuthority.create();
     authority.save(credentials("authority"));
     authority.issue(ADMIN, Role.ADMIN, credentials(ADMIN));
@@ -190,11 +200,6 @@ record ClusterDir(Path root) {
       throw new IllegalStateException(e);
     }
     nodes.forEach(node -> issue(authority, node));
-    ensureAdminToken();
-    set(CREATE_IMPORTING, importing);
-    UUID database = UUID.randomUUID();
-    KeyFiles.create(credentials(), database);
-    ClusterFile.write(clusterFile(), new Cluster(database, nodes));
   }
 
   /** Writes the cluster file anew, with credentials for the nodes that it adds. */
