@@ -50,7 +50,7 @@ final class ContentCheck {
   private final Set<SegmentId.Job> trusted;
   private final Set<SegmentId.Job> read = ConcurrentHashMap.newKeySet();
   private final Map<Stretch, Replayed> replayed = new ConcurrentHashMap<>();
-  private final KeyedDigest key = new KeyedDigest();
+  private final KeyedDigest key;
   private final Map<SegmentId.Job, Long> keyedDigests = new ConcurrentHashMap<>();
 
   /**
@@ -61,6 +61,7 @@ final class ContentCheck {
     this.findings = findings;
     this.sealed = new SealedReader(source.host, source.segments);
     this.trusted = trusted;
+    this.key = new KeyedDigest(source.host);
   }
 
   void run(Catalog catalog) {

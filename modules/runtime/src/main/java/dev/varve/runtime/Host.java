@@ -1,6 +1,7 @@
 package dev.varve.runtime;
 
 import dev.varve.model.VarveException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,11 @@ public interface Host extends AutoCloseable {
 
   /** Returns a generator that any thread may use. */
   RandomGenerator random();
+
+  /** Returns a generator whose output nobody can predict, for keys. Any thread may use it. */
+  default RandomGenerator secrets() {
+    return new SecureRandom();
+  }
 
   /** Returns how many tasks can usefully compute at once. */
   int cores();

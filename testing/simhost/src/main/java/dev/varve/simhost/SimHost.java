@@ -180,6 +180,11 @@ public final class SimHost implements Host {
   }
 
   @Override
+  public RandomGenerator secrets() {
+    return random;
+  }
+
+  @Override
   public int cores() {
     return 4;
   }

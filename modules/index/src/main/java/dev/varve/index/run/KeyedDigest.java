@@ -3,9 +3,9 @@ package dev.varve.index.run;
 import dev.varve.model.Frame;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.merkle.Hash;
+import dev.varve.runtime.Host;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.SecureRandom;
 
 /**
  * An order-free digest of datoms that a forger cannot aim at: the sum, modulo 2^64, of the start of
@@ -17,8 +17,8 @@ public final class KeyedDigest {
 
   private final byte[] key = new byte[KEY_BYTES];
 
-  public KeyedDigest() {
-    new SecureRandom().nextBytes(key);
+  public KeyedDigest(Host host) {
+    host.secrets().nextBytes(key);
   }
 
   /** Returns the sum over a transaction's datoms. */
