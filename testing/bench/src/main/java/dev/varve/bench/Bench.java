@@ -3,6 +3,7 @@ package dev.varve.bench;
 import dev.varve.api.Connection;
 import dev.varve.bench.query.DatalogBench;
 import dev.varve.bench.replay.StormBench;
+import dev.varve.bench.wide.WideBench;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {LocalRun.class, StormBench.class, DatalogBench.class})
+    subcommands = {LocalRun.class, StormBench.class, DatalogBench.class, WideBench.class})
 public final class Bench {
   /** The folder that the parts of a run share. */
   static final class Out {

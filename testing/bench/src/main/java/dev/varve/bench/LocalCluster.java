@@ -11,9 +11,9 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** A cluster on this machine, run by the {@code varve} command as a user would. */
-record LocalCluster(Path command, Path dir) implements AutoCloseable {
+public record LocalCluster(Path command, Path dir) implements AutoCloseable {
   /** Runs the command, and returns what it printed. */
-  String varve(String verb, String... flags) throws IOException {
+  public String varve(String verb, String... flags) throws IOException {
     List<String> words =
         new ArrayList<>(List.of(command.toString(), verb, "--dir", dir.toString()));
     words.addAll(List.of(flags));
@@ -29,7 +29,7 @@ record LocalCluster(Path command, Path dir) implements AutoCloseable {
     return List.copyOf(Json.MAPPER.readTree(varve("status", "--json")).required("nodes").values());
   }
 
-  List<String> peerUrls() throws IOException {
+  public List<String> peerUrls() throws IOException {
     return nodes().stream()
         .filter(node -> node.required("role").asString().equals("peer"))
         .map(node -> node.required("url").asString())

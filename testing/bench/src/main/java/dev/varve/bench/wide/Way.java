@@ -1,0 +1,123 @@
+package dev.varve.bench.wide;
+
+import dev.varve.api.Export;
+import dev.varve.bench.LocalCluster;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.server.Format;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One way of calling a database. A call has the name and the fields that it has over HTTP. */
+interface Way {
+  /** Returns the whole answer, in this way's own form. An export comes as an {@link Export}. */
+  @Nullable Object call(String name, Map<String, Object> fields) throws IOException;
+
+  /** Calls a peer over HTTP, with the JDK's blocking client. */
+  record Http(String url, String token) implements Way {
+    @Override
+    public Object call(String name, Map<String, Object> fields) throws IOException {
+      return Way.pages(name, fields, page -> send(name, page));
+    }
+
+    private byte[] send(String name, Map<String, Object> fields) throws IOException {
+      String query =
+          name.equals("log") ? "?from=" + fields.get("from") + "&to=" + fields.get("to") : "";
+      HttpURLConnection http =
+          (HttpURLConnection) URI.create(url + "/v1/" + name + query).toURL().openConnection();
+      http.setRequestProperty("Authorization", "Bearer " + token);
+      if (query.isEmpty()) {
+        http.setDoOutput(true);
+        Format.JSON.write(fields, http.getOutputStream());
+      }
+      if (http.getResponseCode() != HttpURLConnection.HTTP_OK) {
+        String error = new String(http.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+        boolean conflict = http.getResponseCode() == HttpURLConnection.HTTP_CONFLICT;
+        throw new VarveException(conflict ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE, error);
+      }
+      try (InputStream in = http.getInputStream()) {
+        return in.readAllBytes();
+      }
+    }
+  }
+
+  /** Runs the {@code varve} command, with the request in a file where it takes one. */
+  record Command(LocalCluster cluster, Path file) implements Way {
+    @Override
+    public Object call(String name, Map<String, Object> fields) throws IOException {
+      if (name.equals("log")) {
+        return Format.JSON.read(run(name, fields));
+      }
+      return Way.pages(name, fields, page -> run(name, page));
+    }
+
+    private byte[] run(String name, Map<String, Object> fields) throws IOException {
+      List<String> words = new ArrayList<>();
+      fields.forEach((field, value) -> {
+        switch (name + " " + field) {
+          case "datoms index" -> words.addFirst(value.toString());
+          case "datoms components" -> ((List<?>) value).forEach(one -> words.add(word(one)));
+          case "datoms start", "datoms end" -> Collections.addAll(words, "--" + field, word(value));
+          case "export entity" -> words.add(word(value));
+          case "export transactions" ->
+              Collections.addAll(words, "--transaction", word(value).replaceAll("[\\[\\]]", ""));
+          default -> {}
+        }
+      });
+      if (words.isEmpty()) {
+        Files.writeString(
+            file,
+            word(
+                name.equals("transact")
+                    ? List.of(Objects.requireNonNull(fields.get("data")))
+                    : fields));
+        words.add(file.toString());
+      }
+      if (name.equals("log")) {
+        words.add("--all");
+      }
+      return cluster.varve(name, words.toArray(String[]::new)).getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static String word(Object data) {
+      ByteArrayOutputStream json = new ByteArrayOutputStream();
+      Format.JSON.write(data, json);
+      return json.toString(StandardCharsets.UTF_8).strip();
+    }
+  }
+
+  /** Fetches one page. */
+  interface Pager {
+    byte[] fetch(Map<String, Object> fields) throws IOException;
+  }
+
+  private static Object pages(String name, Map<String, Object> fields, Pager pager)
+      throws IOException {
+    if (name.equals("export")) {
+      return Export.fromJson(pager.fetch(fields));
+    }
+    List<Object> replies = new ArrayList<>();
+    Map<String, Object> page = new HashMap<>(fields);
+    while (true) {
+      replies.addAll(Format.JSON.read(pager.fetch(page)));
+      Object next = ((Map<?, ?>) replies.getLast()).get("next");
+      if (next == null) {
+        return replies;
+      }
+      page.put(name.equals("log") ? "from" : "cursor", next);
+    }
+  }
+}
