@@ -12,7 +12,7 @@ public final class Allowance implements AutoCloseable {
 
   private final ReadMemory memory;
   private long usedBytes;
-  private long heldBytes;
+  private long heldBytes; private boolean isLong;
   private @Nullable LongConsumer watcher;
 
   Allowance(ReadMemory memory) {
@@ -49,13 +49,22 @@ public final class Allowance implements AutoCloseable {
     watcher = newWatcher;
   }
 
+  /** Counts the reads that have ended, except those that called {@link #markLong}. */
+  public long shortReads() {
+    return memory.shortReads.sum();
+  }
+
+  public void markLong() {
+    isLong = true;
+  }
+
   /** Counts a datom, with its value and its place in a list. */
   void take(Datom datom) {
     take(Views.DATOM_BYTES + Views.heapBytes(datom.v()));
   }
 
   @Override
-  public void close() {
+  public void close() { if (!isLong) { memory.shortReads.increment(); }
     if (heldBytes > 0) {
       memory.release(heldBytes);
       heldBytes = 0;

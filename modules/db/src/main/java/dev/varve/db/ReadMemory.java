@@ -15,7 +15,9 @@ import java.util.concurrent.atomic.LongAdder;
 final class ReadMemory {
   static final long SMALL_READ_BYTES = 1 << 20;
 
-  private final long readBytes;
+  final LongAdder shortReads = new LongAdder();
+
+ private final long readBytes;
   private final LongAdder refusals;
   private long takenBytes;
 

@@ -1,5 +1,7 @@
 package dev.varve.query;
 
+import org.jspecify.annotations.Nullable;
+import dev.varve.runtime.Pauses;
 import dev.varve.db.Allowance;
 import dev.varve.db.Db;
 import dev.varve.model.ErrorCode;
@@ -34,8 +36,13 @@ final class Budget implements AutoCloseable {
    */
   private static final int STEPS_BEFORE_QUEUEING = 1 << 13;
 
+  /** A query that has taken less than this never rests. */
+  private static final long NEVER_RESTED_NS = 100_000_000;
+
+  private static final Duration REST = Duration.ofMillis(50);
+
   /** What all of a peer's queries share. */
-  record Shared(Host host, Lanes lanes, Supplier<Allowance> memory) {}
+  record Shared(Host host, Lanes lanes, PauseDebt debt, Supplier<Allowance> memory) {}
 
   private final Shared shared;
   private final Host host;
@@ -48,6 +55,14 @@ final class Budget implements AutoCloseable {
   private long steps;
   private long checkAt = STEPS_PER_CHECK;
   private boolean inLane;
+
+  /** The time spent waiting for a lane or for storage, in which this query caused no pause. */
+  private long waitedNs;
+
+ private boolean rested;
+
+  private @Nullable Pauses pausesSeen;
+  private long readsBefore = Long.MAX_VALUE;
 
   Budget(Shared shared, Duration timeout, long maxBytes) {
     this.shared = shared;
@@ -64,7 +79,7 @@ final class Budget implements AutoCloseable {
     Budget rest = new Budget(shared, Duration.ofNanos(timeoutNs), maxBytes);
     rest.spentNs = spentNs;
     rest.steps = steps;
-    rest.checkAt = checkAt;
+    rest.checkAt = checkAt; rest.waitedNs = waitedNs; rest.readsBefore = readsBefore;
     return rest;
   }
 
@@ -112,8 +127,7 @@ final class Budget implements AutoCloseable {
   @Override
   public void close() {
     spentNs = elapsedNs();
-    leaveLane();
-    allowance.close();
+    leaveLane(); if (steps >= STEPS_PER_TURN) { allowance.markLong(); } allowance.close();
   }
 
   private void count(long bytes) {
@@ -138,7 +152,8 @@ final class Budget implements AutoCloseable {
     if (steps >= STEPS_BEFORE_QUEUEING) {
       Hurry.beforeSlowWork();
     }
-    if (inLane && shared.lanes().isWantedByLighter(steps - STEPS_PER_TURN)) {
+    if (steps >= STEPS_PER_TURN) { restIfOwed(); }
+ if (inLane && shared.lanes().isWantedByLighter(steps - STEPS_PER_TURN)) {
       leaveLane();
     }
     if (inLane
@@ -155,6 +170,23 @@ final class Budget implements AutoCloseable {
     }
   }
 
+  /** Only reads that end while this query runs count as a reason to rest. */
+  private void restIfOwed() {
+    Pauses pauses = host.pauses();
+    if (pausesSeen != null && pauses.count() > pausesSeen.count()) {
+      shared.debt().add(pausesSeen, pauses, host.nowNs());
+    }
+    pausesSeen = pauses;
+    readsBefore = Math.min(readsBefore, allowance.shortReads());
+    while (elapsedNs() - waitedNs >= NEVER_RESTED_NS
+        && allowance.shortReads() > readsBefore
+        && shared.debt().callsForRest(allowance.shortReads(), host.nowNs())) {
+      leaveLane();
+      rested = true;
+      await(host.delay(REST));
+    }
+  }
+
   private void leaveLane() {
     if (inLane) {
       inLane = false;
@@ -163,10 +195,14 @@ final class Budget implements AutoCloseable {
   }
 
   private <T> T await(CompletableFuture<T> future) {
-    return host.await(
-        future.isDone()
-            ? future
-            : host.within(Duration.ofNanos(timeoutNs - elapsedNs()), future, this::late));
+    if (future.isDone()) {
+      return host.await(future);
+    }
+    long beforeNs = elapsedNs();
+    T result = host.await(host.within(Duration.ofNanos(timeoutNs - beforeNs), future, this::late));
+    waitedNs += elapsedNs() - beforeNs;
+    pausesSeen = null;
+    return result;
   }
 
   private long elapsedNs() {
@@ -176,6 +212,6 @@ final class Budget implements AutoCloseable {
   private VarveException late() {
     return new VarveException(
         ErrorCode.TIMEOUT,
-        "the query was stopped after " + TimeUnit.NANOSECONDS.toMillis(elapsedNs()) + " ms");
+        "the query was stopped after " + TimeUnit.NANOSECONDS.toMillis(elapsedNs()) + " ms" + (rested ? ", having rested for other reads: give it longer, or use a quieter peer" : ""));
   }
 }

@@ -56,7 +56,7 @@ public final class Datalog {
    */
   public Datalog(Host host, Supplier<Allowance> memory, int lanes, Steering steering) {
     Lanes shares = new Lanes(lanes);
-    this.shared = new Budget.Shared(host, shares, memory);
+    this.shared = new Budget.Shared(host, shares, new PauseDebt(host.nowNs()), memory);
     this.steering = steering;
     host.metrics()
         .gauge(

@@ -112,4 +112,9 @@ public interface Host extends AutoCloseable {
    * it.
    */
   void giveWay();
+
+  /** Returns the garbage collector's pauses so far. A simulated host has none. */
+  default Pauses pauses() {
+    return Pauses.NONE;
+  }
 }

@@ -228,8 +228,9 @@ public final class SystemHost implements Host {
     }
   }
 
-  @Override
-  public Network network() {
+  @Override public Pauses pauses() { return Pauses.ofThisProcess(); }
+
+ @Override public Network network() {
     return network;
   }
 
