@@ -12,7 +12,8 @@ public final class Allowance implements AutoCloseable {
 
   private final ReadMemory memory;
   private long usedBytes;
-  private long heldBytes; private boolean isLong;
+  private long heldBytes;
+  private boolean isLong;
   private @Nullable LongConsumer watcher;
 
   Allowance(ReadMemory memory) {
@@ -64,7 +65,10 @@ public final class Allowance implements AutoCloseable {
   }
 
   @Override
-  public void close() { if (!isLong) { memory.shortReads.increment(); }
+  public void close() {
+    if (!isLong) {
+      memory.shortReads.increment();
+    }
     if (heldBytes > 0) {
       memory.release(heldBytes);
       heldBytes = 0;

@@ -1,6 +1,7 @@
 package dev.varve.db;
 
 import com.carrotsearch.hppc.BitMixer;
+import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -63,7 +64,18 @@ final class Fields {
   record Split(List<Scan> narrow, List<Scan> whole) {}
 
   /** A field has this last datom, or none, from the datom's t to {@code coversT}. */
-  private record Known(Field field, @Nullable Datom last, long coversT) {}
+  private static final class Known {
+    final Field field;
+    final @Nullable Datom last;
+    final long coversT;
+    boolean used;
+
+    Known(Field field, @Nullable Datom last, long coversT) {
+      this.field = field;
+      this.last = last;
+      this.coversT = coversT;
+    }
+  }
 
   /** An entity's attributes that have no datom after {@code upToT}. */
   private record Wanted(long e, List<Integer> attributes, long upToT) {}
@@ -142,7 +154,7 @@ final class Fields {
       Datom recent = Scanner.lastInNovelty(scan, t, now);
       Known kept = recent == null ? kept(field, sweptT) : null;
       if (recent != null || kept != null) {
-        found.put(field, holding(kept != null ? kept.last() : recent));
+        found.put(field, holding(kept != null ? kept.last : recent));
       } else {
         if (wanted.isEmpty() || wanted.getLast().e() != field.e()) {
           countSearch(Ids.family(field.e()));
@@ -206,36 +218,55 @@ final class Fields {
   /** Takes what the datoms after some t settle, and adds to what is left to search. */
   private void take(
       Wanted search,
-      List<Datom> datoms,
+      List<Datom> fetched,
       long afterT,
       long t,
       Map<Field, List<Datom>> found,
       List<Wanted> left) {
+    PackedDatoms datoms = PackedDatoms.byEntity(fetched);
     for (int a : search.attributes()) {
-      int end = Search.first(datoms.size(), i -> datoms.get(i).a() > a);
-      Datom last = end > 0 && datoms.get(end - 1).a() == a ? datoms.get(end - 1) : null;
       Field field = new Field(search.e(), a);
+      int end = Search.first(datoms.size(), i -> datoms.a(i) > a);
+      Datom last = end > 0 && datoms.a(end - 1) == a ? datoms.get(end - 1) : null;
       if (last == null && afterT > 0) {
-        want(field, afterT, left);
-      } else {
-        found.put(field, holding(last));
-        if (last == null || Views.heapBytes(last.v()) <= MAX_KEPT_VALUE_BYTES) {
-          known.set(placeOf(field), new Known(field, last, t));
+        Known older = kept(field, afterT);
+        if (older == null) {
+          want(field, afterT, left);
+          continue;
         }
+        last = older.last;
       }
+      found.put(field, holding(last));
+      keep(new Known(field, last, t));
+    }
+  }
+
+  /**
+   * A value that was used since it last had to give way keeps its place, and so does a newer one.
+   */
+  private void keep(Known next) {
+    int place = placeOf(next.field);
+    Known old = known.get(place);
+    boolean same = old != null && old.field.equals(next.field);
+    if (old != null && !same && old.used) {
+      old.used = false;
+    } else if ((old == null || !same || old.coversT < next.coversT)
+        && (next.last == null || Views.heapBytes(next.last.v()) <= MAX_KEPT_VALUE_BYTES)) {
+      next.used = same;
+      known.set(place, next);
     }
   }
 
   private @Nullable Known kept(Field field, long t) {
     Known kept = known.get(placeOf(field));
     if (kept == null
-        || !kept.field().equals(field)
-        || (kept.last() != null && t < kept.last().t())) {
+        || !kept.field.equals(field)
+        || (kept.last != null && t < kept.last.t())
+        || (t > kept.coversT && runs.get().reachBack(field.e(), field.a(), t, 0) > kept.coversT)) {
       return null;
     }
-    return t <= kept.coversT() || runs.get().reachBack(field.e(), field.a(), t, 0) <= kept.coversT()
-        ? kept
-        : null;
+    kept.used = true;
+    return kept;
   }
 
   private static List<Datom> holding(@Nullable Datom last) {

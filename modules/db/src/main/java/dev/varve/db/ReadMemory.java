@@ -17,7 +17,7 @@ final class ReadMemory {
 
   final LongAdder shortReads = new LongAdder();
 
- private final long readBytes;
+  private final long readBytes;
   private final LongAdder refusals;
   private long takenBytes;
 

@@ -1,7 +1,5 @@
 package dev.varve.query;
 
-import org.jspecify.annotations.Nullable;
-import dev.varve.runtime.Pauses;
 import dev.varve.db.Allowance;
 import dev.varve.db.Db;
 import dev.varve.model.ErrorCode;
@@ -9,12 +7,14 @@ import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Hurry;
+import dev.varve.runtime.Pauses;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time and memory that one query may still use. For one thread.
@@ -59,7 +59,7 @@ final class Budget implements AutoCloseable {
   /** The time spent waiting for a lane or for storage, in which this query caused no pause. */
   private long waitedNs;
 
- private boolean rested;
+  private boolean rested;
 
   private @Nullable Pauses pausesSeen;
   private long readsBefore = Long.MAX_VALUE;
@@ -79,7 +79,9 @@ final class Budget implements AutoCloseable {
     Budget rest = new Budget(shared, Duration.ofNanos(timeoutNs), maxBytes);
     rest.spentNs = spentNs;
     rest.steps = steps;
-    rest.checkAt = checkAt; rest.waitedNs = waitedNs; rest.readsBefore = readsBefore;
+    rest.checkAt = checkAt;
+    rest.waitedNs = waitedNs;
+    rest.readsBefore = readsBefore;
     return rest;
   }
 
@@ -127,7 +129,11 @@ final class Budget implements AutoCloseable {
   @Override
   public void close() {
     spentNs = elapsedNs();
-    leaveLane(); if (steps >= STEPS_PER_TURN) { allowance.markLong(); } allowance.close();
+    leaveLane();
+    if (steps >= STEPS_PER_TURN) {
+      allowance.markLong();
+    }
+    allowance.close();
   }
 
   private void count(long bytes) {
@@ -152,8 +158,10 @@ final class Budget implements AutoCloseable {
     if (steps >= STEPS_BEFORE_QUEUEING) {
       Hurry.beforeSlowWork();
     }
-    if (steps >= STEPS_PER_TURN) { restIfOwed(); }
- if (inLane && shared.lanes().isWantedByLighter(steps - STEPS_PER_TURN)) {
+    if (steps >= STEPS_PER_TURN) {
+      restIfOwed();
+    }
+    if (inLane && shared.lanes().isWantedByLighter(steps - STEPS_PER_TURN)) {
       leaveLane();
     }
     if (inLane
@@ -212,6 +220,11 @@ final class Budget implements AutoCloseable {
   private VarveException late() {
     return new VarveException(
         ErrorCode.TIMEOUT,
-        "the query was stopped after " + TimeUnit.NANOSECONDS.toMillis(elapsedNs()) + " ms" + (rested ? ", having rested for other reads: give it longer, or use a quieter peer" : ""));
+        "the query was stopped after "
+            + TimeUnit.NANOSECONDS.toMillis(elapsedNs())
+            + " ms"
+            + (rested
+                ? ", having rested for other reads: give it longer, or use a quieter peer"
+                : ""));
   }
 }

@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import dev.varve.runtime.Pauses;
+
 /**
  * Bounds how long a peer's long queries may keep its other reads waiting for the garbage collector.
  * Thread-safe.

@@ -1,8 +1,8 @@
 package dev.varve.runtime;
 
-import java.util.List;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 
 /** How often, and for how long in all, the garbage collector has stopped a process. */
 public record Pauses(long count, long totalMs) {

@@ -228,9 +228,13 @@ public final class SystemHost implements Host {
     }
   }
 
-  @Override public Pauses pauses() { return Pauses.ofThisProcess(); }
+  @Override
+  public Pauses pauses() {
+    return Pauses.ofThisProcess();
+  }
 
- @Override public Network network() {
+  @Override
+  public Network network() {
     return network;
   }
 

@@ -43,25 +43,38 @@ import java.util.Arrays;
 
 /** Reads one block, as {@link BlockFormat} describes it, into arrays. */
 final class BlockDecoder {
+  private static final int LIKELY_ROWS = 128;
+
   private final ByteReader[] columns = new ByteReader[COLUMNS];
   private final long[] lastNumber = new long[CONTEXTS];
   private final int[] literalStart = new int[CONTEXTS];
   private final int[] literalLength = new int[CONTEXTS];
+
+  /** Where TEXT and BINARY lie. They are the largest columns, and a short read may need neither. */
+  private final ByteReader[] packed = new ByteReader[COLUMNS];
+
   private final int count;
   private final int valueBytes;
   private final Rows rows;
-  private final long[] times;
-  private final int[] rowOfValue;
+  private long[] times;
+  private int[] rowOfValue;
   private int timeCount;
   private int valueCount;
 
-  private BlockDecoder(ByteReader in) {
+  private BlockDecoder(ByteReader in, boolean whole) {
     count = Columns.size(in, MAX_ROWS);
     valueBytes = Columns.size(in, Columns.MAX_BYTES);
-    Arrays.setAll(columns, _ -> Columns.read(in));
-    rows = new Rows(count, valueBytes + 10);
-    times = new long[count];
-    rowOfValue = new int[count];
+    for (int i = 0; i < COLUMNS; i++) {
+      if (whole || i < TEXT) {
+        columns[i] = Columns.read(in);
+      } else {
+        packed[i] = Columns.skip(in);
+      }
+    }
+    int expected = whole ? count : Math.min(count, LIKELY_ROWS);
+    rows = new Rows(expected, (int) ((long) valueBytes * expected / Math.max(1, count)) + 10);
+    times = new long[expected];
+    rowOfValue = new int[expected];
     check(count > 0 && in.remaining() == 0);
   }
 
@@ -71,10 +84,15 @@ final class BlockDecoder {
    * @throws VarveException corrupt, if the bytes are not a block
    */
   static Rows decode(byte[] payload) {
-    return new BlockDecoder(new ByteReader(payload)).rows();
+    return new BlockDecoder(new ByteReader(payload), true).rows(0, Long.MAX_VALUE);
   }
 
-  private Rows rows() {
+  /** Stops before the first row past an entity, among attributes from one on. There may be none. */
+  static Rows decodeUpTo(byte[] payload, int fromA, long lastE) {
+    return new BlockDecoder(new ByteReader(payload), false).rows(fromA, lastE);
+  }
+
+  private Rows rows(int fromA, long lastE) {
     long e = 0;
     int a = 0;
     long t = 0;
@@ -84,6 +102,13 @@ final class BlockDecoder {
       boolean newEntity = (flags & ENTITY_MASK) != SAME_ENTITY;
       e = entity(flags, e);
       a = (flags & NEW_ATTRIBUTE) == 0 ? a : columns[ATTRIBUTES].readVarInt();
+      if (e > lastE && a >= fromA) {
+        return rows;
+      }
+      if (i == times.length) {
+        times = Arrays.copyOf(times, count);
+        rowOfValue = Arrays.copyOf(rowOfValue, count);
+      }
       int start = rows.values.size();
       int source = value(flags, e, a);
       check(rows.values.size() <= valueBytes);
@@ -104,7 +129,7 @@ final class BlockDecoder {
       }
     }
     for (ByteReader column : columns) {
-      check(column.remaining() == 0);
+      check(column == null || column.remaining() == 0);
     }
     return rows;
   }
@@ -161,7 +186,11 @@ final class BlockDecoder {
     int tag = columns[HEADS].readByte();
     int shared = below(literalLength[context] + 1, columns[HEADS].readVarInt());
     int more = columns[HEADS].readVarInt();
-    ByteReader source = columns[isText(tag) ? TEXT : BINARY];
+    int column = isText(tag) ? TEXT : BINARY;
+    if (columns[column] == null) {
+      columns[column] = Columns.read(packed[column]);
+    }
+    ByteReader source = columns[column];
     int offset = source.skip(more);
     rows.values.writeByte(tag);
     if (hasLength(tag)) {

@@ -127,6 +127,29 @@ final class BlockStream {
     };
   }
 
+  /**
+   * Returns the rows of its blocks, for a caller that tests each. It decodes no further than {@link
+   * BlockDecoder#decodeUpTo} does.
+   */
+  Cursor rowsUpTo(int fromA, long lastE) {
+    return new Cursor() {
+      @Override
+      boolean next() {
+        for (at++; at >= rows.size; at = 0) {
+          Block block = BlockStream.this.next();
+          if (block == null) {
+            return false;
+          }
+          rows =
+              Key.compare(block.lastKey(), to) < 0
+                  ? BlockDecoder.decode(block.payload())
+                  : BlockDecoder.decodeUpTo(block.payload(), fromA, lastE);
+        }
+        return true;
+      }
+    };
+  }
+
   private void readAhead() {
     if (pending == null && !isFetched()) {
       readBytes = Math.min(readBytes * 2, LARGEST_READ_BYTES);

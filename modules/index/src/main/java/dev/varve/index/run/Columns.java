@@ -72,6 +72,15 @@ final class Columns implements AutoCloseable {
     }
   }
 
+  /** Passes over a column, and returns a reader from which it can be read later. */
+  static ByteReader skip(ByteReader in) {
+    int start = in.position();
+    int length = size(in, MAX_BYTES);
+    int stored = length == 0 ? 0 : in.readLength();
+    in.skip(stored == 0 ? length : stored);
+    return new ByteReader(in.buffer(), start, in.position());
+  }
+
   /** Reads a size that is about to be allocated. */
   static int size(ByteReader in, int limit) {
     int size = in.readVarInt();

@@ -62,6 +62,9 @@ final class Estimates {
   /** A transaction counts as a family of its own. */
   private static double entityShare(OpenRun run, Scan scan) {
     RunRef ref = run.ref;
+    if (scan.firstE() <= 0 && Ids.isTransaction(scan.lastE())) {
+      return 1;
+    }
     if (Ids.isTransaction(scan.firstE())) {
       long first = Math.max(Ids.t(scan.firstE()), ref.afterT() + 1);
       long last = Math.min(Ids.t(scan.lastE()), ref.lastT());

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /** One run, with its manifest in memory. Thread-safe. */
@@ -20,7 +21,7 @@ final class OpenRun implements Source {
   final long lastInstantMicros;
   final List<Datom> schemaDatoms;
   final List<Extent> extents;
-  final ImmutableRoaringBitmap families;
+  final RoaringBitmap families;
   final List<Zone> zones;
   final List<CommonValue> commonValues;
   private final BlockFetcher fetcher;
@@ -36,7 +37,8 @@ final class OpenRun implements Source {
     this.lastInstantMicros = manifest.lastInstantMicros();
     this.schemaDatoms = manifest.schemaDatoms();
     this.extents = manifest.extents();
-    this.families = new ImmutableRoaringBitmap(ByteBuffer.wrap(manifest.families()));
+    this.families =
+        new ImmutableRoaringBitmap(ByteBuffer.wrap(manifest.families())).toRoaringBitmap();
     this.attributes = manifest.attributes();
     this.zones = manifest.zones();
     this.commonValues = manifest.commonValues();

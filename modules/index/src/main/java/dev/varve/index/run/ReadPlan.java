@@ -87,14 +87,18 @@ final class ReadPlan {
   private Cursor open(BlockStream blocks, Order order, Runs.Read read) {
     Scan scan = read.scan();
     streams.add(blocks);
-    return blocks
-        .rows(order)
-        .where((rows, i) ->
-            (scan.a() == Scan.ANY || rows.a[i] == scan.a())
-                && rows.e[i] >= scan.firstE()
-                && rows.e[i] <= scan.lastE()
-                && rows.t(i) > read.afterT()
-                && rows.t(i) <= read.upToT());
+    Cursor all =
+        order == Order.EAVT
+            ? blocks.rowsUpTo(0, scan.lastE())
+            : order == Order.AEVT && scan.a() != Scan.ANY
+                ? blocks.rowsUpTo(scan.a(), scan.lastE())
+                : blocks.rows(order);
+    return all.where((rows, i) ->
+        (scan.a() == Scan.ANY || rows.a[i] == scan.a())
+            && rows.e[i] >= scan.firstE()
+            && rows.e[i] <= scan.lastE()
+            && rows.t(i) > read.afterT()
+            && rows.t(i) <= read.upToT());
   }
 
   /** Keys may be cut short, and say nothing of an excluded bound, so the values decide. */

@@ -84,7 +84,7 @@ final class RunVerifier {
 
   /** Checks what reads rely on to pass over a run or a section. */
   private void checkManifest() {
-    check(census.families.equals(run.families.toRoaringBitmap()), "its bitmap of families");
+    check(census.families.equals(run.families), "its bitmap of families");
     check(run.zones.isEmpty() || census.zones().equals(run.zones), "its ranges of entities");
     for (CommonValue common : run.commonValues) {
       Runs.Read history =
