@@ -21,7 +21,7 @@ public record DbConfig(
     long readBytes) {
   /** Returns the settings for a peer with a heap of about 450 MiB. */
   public static DbConfig defaults() {
-    return new DbConfig(128L << 20, 24L << 20, 1 << 18, 1 << 15, 1 << 14, 80L << 20);
+    return new DbConfig(96L << 20, 24L << 20, 1 << 18, 1 << 15, 1 << 14, 80L << 20);
   }
 
   public DbConfig withCacheBytes(long bytes) {

@@ -37,6 +37,11 @@ final class BlockCache {
     return byName.bytes();
   }
 
+  /** Tells whether blocks can be put in on a guess, without pushing any out. */
+  boolean hasRoom() {
+    return bytes() < limitBytes - limitBytes / 8;
+  }
+
   @Nullable Block get(SegmentId segment, int number) {
     return byName.get(new Name(segment, number));
   }

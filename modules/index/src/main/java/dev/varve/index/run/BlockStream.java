@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockStream {
   static final int FIRST_READ_BYTES = 32 << 10;
   static final int LARGEST_READ_BYTES = 256 << 10;
+  private static final int AROUND_BYTES = 16 << 10;
   private static final int REMEMBERED_BLOCKS = 128;
   private static final int UNKNOWN = -1;
 
@@ -37,6 +38,7 @@ final class BlockStream {
   private int nextBlock = UNKNOWN;
   private int readBytes = FIRST_READ_BYTES;
   private int readAheadAt;
+  private boolean readsAround;
   private @Nullable CompletableFuture<BlockRequest.Reply> pending;
 
   /** Takes stored keys, and the extents that overlap them. */
@@ -57,7 +59,7 @@ final class BlockStream {
       stream.readBytes = firstReadBytes;
       if (stream.takeCached() < firstReadBytes && !stream.isFetched()) {
         asking.add(stream);
-        requests.add(stream.request());
+        requests.add(stream.firstRequest());
       }
     }
     if (!asking.isEmpty()) {
@@ -68,6 +70,11 @@ final class BlockStream {
         asking.get(i).pending = replies.thenApply(all -> all.get(index));
       }
     }
+  }
+
+  /** Makes a miss bring the next few blocks of its extent into the cache too. */
+  void readAround() {
+    readsAround = true;
   }
 
   /** Starts a stream that will be read to its end. */
@@ -156,6 +163,18 @@ final class BlockStream {
       pending =
           fetcher.read(List.of(request()), SegmentReader.Priority.SCAN).thenApply(List::getFirst);
     }
+  }
+
+  private BlockRequest firstRequest() {
+    BlockRequest exact = request();
+    return readsAround
+        ? new BlockRequest(
+            exact.segment(),
+            exact.fromKey(),
+            extents.get(current).lastKey(),
+            exact.firstBlock(),
+            AROUND_BYTES)
+        : exact;
   }
 
   private BlockRequest request() {

@@ -3,6 +3,7 @@ package dev.varve.index.run;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Search;
 import dev.varve.model.Values;
@@ -16,6 +17,8 @@ import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /** One run, with its manifest in memory. Thread-safe. */
 final class OpenRun implements Source {
+  private static final int SMALL_FAMILY_DATOMS = 8;
+
   final RunRef ref;
   final long firstInstantMicros;
   final long lastInstantMicros;
@@ -108,6 +111,32 @@ final class OpenRun implements Source {
     return first == Ids.family(lastE)
         ? families.contains((int) first)
         : families.intersects(first, Ids.family(lastE) + 1);
+  }
+
+  /**
+   * Tells whether a scan is for one of many small things that readers ask for at random, a unique
+   * value or a small family, while the cache has room for its neighbours. Fetching those with it
+   * spares a cold peer most of its messages for them, and wastes at most one cacheful.
+   */
+  boolean isWorthReadingAround(Scan scan) {
+    if (!fetcher.cache.hasRoom()) {
+      return false;
+    }
+    return scan.index() == Index.EAVT
+        ? scan.firstE() < scan.lastE()
+            && Ids.family(scan.firstE()) == Ids.family(scan.lastE())
+            && isAmongSmall(scan.lastE())
+        : scan.index() == Index.AVET && scan.soleValue() != null && filter(scan.a()) != null;
+  }
+
+  private boolean isAmongSmall(long e) {
+    Extent extent = floor(Key.stored(Order.EAVT.live(), new Key().number(e).end()));
+    if (extent == null || Ids.isTransaction(e)) {
+      return false;
+    }
+    long first = Ids.family(Key.firstNumber(Key.withoutSection(extent.firstKey())));
+    long last = Ids.family(Key.firstNumber(Key.withoutSection(extent.lastKey())));
+    return extent.rows() <= SMALL_FAMILY_DATOMS * families.rangeCardinality(first, last + 1);
   }
 
   /** Guesses whether an entity lies within a block of an earlier one in EAVT. */

@@ -74,7 +74,11 @@ final class ReadPlan {
       AttributeStats stats = run.stats(scan.a());
       long retired = stats == null ? 0 : stats.retired()[order.code];
       if (stats == null || (stats.isIn(order) && retired < stats.datoms())) {
-        cursors.add(open(run.blocks(order.live(), keys.from(), keys.to()), order, read));
+        BlockStream live = run.blocks(order.live(), keys.from(), keys.to());
+        if (run.isWorthReadingAround(scan)) {
+          live.readAround();
+        }
+        cursors.add(open(live, order, read));
       }
       if ((stats == null ? order != Order.EAVT : retired > 0)
           && !(read.netOnly() && run.within(read.afterT(), read.upToT()))) {

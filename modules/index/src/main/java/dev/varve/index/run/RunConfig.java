@@ -39,7 +39,7 @@ public record RunConfig(
 
   /** Returns the limits of a peer. */
   public static RunConfig defaults() {
-    return new RunConfig(8 << 10, 4 << 20, 4096, 16 << 20, 64L << 20, 40L << 20, false);
+    return new RunConfig(8 << 10, 4 << 20, 4096, 16 << 20, 96L << 20, 40L << 20, false);
   }
 
   /** Returns limits that let a transactor keep the filters of a billion unique values. */

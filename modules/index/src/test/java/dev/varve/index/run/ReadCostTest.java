@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -57,6 +58,25 @@ final class ReadCostTest {
 
     assertThat(runs.fetch(List.of(lookUp), 10)).isCompleted();
     assertThat(cost(() -> shelf.fetch(runs, family))).isNotEqualTo(new Cost(0, 0));
+  }
+
+  @Test
+  void aMissOnSomethingSmallBringsItsNeighboursOnlyWhileTheCacheHasRoom() {
+    addClaims(900);
+    shelf.flush(history);
+    IntFunction<Runs.Read> family =
+        i -> all(Scan.all(Index.EAVT).entities(claim(i), claim(i + 1) - 1));
+    IntFunction<Runs.Read> lookUp = i -> all(Scan.value(number, "C-" + i));
+
+    for (IntFunction<Runs.Read> read : List.of(family, lookUp)) {
+      Runs roomy = shelf.open(SMALL.withCaches(1 << 20, 0));
+      assertThat(shelf.fetch(roomy, read.apply(500))).isNotEmpty();
+      assertThat(cost(() -> assertThat(shelf.fetch(roomy, read.apply(590))).isNotEmpty()))
+          .isEqualTo(new Cost(0, 0));
+
+      Runs full = shelf.open(SMALL.withCaches(0, 0));
+      assertThat(cost(() -> shelf.fetch(full, read.apply(500)))).isEqualTo(new Cost(1, 1));
+    }
   }
 
   @Test
