@@ -63,16 +63,43 @@ Copies come first, because a running node mends a copy as soon as a read meets d
 A file that had vanished from a running node was at first mended while verify waited for "the third copy", and never
 reported. The node now reports it.
 
+## Holding an index against the log
+
+The first release compared sums of XXH3, the digest that runs store. Forging it needs no search: where 8 bytes of a
+value equal part of XXH3's fixed secret, a product becomes zero and the next 8 bytes do not count. `VerifierTest` forges
+an index that way. The stored digest also left out where AEVT's pointers to long values point.
+
+| Option | Why not |
+| --- | --- |
+| Store a cryptographic multiset hash | A change of format, and a cost in every flush and merge. Without a key, a sum must be thousands of bits wide |
+| Sort the log's facts and compare | An external sort of the whole database, four times |
+| SipHash with a fresh key | Probably faster, but the JDK has none and `index` has no library with one |
+| **SHA-256 after a fresh 128-bit key, cut to 64 bits and summed** | Chosen. The key is drawn after the forger has written, so 64 bits are enough. Only verify and backup pay |
+
+## Revoking a certificate
+
+| Option | Why not |
+| --- | --- |
+| Short lives | A node whose clock jumps must keep its connections |
+| A CRL in the TLS library | It is consulted only at the handshake, and connections here last for months |
+| A ref in storage | It would spread by itself, but a leaked indexer's or storage node's key can write refs |
+| A field of `cluster.json` | Release 0.1.0 refuses unknown fields, and nodes read that file once |
+| **A file of serial numbers, reread every second and checked on every message** | Chosen. It is copied as the tokens are |
+
+Closing the connection is the only refusal, so the protocols meet nothing new. The first version logged each one: a
+revoked peer wrote about 10 lines a second into every node's log.
+
 ## What is weak
 
-Runs are held against the log by the sum of 64-bit non-cryptographic hashes that the indexer uses. Someone who can
-write segments could craft false facts with the same sum, and reads would be wrong while verify passed. The fix is a
-keyed hash with a fresh key for each verification, on both sides. It is not built.
+A forged run can hold the right facts and still mislead a read, through a bound in its directory, a flag in its
+manifest, or a live fact filed as retired. Verify checks the guides that a bug would get wrong (filters, bitmaps, counts,
+block keys), and not all that a forger could. This was found by reading, and no such forgery was built. The complete
+answer is to rebuild runs from the log, which no command does.
 
 ## Figures
 
 One run of each, on a `varve up` cluster holding 400,001 imported transactions and 8 million facts, on a 32-core
-machine that was shared and at a load of about 90. They show the order of size and no more. A command's time
+machine that was shared and at a load of about 90. They are from release 0.1.0, before the keyed digest and the pace, and show the order of size and no more. A command's time
 includes about 2 s that it also takes on six transactions.
 
 | | Seconds | Size |
@@ -84,4 +111,5 @@ includes about 2 s that it also takes on six transactions.
 | Verify, stopped | 5.7 | The same |
 
 Nothing larger was tried. In a log of billions a claim's transactions share fewer blocks, so an export will fetch more.
-The effect of a verification or an export on the main read was not measured, and a node hashes its files at full speed.
+The effect of a verification or an export on the main read was not measured. The default pace of 40 MiB/s is
+that of a node's repairs, and was not tuned.

@@ -113,7 +113,17 @@ record ClusterDir(Path root) {
     return isEmbedded() ? root : credentials();
   }
 
+  /** A cluster made here would hide that database from verify and backup. */
+  void checkNotEmbedded() {
+    if (isEmbedded()) {
+      throw VarveException.invalid(
+          root
+              + " holds an embedded database, which Embedded.open opens. To serve it from a cluster, use \"varve backup\" and \"varve restore\"");
+    }
+  }
+
   Cluster cluster() {
+    checkNotEmbedded();
     if (!exists()) {
       throw VarveException.invalid(
           root + " holds no cluster: there is no cluster.json. \"varve up --dir D\" makes one");
@@ -170,6 +180,7 @@ record ClusterDir(Path root) {
 
   /** Writes a new cluster's files. The cluster file comes last, so a crash leaves no cluster. */
   void initialise(List<Cluster.Node> nodes, boolean importing) throws IOException {
+    checkNotEmbedded();
     for (Cluster.Node node : nodes) {
       if (node.role() == Role.STORAGE && Files.exists(data(node.name()))) {
         throw VarveException.invalid(

@@ -49,6 +49,7 @@ final class Demo implements Callable<Integer> {
       throw VarveException.invalid(
           dir.root() + " holds a database that is not the demo's: give another --dir");
     }
+    dir.checkNotEmbedded();
     Files.createDirectories(dir.root());
     dir.set("demo", true);
     String token = dir.renewToken("demo-console", Access.READ);

@@ -48,6 +48,7 @@ final class LocalNodes implements AutoCloseable {
 
   LocalNodes(ClusterDir dir) throws IOException {
     this.dir = dir;
+    dir.checkNotEmbedded();
     Path run = Files.createDirectories(dir.root().resolve("run"));
     lock =
         FileChannel.open(run.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

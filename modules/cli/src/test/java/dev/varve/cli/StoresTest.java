@@ -3,6 +3,7 @@ package dev.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.node.Embedded;
 import dev.varve.node.KeyFiles;
 import dev.varve.peer.PeerConfig;
 import dev.varve.peer.Varve;
@@ -95,6 +96,21 @@ class StoresTest {
     assertThat(refused.status()).isOne();
     assertThat(refused.err()).contains("nothing was restored", piece);
     assertThat(home.resolve("third")).isEmptyDirectory();
+  }
+
+  @Test
+  void noClusterIsMadeOverAnEmbeddedDatabase(@TempDir Path home) throws Exception {
+    Embedded.open(home.resolve("db")).close();
+    Shell varve = new Shell(home);
+    for (Shell.Result refused :
+        List.of(
+            varve.run("up", "--port", "0"),
+            varve.run("demo", "--port", "0"),
+            varve.run("status"),
+            varve.run("init", "--storage", "a", "--transactors", "a", "--indexers", "a"))) {
+      assertThat(refused.err()).contains("holds an embedded database");
+    }
+    assertThat(new ClusterDir(home.resolve("db")).isEmbedded()).isTrue();
   }
 
   private static void replacesTheKey(Shell varve, Path home, ClusterDir dir) throws Exception {

@@ -5,7 +5,10 @@ import dev.varve.model.codec.ByteWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
+import java.net.SocketAddress;
+import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,11 +16,42 @@ import org.slf4j.LoggerFactory;
 final class Inbound extends Wire {
   private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
 
-  private final Dispatcher dispatcher;
+  /** Counts a node's refusals and logs a sample, since a refused caller keeps trying. */
+  static final class Refusals {
+    private static final long QUIET_NS = Duration.ofSeconds(10).toNanos();
 
-  Inbound(UUID database, Revocations revoked, Metrics metrics, Dispatcher dispatcher) {
+    private final LongAdder count;
+    private String lastReason = "";
+    private long lastNs;
+
+    Refusals(Metrics metrics) {
+      count =
+          metrics.counter(
+              "network_refusals", "Connections refused for their credentials or what they sent");
+    }
+
+    synchronized void note(SocketAddress from, String reason) {
+      count.increment();
+      if (!reason.equals(lastReason) || System.nanoTime() - lastNs > QUIET_NS) {
+        lastReason = reason;
+        lastNs = System.nanoTime();
+        LOG.warn("Refused a connection from {}: {}", from, reason);
+      }
+    }
+  }
+
+  private final Dispatcher dispatcher;
+  private final Refusals refusals;
+
+  Inbound(
+      UUID database,
+      Revocations revoked,
+      Metrics metrics,
+      Dispatcher dispatcher,
+      Refusals refusals) {
     super(database, revoked, metrics);
     this.dispatcher = dispatcher;
+    this.refusals = refusals;
   }
 
   @Override
@@ -52,8 +86,7 @@ final class Inbound extends Wire {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (!(failure instanceof IOException)) {
-      LOG.warn(
-          "Refused a connection from {}: {}", context.channel().remoteAddress(), reason(failure));
+      refusals.note(context.channel().remoteAddress(), reason(failure));
     }
     context.close();
   }

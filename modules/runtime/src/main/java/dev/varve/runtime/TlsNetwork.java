@@ -125,6 +125,7 @@ final class TlsNetwork implements SystemHost.Link {
   }
 
   private void listen(Address address, SslContext serverTls) {
+    Inbound.Refusals refusals = new Inbound.Refusals(host.metrics());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -133,7 +134,8 @@ final class TlsNetwork implements SystemHost.Link {
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REPLIES)
             .childHandler(
                 initializer(
-                    serverTls, () -> new Inbound(database, revoked, host.metrics(), dispatcher)))
+                    serverTls,
+                    () -> new Inbound(database, revoked, host.metrics(), dispatcher, refusals)))
             .bind(address.host(), address.port())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
