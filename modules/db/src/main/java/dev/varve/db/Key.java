@@ -114,7 +114,7 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   Scan scan() {
     return switch (kind) {
-      case FAMILY -> Scan.all(Index.EAVT).entities(Ids.of(id, 0), Ids.of(id + 1, 0) - 1);
+      case FAMILY -> Scan.family(id);
       case SLICE -> Scan.all(Index.EAVT).entities(id << SLICE_BITS, ((id + 1) << SLICE_BITS) - 1);
       case ENTITY -> Scan.entity(id, Scan.ANY);
       case VALUE -> Scan.value((int) id, Objects.requireNonNull(value));

@@ -16,6 +16,8 @@ import dev.varve.runtime.Rpc;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -36,6 +38,7 @@ public final class LocalRelay implements StoredDatabase {
   private final Address address;
   private final StoredDatabase stored;
   private final Duration patience;
+  private final Foreseen foreseen = new Foreseen();
   private final LongAdder relayed;
   private final LongAdder failures;
 
@@ -83,6 +86,31 @@ public final class LocalRelay implements StoredDatabase {
     return stored.log(afterT, maxBytes);
   }
 
+  private CompletableFuture<List<Runs.Fetched>> fetch(
+      Runs own, List<Runs.Read> reads, int maxDatoms) {
+    Map<Runs.Read, Runs.Fetched> known = foreseen.take(reads, maxDatoms);
+    List<Runs.Read> rest =
+        known.isEmpty() ? reads : reads.stream().filter(read -> !known.containsKey(read)).toList();
+    if (rest.isEmpty()) {
+      return CompletableFuture.completedFuture(reads.stream().map(known::get).toList());
+    }
+    return ask(
+            RunsProtocol.FETCH,
+            new RunsProtocol.Fetch(rest, maxDatoms),
+            () ->
+                own.fetch(rest, maxDatoms)
+                    .thenApply(results -> new RunsProtocol.Reply(results, List.of())))
+        .thenApply(reply -> {
+          reply.sequels().forEach(foreseen::put);
+          Iterator<Runs.Fetched> asked = reply.results().iterator();
+          return known.isEmpty()
+              ? reply.results()
+              : reads.stream()
+                  .map(read -> Objects.requireNonNullElseGet(known.get(read), asked::next))
+                  .toList();
+        });
+  }
+
   private <Q, R> CompletableFuture<R> ask(
       Rpc<Q, R> rpc, Q request, Supplier<CompletableFuture<R>> direct) {
     if (shunned) {
@@ -123,10 +151,7 @@ public final class LocalRelay implements StoredDatabase {
 
     @Override
     public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
-      return ask(
-          RunsProtocol.FETCH,
-          new RunsProtocol.Fetch(reads, maxDatoms),
-          () -> own.fetch(reads, maxDatoms));
+      return LocalRelay.this.fetch(own, reads, maxDatoms);
     }
 
     @Override

@@ -21,31 +21,52 @@ final class RunsProtocol {
   /** Asks for the last transaction up to {@code upToT} that is at or before an instant. */
   record Date(long instantMicros, long upToT) {}
 
-  private static final Codec<List<Runs.Fetched>> RESULTS =
+  record Answer(Runs.Read read, Runs.Fetched fetched) {}
+
+  /** A result for each read, and the answers to their {@link Sequels}. */
+  record Reply(List<Runs.Fetched> results, List<Answer> sequels) {}
+
+  private static final Codec<Runs.Read> READ = Codec.of(Runs.Read.class);
+
+  private static final Codec<Reply> REPLY =
       new Codec<>() {
         @Override
-        public void write(ByteWriter out, List<Runs.Fetched> results) {
-          out.writeVarLong(results.size());
-          for (Runs.Fetched result : results) {
-            PackedDatoms.of(result.datoms()).write(out.writeByte(result.complete() ? 1 : 0));
+        public void write(ByteWriter out, Reply reply) {
+          out.writeVarLong(reply.results().size());
+          reply.results().forEach(result -> writeFetched(out, result));
+          out.writeVarLong(reply.sequels().size());
+          for (Answer sequel : reply.sequels()) {
+            READ.write(out, sequel.read());
+            writeFetched(out, sequel.fetched());
           }
         }
 
         @Override
-        public List<Runs.Fetched> read(ByteReader in) {
-          List<Runs.Fetched> results = new ArrayList<>();
+        public Reply read(ByteReader in) {
+          Reply reply = new Reply(new ArrayList<>(), new ArrayList<>());
           for (int left = in.readLength(); left > 0; left--) {
-            boolean complete = in.readByte() != 0;
-            results.add(new Runs.Fetched(PackedDatoms.read(in), complete));
+            reply.results().add(readFetched(in));
           }
-          return results;
+          for (int left = in.readLength(); left > 0; left--) {
+            reply.sequels().add(new Answer(READ.read(in), readFetched(in)));
+          }
+          return reply;
         }
       };
 
-  static final Rpc<Fetch, List<Runs.Fetched>> FETCH =
-      new Rpc<>("runs.fetch", EnumSet.allOf(Role.class), Codec.of(Fetch.class), RESULTS);
+  static final Rpc<Fetch, Reply> FETCH =
+      new Rpc<>("runs.fetch", EnumSet.allOf(Role.class), Codec.of(Fetch.class), REPLY);
 
   static final Rpc<Date, Long> DATE = Rpc.open("runs.date", Date.class, Long.class);
 
   private RunsProtocol() {}
+
+  private static void writeFetched(ByteWriter out, Runs.Fetched fetched) {
+    PackedDatoms.of(fetched.datoms()).write(out.writeByte(fetched.complete() ? 1 : 0));
+  }
+
+  private static Runs.Fetched readFetched(ByteReader in) {
+    boolean complete = in.readByte() != 0;
+    return new Runs.Fetched(PackedDatoms.read(in), complete);
+  }
 }

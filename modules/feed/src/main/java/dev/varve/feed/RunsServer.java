@@ -58,7 +58,7 @@ final class RunsServer {
         });
   }
 
-  private CompletableFuture<List<Runs.Fetched>> fetch(RunsProtocol.Fetch request) {
+  private CompletableFuture<RunsProtocol.Reply> fetch(RunsProtocol.Fetch request) {
     long upToT = 0;
     for (Runs.Read read : request.reads()) {
       upToT = Math.max(upToT, read.upToT());
@@ -67,9 +67,18 @@ final class RunsServer {
         upToT,
         runs ->
             request.reads().size() <= FEW_READS
-                ? runs.fetch(request.reads(), request.maxDatoms())
-                : host.spawn(() -> runs.fetch(request.reads(), request.maxDatoms()))
-                    .thenCompose(fetched -> fetched));
+                ? fetch(runs, request)
+                : host.spawn(() -> fetch(runs, request)).thenCompose(reply -> reply));
+  }
+
+  private static CompletableFuture<RunsProtocol.Reply> fetch(
+      Runs runs, RunsProtocol.Fetch request) {
+    return runs.fetch(request.reads(), request.maxDatoms())
+        .thenCompose(results ->
+            results.size() == 1
+                ? Sequels.of(runs, request.reads().getFirst(), results.getFirst())
+                    .thenApply(sequels -> new RunsProtocol.Reply(results, sequels))
+                : CompletableFuture.completedFuture(new RunsProtocol.Reply(results, List.of())));
   }
 
   private <T> CompletableFuture<T> read(long upToT, Function<Runs, CompletableFuture<T>> read) {

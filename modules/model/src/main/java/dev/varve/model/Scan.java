@@ -33,6 +33,11 @@ public record Scan(
     return new Scan(Index.EAVT, a, e, e, null, null);
   }
 
+  /** Returns every datom of a family's entities. */
+  public static Scan family(long family) {
+    return all(Index.EAVT).entities(Ids.of(family, 0), Ids.of(family + 1, 0) - 1);
+  }
+
   /** Returns every datom of an attribute, by entity. */
   public static Scan attribute(int a) {
     return new Scan(Index.AEVT, a, 0, Ids.LIMIT, null, null);
