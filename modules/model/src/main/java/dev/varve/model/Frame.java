@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * the request and the tempids let a retry be recognised and given the first reply.
  */
 public final class Frame {
-  private static final int VERSION = 1;
+  static final int VERSION = 1;
 
   private final byte[] bytes;
   private final long t;
@@ -62,9 +62,9 @@ public final class Frame {
 
   /** Datoms that are encoded before their transaction has a number. Their own t is ignored. */
   public static final class Body {
-    private final ByteWriter encoded;
-    private final int count;
-    private final long lastE;
+    final ByteWriter encoded;
+    final int count;
+    final long lastE;
 
     /** Takes datoms in any order. */
     public Body(List<Datom> datoms) {
@@ -90,29 +90,12 @@ public final class Frame {
       return new Frame(out.toArray());
     }
 
-    /**
-     * Completes a frame but for its number, instant and author.
-     *
-     * @param own the transaction's entity as the other arguments name it
-     * @param described its facts that follow the author, in order
-     */
-    public Template template(
-        long own, List<Datom> described, Map<String, Long> tempids, long requestDigest) {
-      ByteWriter out = new ByteWriter(encoded.size() + 128).writeLong(requestDigest);
-      out.writeVarLong(count + 2L + described.size()).writeRaw(encoded.buffer(), 0, encoded.size());
-      int bodyEnd = out.size();
-      write(out, own, described);
-      int tempidsStart = out.size();
-      writeTempids(out, tempids);
-      return new Template(out.buffer(), out.size(), bodyEnd, tempidsStart, lastE, own);
-    }
-
-    private static void writeTempids(ByteWriter out, Map<String, Long> tempids) {
+    static void writeTempids(ByteWriter out, Map<String, Long> tempids) {
       out.writeVarLong(tempids.size());
       new TreeMap<>(tempids).forEach((name, id) -> out.writeString(name).writeVarLong(id));
     }
 
-    private static long write(ByteWriter out, long previousE, List<Datom> datoms) {
+    static long write(ByteWriter out, long previousE, List<Datom> datoms) {
       long e = previousE;
       for (Datom datom : datoms) {
         out.writeVarLong(datom.e() - e).writeVarLong(datom.a() * 2L + (datom.added() ? 1 : 0));
@@ -120,44 +103,6 @@ public final class Frame {
         e = datom.e();
       }
       return e;
-    }
-  }
-
-  /** A frame in one array, so that the thread that numbers it has little to fetch or to do. */
-  public static final class Template {
-    private final byte[] bytes;
-    private final int size;
-    private final int bodyEnd;
-    private final int tempidsStart;
-    private final long lastE;
-    private final long own;
-
-    private Template(byte[] bytes, int size, int bodyEnd, int tempidsStart, long lastE, long own) {
-      this.bytes = bytes;
-      this.size = size;
-      this.bodyEnd = bodyEnd;
-      this.tempidsStart = tempidsStart;
-      this.lastE = lastE;
-      this.own = own;
-    }
-
-    public Frame frame(long t, long instantMicros, String author) {
-      ByteWriter out = new ByteWriter(size + author.length() + 64);
-      out.writeByte(VERSION).writeVarLong(t).writeLong(instantMicros).writeRaw(bytes, 0, bodyEnd);
-      out.writeVarLong(Ids.transaction(t) - lastE).writeVarLong(BuiltIns.TX_INSTANT * 2 + 1);
-      out.writeByte(ValueCodec.INSTANT).writeSigned(instantMicros);
-      ValueCodec.write(out.writeVarLong(0).writeVarLong(BuiltIns.TX_AUTHOR * 2 + 1), author);
-      ByteReader in = new ByteReader(bytes, tempidsStart, size);
-      int copied = bodyEnd;
-      for (int left = in.readLength(); left > 0; left--) {
-        in.skip(in.readVarInt());
-        int idStart = in.position();
-        if (in.readVarLong() == own) {
-          out.writeRaw(bytes, copied, idStart - copied).writeVarLong(Ids.transaction(t));
-          copied = in.position();
-        }
-      }
-      return new Frame(out.writeRaw(bytes, copied, size - copied).toArray());
     }
   }
 

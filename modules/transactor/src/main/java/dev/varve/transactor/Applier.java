@@ -3,7 +3,6 @@ package dev.varve.transactor;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Position;
@@ -12,6 +11,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Draft;
 import dev.varve.tx.KeyIsSaved;
 import dev.varve.tx.Plan;
 import dev.varve.tx.RecentChanges;
@@ -39,8 +39,8 @@ final class Applier implements AutoCloseable {
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
 
-  /** The table takes 8 MiB, and a hundred thousand changes in flight spoil a tenth of the notes. */
-  private static final int RECENT_BITS = 20;
+  /** The table takes 4 MiB, and ten thousand changes in flight spoil one note in a thousand. */
+  private static final int RECENT_BITS = 18;
 
   private final Host host;
   private final LiveDb live;
@@ -255,16 +255,21 @@ final class Applier implements AutoCloseable {
     if (live.noveltyBytes() >= config.noveltyLimit(after)) {
       throw Admission.indexingIsBehind();
     }
+    Stamp stamp = new Stamp(attempt.author, after, host.wallMicros());
+    Draft draft = attempt.draft;
+    if (draft != null && draft.stands(rulesT, recent)) {
+      return draft.apply(db, stamp, recent);
+    }
     Plan plan = attempt.plan;
     if (plan == null || !plan.holdsAt(db.t(), rulesT)) {
       String key = attempt.request.key();
-      long saved = key == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, key);
+      long saved = key == null ? Ids.NONE : rules.savedAs(db, key);
       if (saved != Ids.NONE) {
         throw new KeyIsSaved(Ids.t(saved));
       }
       plan = rules.plan(db, attempt.request);
     }
-    return rules.apply(db, plan, new Stamp(attempt.author, after, host.wallMicros()), recent);
+    return rules.apply(db, plan, stamp, recent);
   }
 
   /** Tells whether a failure is the rules' verdict on a request, rather than trouble in reading. */

@@ -4,6 +4,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Draft;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.Plan;
 import java.util.OptionalLong;
@@ -24,6 +25,9 @@ final class Attempt implements Applier.Work {
 
   /** The request as it was read against a recent database, unless that failed. */
   @Nullable Plan plan;
+
+  /** What an early rehearsal left in the place of a plan. */
+  @Nullable Draft draft;
 
   /** The entity of the transaction that has this key, or {@link Ids#NONE}. */
   long saved = Ids.NONE;

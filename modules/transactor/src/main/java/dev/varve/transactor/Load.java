@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * One session of an import: calls of many transactions, applied in order until the first that is
  * refused. Thread-safe.
  *
- * <p>Calls are cut into slices, which are prepared side by side in two steps. Fetching runs far
- * ahead of the serial stage, to hide storage. Rehearsing runs just ahead of it, since a draft is
- * spoilt by any transaction in between that touches the same family.
+ * <p>Calls are cut into slices, which are prepared side by side in two steps. The first runs far
+ * ahead of the serial stage, to hide storage: it fetches, or drafts what needs no fetch. A draft is
+ * spoilt by any transaction in between that touches the same family, so the second runs just ahead,
+ * and rehearses whatever has no draft that stands.
  */
 final class Load {
   /** What has become of one call. The serial stage owns it. */
@@ -185,7 +186,7 @@ final class Load {
       }
       host.await(host.delay(ROOM_POLL));
     }
-    preparation.fetch(attempts, _ -> {});
+    preparation.draft(attempts);
     retries.check(attempts);
   }
 }

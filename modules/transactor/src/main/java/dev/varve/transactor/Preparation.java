@@ -9,6 +9,7 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Draft;
 import dev.varve.tx.Plan;
 import dev.varve.tx.RecentChanges;
 import dev.varve.tx.TxRules;
@@ -27,6 +28,9 @@ import java.util.function.Supplier;
 final class Preparation {
   /** So many bytes take milliseconds to plan, and get a thread that can be preempted. */
   private static final int HEAVY_BYTES = 64 << 10;
+
+  /** A request of this size is planned again quickly, if its draft is spoilt. */
+  private static final int LIGHT_BYTES = 8 << 10;
 
   private final Host host;
   private final Supplier<Db> latest;
@@ -108,12 +112,47 @@ final class Preparation {
     }
   }
 
+  /**
+   * As {@link #fetch}, far ahead of some attempts' turn. Those with nothing to fetch are rehearsed
+   * now, while their plans are in this core's caches, and keep only their drafts.
+   */
+  void draft(List<Attempt> attempts) {
+    Db db = latest.get();
+    List<Attempt> cold = new ArrayList<>();
+    for (Attempt attempt : attempts) {
+      if (attempt.request.body().length > LIGHT_BYTES || !draft(attempt, db)) {
+        cold.add(attempt);
+      }
+    }
+    if (!cold.isEmpty()) {
+      fetch(cold, _ -> {});
+    }
+  }
+
+  /** Returns false if there may be something to fetch. */
+  private boolean draft(Attempt attempt, Db db) {
+    tentatively(
+        attempt,
+        () -> {
+          Plan plan = rules.plan(db, attempt.request);
+          if (rules.firstReads(db, plan).isEmpty() && rules.secondReads(db, plan).isEmpty()) {
+            attempt.plan = plan;
+            rules.rehearse(db, plan, recent);
+            attempt.draft = plan.draft();
+            attempt.plan = attempt.draft == null ? plan : null;
+          }
+        });
+    return attempt.refusal == null && (attempt.plan != null || attempt.draft != null);
+  }
+
   /** Rehearses attempts that have been fetched for, on the newest database. */
   void rehearse(List<Attempt> attempts) {
     Db db = latest.get();
     long rulesT = lastRulesT.getAsLong();
     for (Attempt attempt : attempts) {
-      if (attempt.saved == Ids.NONE) {
+      Draft draft = attempt.draft;
+      if (attempt.saved == Ids.NONE && (draft == null || !draft.stands(rulesT, recent))) {
+        attempt.draft = null;
         tentatively(attempt, () -> rehearse(attempt, db, rulesT));
       }
     }

@@ -119,8 +119,12 @@ final class Allocator {
     return hasFamily ? join(Ids.family(owner)) : startFamily();
   }
 
+  static void checkFamilies(long count) {
+    Limits.check("the number of families", count, FAMILIES);
+  }
+
   private long startFamily() {
-    Limits.check("the number of families", nextFamily + 1, FAMILIES);
+    checkFamilies(nextFamily + 1);
     return Ids.of(nextFamily++, 0);
   }
 

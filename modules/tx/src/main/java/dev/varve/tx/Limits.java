@@ -1,6 +1,7 @@
 package dev.varve.tx;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 
 /** The stated limits on one transaction. Text is measured in UTF-16 units. */
@@ -41,5 +42,9 @@ public final class Limits {
       throw new VarveException(
           ErrorCode.TOO_LARGE, what + " is " + amount + ", and the limit is " + limit);
     }
+  }
+
+  static void check(Frame frame) {
+    check("the size of the transaction in bytes", frame.bytes().length, TRANSACTION_BYTES);
   }
 }

@@ -120,6 +120,11 @@ public final class Plan {
     return basisT >= (calledFunctions ? t : rulesT);
   }
 
+  /** Returns what its last rehearsal left, if that can go on without this plan. */
+  public @Nullable Draft draft() {
+    return calledFunctions ? null : draft;
+  }
+
   /** Tells whether the schema that this plan was read against still holds. */
   public boolean hasRulesOf(long rulesT) {
     return basisT >= rulesT;

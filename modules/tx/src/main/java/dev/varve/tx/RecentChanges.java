@@ -2,6 +2,8 @@ package dev.varve.tx;
 
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Ids;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +14,22 @@ import org.jspecify.annotations.Nullable;
  * thread finds here all the changes of a database value that it holds.
  *
  * <p>They share the cells of a fixed table by hash, so nothing is ever removed, and a collision
- * only causes a needless read. It must see every transaction after the oldest plan's basis.
+ * only causes a needless read. A cell has its newest hash and t, and the last t of any other hash.
+ * It must see every transaction after the oldest plan's basis.
  */
 public final class RecentChanges {
-  private final long[] lastT;
+  private static final VarHandle CELLS = MethodHandles.arrayElementVarHandle(long[].class);
 
-  /** Makes a table of 2^{@code bits} cells. With 0 bits, any change spoils every earlier read. */
+  /** Above these bits, a cell's first half has the top of a hash. Every t fits below them. */
+  private static final int T_BITS = 52;
+
+  private static final long T_MASK = (1L << T_BITS) - 1;
+
+  private final long[] cells;
+
+  /** Makes a table of 2^{@code bits} cells. */
   public RecentChanges(int bits) {
-    lastT = new long[1 << bits];
+    cells = new long[2 << bits];
   }
 
   static int hash(UniqueValue value) {
@@ -30,13 +40,16 @@ public final class RecentChanges {
     return (int) ((family * 0x9E3779B97F4A7C15L) >>> 32);
   }
 
-  /** Returns the hashes of all that some changes, in order of entity, and their key touch. */
-  static int[] hashes(List<Change> changes, @Nullable String key) {
+  /**
+   * Returns the hashes of all that some changes, in order of entity, and their key touch, except
+   * families from one on.
+   */
+  static int[] hashes(List<Change> changes, @Nullable String key, long endFamily) {
     int[] hashes = new int[2 * changes.size() + 1];
     int size = 0;
     long family = -1;
     for (Change change : changes) {
-      if (Ids.family(change.e()) != family) {
+      if (Ids.family(change.e()) != family && Ids.family(change.e()) < endFamily) {
         family = Ids.family(change.e());
         hashes[size++] = hashOfFamily(family);
       }
@@ -52,12 +65,33 @@ public final class RecentChanges {
 
   void changed(int[] hashes, long t) {
     for (int hash : hashes) {
-      lastT[hash & (lastT.length - 1)] = t;
+      changed(hash, t);
     }
   }
 
+  void changed(int hash, long t) {
+    int cell = cell(hash);
+    if (!matches(cells[cell], hash)) {
+      cells[cell + 1] = cells[cell] & T_MASK;
+    }
+    CELLS.setRelease(cells, cell, (top(hash) & ~T_MASK) | t);
+  }
+
   long lastT(int hash) {
-    return lastT[hash & (lastT.length - 1)];
+    long newest = (long) CELLS.getAcquire(cells, cell(hash));
+    return matches(newest, hash) ? newest & T_MASK : cells[cell(hash) + 1];
+  }
+
+  private int cell(int hash) {
+    return (hash << 1) & (cells.length - 1);
+  }
+
+  private static boolean matches(long newest, int hash) {
+    return (newest ^ top(hash)) >>> T_BITS == 0;
+  }
+
+  private static long top(int hash) {
+    return (long) hash << Integer.SIZE;
   }
 
   /** Has no early exit, so that the cache misses overlap. */

@@ -16,6 +16,11 @@ public record Stamp(String author, Position after, long wallMicros) {
   /** Where an import starts if its first transaction gives no instant: before any real date. */
   private static final long FIRST_MICROS = Instants.toMicros(Instant.parse("0001-01-01T00:00:00Z"));
 
+  String checkedAuthor() {
+    Limits.check("the length of the author", author.length(), Limits.NAME_LENGTH);
+    return author;
+  }
+
   long instantMicros(Plan.@Nullable ExplicitInstant given) {
     long earliest = after.settledMicros() + 1;
     if (given == null) {

@@ -5,6 +5,7 @@ import dev.varve.model.BuiltIns;
 import dev.varve.model.Bytes;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
+import dev.varve.model.FrameTemplate;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Instants;
@@ -87,6 +88,12 @@ public final class TxRules {
     return plan;
   }
 
+  /** Returns the entity of the transaction that has a key at the newest t, or {@link Ids#NONE}. */
+  public long savedAs(Db newest, String key) {
+    long saved = present == null ? Present.UNKNOWN : present.holder(BuiltIns.TX_KEY, key, false);
+    return saved == Present.UNKNOWN ? newest.lookup(BuiltIns.TX_KEY, key) : saved;
+  }
+
   /** Returns the entity of the transaction that has a plan's key, or {@link Ids#NONE}. */
   public long savedAs(Db db, Plan plan) {
     return plan.key == null
@@ -141,15 +148,16 @@ public final class TxRules {
         }
       }
     } else if (Draft.isPossible(db, plan, changes)) {
-      long own = Ids.transaction(db.t() + 1);
-      plan.draft =
-          new Draft(
-              db.t(),
-              plan.notes.hashes(),
-              RecentChanges.hashes(changes, plan.key),
-              body(changes)
-                  .template(
-                      own, described(plan, db.t() + 1), tempids(plan, resolver), plan.digest));
+      FrameTemplate frame =
+          new FrameTemplate(
+              db.t() + 1,
+              db.nextFamily(),
+              body(changes),
+              namesNewIds(db, changes),
+              described(plan, db.t() + 1),
+              tempids(plan, resolver),
+              plan.digest);
+      plan.draft = new Draft(db, plan, changes, frame);
     }
   }
 
@@ -160,15 +168,11 @@ public final class TxRules {
    */
   public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
     Draft draft = plan.draft;
-    if (draft == null || recent.lastT(draft.read()) > draft.basisT()) {
-      plan.notes.advance(db.t(), recent);
-      return judge(db, plan, stamp, recent);
+    if (draft != null && draft.stands(plan.basisT, recent)) {
+      return draft.apply(db, stamp, recent);
     }
-    long t = db.t() + 1;
-    long instant = stamp.instantMicros(plan.instant);
-    Frame frame = checked(draft.frame().frame(t, instant, checked(stamp.author())));
-    recent.changed(draft.written(), t);
-    return new Outcome(frame, false, true);
+    plan.notes.advance(db.t(), recent);
+    return judge(db, plan, stamp, recent);
   }
 
   private Outcome judge(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
@@ -204,7 +208,7 @@ public final class TxRules {
             plan,
             t,
             instant,
-            stamp.author(),
+            stamp.checkedAuthor(),
             tempids);
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions);
@@ -226,8 +230,18 @@ public final class TxRules {
         Checks.entity(extensions, after, e, resolver.id(ensure.spec()), ensure.place());
       }
     }
-    recent.changed(RecentChanges.hashes(changes, plan.key), t);
+    recent.changed(RecentChanges.hashes(changes, plan.key, Long.MAX_VALUE), t);
     return new Outcome(frame, !toSchema.isEmpty(), false);
+  }
+
+  private static boolean namesNewIds(Db db, List<Change> changes) {
+    long firstNew = Ids.of(db.nextFamily(), 0);
+    for (Change change : changes) {
+      if (change.e() >= firstNew || (change.attribute().isRef() && (Long) change.v() >= firstNew)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static List<Datom> datoms(List<Change> changes, long t) {
@@ -259,10 +273,12 @@ public final class TxRules {
       String author,
       Map<String, Long> tempids) {
     describe(own, t, BuiltIns.TX_INSTANT, Instants.ofMicros(instant));
-    describe(own, t, BuiltIns.TX_AUTHOR, checked(author));
+    describe(own, t, BuiltIns.TX_AUTHOR, author);
     own.addAll(described(plan, t));
     own.sort(Index.EAVT.historyOrder());
-    return checked(body.frame(t, instant, own, tempids, plan.digest));
+    Frame frame = body.frame(t, instant, own, tempids, plan.digest);
+    Limits.check(frame);
+    return frame;
   }
 
   private static List<Datom> described(Plan plan, long t) {
@@ -271,17 +287,6 @@ public final class TxRules {
     describe(described, t, BuiltIns.TX_USER, plan.user);
     describe(described, t, BuiltIns.TX_REASON, plan.reason);
     return described;
-  }
-
-  private static String checked(String author) {
-    Limits.check("the length of the author", author.length(), Limits.NAME_LENGTH);
-    return author;
-  }
-
-  private static Frame checked(Frame frame) {
-    Limits.check(
-        "the size of the transaction in bytes", frame.bytes().length, Limits.TRANSACTION_BYTES);
-    return frame;
   }
 
   private static long length(@Nullable Object value) {

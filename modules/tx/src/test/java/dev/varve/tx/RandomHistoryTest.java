@@ -45,6 +45,7 @@ class RandomHistoryTest {
   void aPlanMadeEarlyGivesWhatAFreshOneDoesAndTheFactsStaySound() {
     int committed = 0;
     int drafted = 0;
+    int moved = 0;
     for (int seed = 0; seed < 40; seed++) {
       Random random = new Random(seed);
       // The smaller summary holds a few families, and the fresh ledger has none.
@@ -61,6 +62,7 @@ class RandomHistoryTest {
         inFlight.add(new Early(request, plan));
         while (inFlight.size() > random.nextInt(12)) {
           Early next = inFlight.remove();
+          long nextFamily = early.db().nextFamily();
           Object outcome = outcome(() -> early.commit(next.plan()));
           assertThat(outcome)
               .as("seed %d", seed)
@@ -68,6 +70,7 @@ class RandomHistoryTest {
           if (outcome instanceof Frame frame) {
             committed++;
             drafted += early.asRehearsed ? 1 : 0;
+            moved += early.asRehearsed && early.db().nextFamily() > nextFamily ? 1 : 0;
             checkSound(frame, holding, early.db().schema());
           }
         }
@@ -75,6 +78,7 @@ class RandomHistoryTest {
     }
     assertThat(committed).isBetween(3000, 9000);
     assertThat(drafted).isGreaterThan(100);
+    assertThat(moved).as("drafts that start families").isGreaterThan(100);
   }
 
   private static Plan warm(Ledger ledger, Plan plan) {
@@ -146,7 +150,8 @@ class RandomHistoryTest {
     return switch (attribute) {
       case "claim/code" -> random.nextLong(6);
       case "claim/amount" -> BigDecimal.valueOf(random.nextInt(3)).setScale(random.nextInt(3));
-      case "claim/related", "claim/notes", "review/of" -> entity(random);
+      case "claim/related", "review/of" -> random.nextInt(8) == 0 ? "db/tx" : entity(random);
+      case "claim/notes" -> entity(random);
       default -> "v" + random.nextInt(6);
     };
   }
