@@ -85,8 +85,9 @@ final class Compactor<T> {
   }
 
   private void start(List<Tiering.Merge> merges, List<T> listed, boolean imported) {
+    int places = MERGES_PER_TIER + (imported ? crew.helpers() : 0);
     for (Tiering.Merge due : merges) {
-      if (running.stream().filter(merge -> merge.tier() == due.tier()).count() < MERGES_PER_TIER) {
+      if (running.stream().filter(merge -> merge.tier() == due.tier()).count() < places) {
         start(List.copyOf(listed.subList(due.from(), due.to())), due.tier(), imported);
       }
     }
@@ -109,7 +110,11 @@ final class Compactor<T> {
             term.checkNotEnded();
             pacer.pass(bytes, imported || behind);
           };
-      Task.Made made = crew.perform(task, imported || behind, () -> workshop.make(task, throttle));
+      Task.Made made =
+          crew.perform(
+              task,
+              imported || behind,
+              () -> workshop.make(task, imported ? Workshop.hurried(throttle) : throttle));
       term.update(catalog -> pieces.replaced(catalog, neighbours, made));
       merges.increment();
       return Unit.UNIT;

@@ -72,9 +72,13 @@ final class Crew {
   }
 
   /** Returns how many flushes may be under way. */
-  synchronized int places() {
-    long helpers = members.stream().filter(this::isAvailable).count() - 1;
-    return config.limits().parallelFlushes() + FLUSHES_PER_HELPER * (int) helpers;
+  int places() {
+    return config.limits().parallelFlushes() + FLUSHES_PER_HELPER * helpers();
+  }
+
+  /** Counts the standbys that are not known to be out. */
+  synchronized int helpers() {
+    return (int) members.stream().filter(this::isAvailable).count() - 1;
   }
 
   /**

@@ -63,7 +63,7 @@ final class Helper {
     Work work = new Work();
     work.askedNs = host.nowNs();
     works.put(task.job(), work);
-    host.spawnHeavy("help", () -> workshop.make(task, _ -> checkWanted(work)))
+    host.spawnHeavy("help", () -> workshop.make(task, Workshop.hurried(_ -> checkWanted(work))))
         .whenComplete((made, failure) -> {
           if (failure == null) {
             done.increment();

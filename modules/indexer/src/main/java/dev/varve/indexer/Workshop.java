@@ -34,6 +34,8 @@ final class Workshop {
   /** How often to ask again for transactions that a lagging copy of the log lacks. */
   private static final int READ_ATTEMPTS = 20;
 
+  private static final int HURRIED_CORES = 8;
+
   private final Host host;
   private final LogTail tail;
   private final IndexerConfig config;
@@ -65,6 +67,21 @@ final class Workshop {
       }
       case Task.MergeStretches merge ->
           new Task.Made(List.of(), List.of(mergeStretches(merge, throttle)));
+    };
+  }
+
+  /** Returns a throttle that only watches, and lets a merge have all of a small machine. */
+  static RunWriter.Throttle hurried(RunWriter.Throttle watcher) {
+    return new RunWriter.Throttle() {
+      @Override
+      public void pass(long bytes) {
+        watcher.pass(bytes);
+      }
+
+      @Override
+      public int share(int cores) {
+        return Math.max(watcher.share(cores), Math.min(cores, HURRIED_CORES));
+      }
     };
   }
 

@@ -38,6 +38,11 @@ public final class RunWriter {
      * Hears of bytes that are stored or read back. May block to slow the merge, or throw to end it.
      */
     void pass(long bytes);
+
+    /** Returns how many cores the merge may use. */
+    default int share(int cores) {
+      return Math.ceilDiv(cores, 2);
+    }
   }
 
   public RunWriter(Host host, SegmentStore store, RunConfig config) {
@@ -98,9 +103,9 @@ public final class RunWriter {
   }
 
   /**
-   * Writes the run that holds what some neighbouring runs do, given oldest first. It streams them,
-   * on half the cores. Its AVET follows the schema, which must be as new as the runs or newer, so
-   * merging a single run indexes an attribute that it was written without.
+   * Writes the run that holds what some neighbouring runs do, given oldest first. It streams them.
+   * Its AVET follows the schema, which must be as new as the runs or newer, so merging a single run
+   * indexes an attribute that it was written without.
    */
   public RunRef merge(
       SegmentId.Job job, List<RunRef> neighbours, Schema schema, Throttle throttle) {
@@ -125,6 +130,6 @@ public final class RunWriter {
             runs.getLast().lastInstantMicros);
     RunOutput output = new RunOutput(host, store, config, job, span.datoms(), throttle);
     return new RunBuilder(output, schema, sources, counts)
-        .build(job, span, Math.ceilDiv(host.cores(), 2));
+        .build(job, span, throttle.share(host.cores()));
   }
 }
