@@ -190,12 +190,20 @@ final class LocalNodes implements AutoCloseable {
     return new Child(process, logStart);
   }
 
+  private static List<String> optionFiles(Role role) {
+    return switch (role) {
+      case PEER -> List.of("all", "peer", "local");
+      case INDEXER -> List.of("all", "node", "local");
+      default -> List.of("all", "node", "pauseless", "local");
+    };
+  }
+
   /** Returns the command that {@code bin/varve} would run, with this machine shared among nodes. */
   private static List<String> java(Role role) {
     Path conf = Path.of(Objects.requireNonNull(System.getProperty("varve.conf"), "varve.conf"));
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    for (String options : List.of("all", role == Role.PEER ? "peer" : "node", "local")) {
+    for (String options : optionFiles(role)) {
       command.add("@" + conf.resolve(options + ".options"));
     }
     String cache = System.getProperty("varve.cache");

@@ -50,11 +50,15 @@ final class LocalRun implements Callable<Integer> {
       description = "End with kill -9 of every node while writes are in flight.")
   boolean kill;
 
+  @Option(names = "--losses", description = "Pause and kill a node of each kind, one every 10 s.")
+  boolean losses;
+
   @Option(names = "--runaways", description = "Keep so many runaway queries running on each peer.")
   int runaways;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    pace.seconds = losses ? Losses.SECONDS : pace.seconds;
     RunFolder folder = new RunFolder(dir.resolve("results"));
     try (LocalCluster cluster = new LocalCluster(BIN.resolve("varve"), dir.resolve("cluster"))) {
       preload(cluster);
@@ -66,14 +70,14 @@ final class LocalRun implements Callable<Integer> {
       drive(cluster, folder, nodes);
       Report report = folder.report();
       try {
-        if (kill) {
+        if (kill || losses) {
           cluster.varve("up");
         }
         try (Connection connection = Varve.connect(cluster.dir())) {
           System.out.println(folder.audit(connection, false));
         }
       } finally {
-        System.out.println(report.table());
+        System.out.println((losses ? Losses.table(report) : "") + report.table());
       }
       return report.wrongAnswers() == 0 ? 0 : 1;
     }
@@ -139,6 +143,9 @@ final class LocalRun implements Callable<Integer> {
       LOG.info("driving for {} s", plan.endNs() / Plan.SECOND_NS);
       clock.sleepUntil(plan.warmupSeconds() * Plan.SECOND_NS);
       Map<String, Long> before = cpuMillis(nodes);
+      if (losses) {
+        Losses.inflict(cluster, plan, clock);
+      }
       clock.sleepUntil(plan.endNs());
       Map<String, Double> cores = cores(nodes, before, plan.seconds());
       if (kill) {

@@ -145,6 +145,9 @@ final class LocalCluster implements Closeable {
   void start(String name) throws IOException {
     Role role = cluster.node(name).role();
     List<String> command = varve(role == Role.PEER ? "peer" : "node", role.label(), "--name", name);
+    if (role != Role.PEER && role != Role.INDEXER) {
+      command.add(command.indexOf("-cp"), "@" + CONF.resolve("pauseless.options"));
+    }
     command.addAll(List.of("--pid-file", dir.resolve("run/" + name + ".pid").toString()));
     if (links.containsKey(name)) {
       command.addAll(List.of("--cluster", dir.resolve(name + ".json").toString()));
