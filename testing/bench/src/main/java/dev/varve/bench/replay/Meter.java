@@ -12,9 +12,7 @@ final class Meter {
   /** As many as the full load has. Shards are spread over them by a hash. */
   static final int STORAGE_NODES = 28;
 
-  /** The first byte of a key in a run's EAVT, and in its filters, which the manifest follows. */
-  private static final int ENTITY_SECTION = 0;
-
+  /** The first byte of a key in a run's filters. The manifest comes after them. */
   private static final int FILTER_SECTION = 8;
 
   final Traffic traffic = new Traffic();
@@ -51,8 +49,6 @@ final class Meter {
             .map(request -> new Dice(request.segment().shard()).index(STORAGE_NODES))
             .distinct()
             .count();
-    long entities =
-        batch.stream().filter(request -> request.fromKey()[0] == ENTITY_SECTION).count();
     long bytes =
         replies.stream()
             .flatMap(reply -> reply.blocks().stream())
@@ -60,7 +56,6 @@ final class Meter {
             .sum();
     traffic.add(second, payer, Count.MESSAGES, nodes);
     traffic.add(second, payer, Count.REQUESTS, batch.size());
-    traffic.add(second, payer, Count.ENTITY_REQUESTS, entities);
     traffic.add(second, payer, Count.BYTES, bytes);
   }
 }

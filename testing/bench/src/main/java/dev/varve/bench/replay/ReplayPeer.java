@@ -9,6 +9,7 @@ import dev.varve.db.TieredDb;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Frame;
 import dev.varve.model.Instants;
+import dev.varve.model.Scan;
 import dev.varve.oracle.Dice;
 import dev.varve.oracle.load.StandardLoad;
 import dev.varve.runtime.Host;
@@ -119,7 +120,7 @@ final class ReplayPeer {
     }
   }
 
-  /** As in a real peer, a pull looks up its date and its claim's number in the same round. */
+  /** As in a real peer, a pull's first fetch goes out together with that of its date. */
   private Db basis(StandardReads.Read read) {
     Db latest = db.latest();
     if (read.date() == null) {
@@ -129,6 +130,10 @@ final class ReplayPeer {
     if (read.kind() == StandardReads.Kind.CLAIM) {
       int dateRounds = meter.rounds;
       host.await(latest.prefetch(Lookups.scans(latest, List.of(read.claim().lookupRef()))));
+      if (dateRounds > 0 && meter.rounds == dateRounds) {
+        long e = latest.resolve(read.claim().lookupRef());
+        host.await(latest.prefetch(List.of(Scan.entity(e, Scan.ANY))));
+      }
       meter.rounds = Math.max(dateRounds, meter.rounds - dateRounds);
     }
     return latest.asOf(t);

@@ -2,6 +2,7 @@ package dev.varve.bench.replay;
 
 import dev.varve.bench.replay.Traffic.Cause;
 import dev.varve.bench.replay.Traffic.Count;
+import dev.varve.indexer.IndexerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,36 +11,39 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * The fetch storm. Peers start cold, read for five minutes, and are then watched through 20 flushes
- * and a merge of 216: with their defence, without it, and with their root frozen.
+ * The fetch storm. Peers start cold, read for six minutes, and are then watched through a large
+ * merge and the flushes after it: with each defence, without it, and with their root frozen.
  */
 @Command(
     name = "storm",
     description =
         "Count what peers ask of storage when they start, and around flushes and a large merge.")
 public final class StormBench implements Callable<Integer> {
-  private static final int JOINING_FLUSH = 744;
-  private static final int WATCHED_FLUSH = 854;
-  private static final int MERGING_FLUSH = 864;
-  private static final int LAST_FLUSH = 884;
-  private static final int WATCHED_SECONDS = 60;
+  private static final int FLUSHES_BEFORE_MERGE = 120;
+  private static final int FLUSHES_AFTER_MERGE = 20;
+
+  /** The merge that is watched is the last this large in a store of the most flushes. */
+  private static final int LEAST_MERGED_FLUSHES = 200;
+
+  private static final int MOST_FLUSHES = 864;
+
+  /** A real peer can hold about a minute of novelty, so a root can be frozen no longer. */
+  private static final int WATCHED_SECONDS = 54;
 
   @Option(
       names = "--divisor",
       description =
-          "Divides the full load's open claims, rates and caches. 1 needs a heap of 12 GB.")
-  private int divisor = 10;
+          "Divides the full load's open claims, rates and caches. The full load needs a heap of 12 GB.")
+  private int divisor = 1;
 
   @Option(names = "--peers", description = "Peers that are averaged.")
   private int peers = 6;
-
-  @Option(names = "--datalog", description = "Make the load's Datalog reads too.")
-  private boolean datalog;
 
   @Option(
       names = "--recording",
@@ -50,24 +54,32 @@ public final class StormBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Recording recording = recording();
-    Setup usual = Setup.defaults(recording.shape(), datalog);
+    Shape shape = recording.shape();
+    Setup usual = Setup.defaults(shape, true);
+    int merge = shape.lastFlush() - FLUSHES_AFTER_MERGE;
+    int end = arrival(merge + 1) + WATCHED_SECONDS;
     System.out.printf(
-        "%d open claims, %d transactions, %d runs at the start. Figures are for one peer.%n",
-        recording.shape().openClaims(),
+        "%d open claims, %d transactions, %d runs at the start, and a merge that takes %d runs to %d. Figures are for one peer.%n",
+        shape.openClaims(),
         recording.frames().getLast().t(),
-        recording.root(JOINING_FLUSH).size());
-    Traffic normal = watch(coldStart("Cold start", recording, usual));
+        recording.root(shape.joiningFlush()).size(),
+        recording.root(merge - 1).size(),
+        recording.root(merge).size());
     coldStart("Cold start, loading all filters first", recording, usual.preloadingFilters());
-    Setup frozen = usual.adopting(flush -> Math.min(flush, WATCHED_FLUSH));
-    Traffic still = watch(new Replay(recording, frozen, peers));
-    Traffic forgetful =
-        watch(new Replay(recording, usual.forgettingAfter(WATCHED_FLUSH + 1), peers));
-    newRoots("New roots", normal, still);
-    newRoots("New roots, with cached families tied to a root", forgetful, still);
-    newRoots("A frozen root", still, still);
-    System.out.println("\nBy cause, in the watched minute");
+    Traffic normal = coldStart("Cold start", recording, usual).until(end);
+    System.out.println("\nBy cause, in the minute before the merge");
     for (Cause cause : Cause.values()) {
-      row(cause.name(), normal.of(cause), WATCHED_SECONDS, "");
+      row(cause.name(), normal.between(arrival(merge) - 60, arrival(merge)).of(cause), 60, "");
+    }
+    Traffic forgetful = new Replay(recording, usual.forgettingAfter(merge), peers).until(end);
+    for (int frozenFlush : new int[] {merge - 1, merge}) {
+      Setup frozen = usual.adopting(flush -> Math.min(flush, frozenFlush));
+      int start = arrival(frozenFlush + 1);
+      Traffic still = new Replay(recording, frozen, peers).until(start + WATCHED_SECONDS);
+      String event = frozenFlush < merge ? "The merge" : "Flushes";
+      newRoots(event + ", with the root frozen", start, still, still);
+      newRoots(event, start, normal, still);
+      newRoots(event + ", with only blocks outliving a root", start, forgetful, still);
     }
     return 0;
   }
@@ -76,7 +88,14 @@ public final class StormBench implements Callable<Integer> {
     if (file != null && Files.exists(file)) {
       return Recording.load(file);
     }
-    Recording made = Recording.make(Shape.scaled(divisor, JOINING_FLUSH, LAST_FLUSH));
+    int merged = 1;
+    while (merged < LEAST_MERGED_FLUSHES) {
+      merged *= IndexerConfig.defaults().runTiers().fanIn();
+    }
+    int merge = Math.max(1, MOST_FLUSHES / merged) * merged;
+    Recording made =
+        Recording.make(
+            Shape.scaled(divisor, merge - FLUSHES_BEFORE_MERGE, merge + FLUSHES_AFTER_MERGE));
     if (file != null) {
       made.save(file);
     }
@@ -84,7 +103,7 @@ public final class StormBench implements Callable<Integer> {
   }
 
   private Replay coldStart(String title, Recording recording, Setup setup) {
-    int start = JOINING_FLUSH * Shape.FLUSH_SECONDS;
+    int start = recording.shape().joiningFlush() * Shape.FLUSH_SECONDS;
     Replay replay = new Replay(recording, setup, peers);
     Traffic minute = replay.until(start + 60);
     Traffic first = replay.untilFirstAnswers();
@@ -106,29 +125,26 @@ public final class StormBench implements Callable<Integer> {
     return replay;
   }
 
-  private static Traffic watch(Replay replay) {
-    int start = arrival(WATCHED_FLUSH + 1);
-    return replay.until(start + WATCHED_SECONDS).between(start, start + WATCHED_SECONDS);
-  }
-
-  private void newRoots(String title, Traffic traffic, Traffic frozen) {
-    int start = arrival(WATCHED_FLUSH + 1);
-    int merge = arrival(MERGING_FLUSH);
+  private void newRoots(String title, int start, Traffic traffic, Traffic frozen) {
     Map<String, IntPredicate> moments = new LinkedHashMap<>();
-    moments.put(
-        "The second after a flush", s -> s < merge && (s - start) % Shape.FLUSH_SECONDS == 0);
-    moments.put("Between flushes", s -> s < merge && (s - start) % Shape.FLUSH_SECONDS != 0);
-    moments.put("The second after the merge", s -> s == merge);
-    moments.put("10 s after the merge", s -> s >= merge && s < merge + 10);
-    moments.put("The first 15 s", s -> s < start + 15);
-    moments.put("The whole minute", _ -> true);
+    moments.put("The first second", second -> second == start);
+    moments.put("The first 15 s", second -> second < start + 15);
+    moments.put("All " + WATCHED_SECONDS + " s", _ -> true);
+    moments.put("Each root's first second", second -> (second - start) % Shape.FLUSH_SECONDS == 0);
     System.out.printf("%n%s%n", title);
     moments.forEach((name, seconds) -> {
-      Traffic then = traffic.during(seconds);
-      double ratio =
-          (double) then.total(Count.REQUESTS) / frozen.during(seconds).total(Count.REQUESTS);
+      Traffic then = traffic.between(start, start + WATCHED_SECONDS).during(seconds);
+      Traffic still = frozen.between(start, start + WATCHED_SECONDS).during(seconds);
       long length = IntStream.range(start, start + WATCHED_SECONDS).filter(seconds).count();
-      row(name, then, length, ", %.2fx a frozen root's requests".formatted(ratio));
+      row(
+          name,
+          then,
+          length,
+          ", against frozen %.2fx requests, %.2fx messages, %.2fx bytes"
+              .formatted(
+                  Stream.of(Count.REQUESTS, Count.MESSAGES, Count.BYTES)
+                      .map(count -> (double) then.total(count) / still.total(count))
+                      .toArray()));
     });
   }
 

@@ -31,8 +31,6 @@ public final class Traffic {
     MESSAGES,
     /** A message has one for each range of a segment. */
     REQUESTS,
-    /** Of those, the ones for entities and not for values or refs. */
-    ENTITY_REQUESTS,
     BYTES
   }
 
