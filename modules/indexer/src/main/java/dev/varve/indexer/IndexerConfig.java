@@ -62,7 +62,7 @@ public record IndexerConfig(
             Duration.ofSeconds(3),
             Duration.ofMinutes(5)),
         new Limits(4 << 20, Math.min(64 << 20, heapBytes / 32), Math.clamp(room, 1, 8), 40 << 20),
-        new Tiering(6, 500_000, 200_000_000),
+        new Tiering(4, 500_000, 200_000_000),
         new Tiering(16, 16 << 20, 1L << 30),
         RunConfig.defaults(),
         StretchWriter.Sizes.defaults());

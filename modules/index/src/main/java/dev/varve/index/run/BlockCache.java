@@ -5,36 +5,37 @@ import dev.varve.runtime.FifoCache;
 import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The blocks that short reads fetched, found by key, since a reader has no directory of blocks.
- * Thread-safe, and finding takes no lock.
+ * Those that arrived together are evicted together. Thread-safe, and finding takes no lock.
  */
 final class BlockCache {
-  private static final int ENTRY_BYTES = 240;
-  private static final Block[] NONE = {};
+  private static final long MOST_SMALL_BYTES = 256L << 20;
+  private static final int MOST_SLAB_BLOCKS = 16;
+  private static final Slab[] NONE = {};
 
   record Name(SegmentId segment, int number) {}
 
   private final long limitBytes;
-  private final FifoCache<Name, Block> byName;
 
-  /**
-   * Each segment's cached blocks, in order. An array is replaced, under the lock of {@link
-   * #byName}.
-   */
-  private final Map<SegmentId, Block[]> bySegment = new ConcurrentHashMap<>();
+  /** Each slab, by its first block. */
+  private final FifoCache<Name, Slab> slabs;
+
+  /** Each segment's slabs, in order. An array is replaced, under the lock of {@link #slabs}. */
+  private final Map<SegmentId, Slab[]> bySegment = new ConcurrentHashMap<>();
 
   BlockCache(long limitBytes) {
     this.limitBytes = limitBytes;
-    this.byName = new FifoCache<>(limitBytes, BlockCache::weight, (name, _) -> unlist(name));
+    this.slabs = new FifoCache<>(limitBytes, Slab::heapBytes, (name, _) -> unlist(name));
   }
 
   long bytes() {
-    return byName.bytes();
+    return slabs.bytes();
   }
 
   /** Tells whether blocks can be put in on a guess, without pushing any out. */
@@ -42,54 +43,87 @@ final class BlockCache {
     return bytes() < limitBytes - limitBytes / 8;
   }
 
+  /** Tells whether it can hold much more than the blocks of look-ups, as a relay's does. */
+  boolean isLarge() {
+    return limitBytes > MOST_SMALL_BYTES;
+  }
+
   @Nullable Block get(SegmentId segment, int number) {
-    return byName.get(new Name(segment, number));
+    Slab slab = holding(segment, number);
+    return slab == null ? null : use(segment, slab).block(number);
   }
 
   /** Returns the first block that reaches a key, if it is here and starts below the key. */
   @Nullable Block find(SegmentId segment, byte[] key) {
-    Block[] blocks = bySegment.getOrDefault(segment, NONE);
-    int below = Search.first(blocks.length, i -> Key.compare(blocks[i].firstKey(), key) >= 0);
-    return below > 0 && Key.compare(blocks[below - 1].lastKey(), key) >= 0
-        ? get(segment, blocks[below - 1].number())
-        : null;
+    Slab[] held = bySegment.getOrDefault(segment, NONE);
+    int below = Search.first(held.length, i -> !held[i].startsBelow(key));
+    Block block = below == 0 ? null : held[below - 1].reaching(key);
+    if (block != null) {
+      use(segment, held[below - 1]);
+    }
+    return block;
   }
 
-  void put(SegmentId segment, Block block) {
-    Name name = new Name(segment, block.number());
-    synchronized (byName) {
-      if (weight(block) <= limitBytes / 4 && byName.peek(name) == null) {
-        Block[] blocks = bySegment.getOrDefault(segment, NONE);
-        int place = place(blocks, block.number());
-        Block[] more = Arrays.copyOf(blocks, blocks.length + 1);
-        System.arraycopy(blocks, place, more, place + 1, blocks.length - place);
-        more[place] = block;
-        bySegment.put(segment, more);
-        byName.merge(name, block, (old, _) -> old);
+  /** Takes consecutive blocks, and keeps those that it lacks. */
+  void put(SegmentId segment, List<Block> blocks) {
+    synchronized (slabs) {
+      for (int first = 0, end; first < blocks.size(); first = Math.max(end, first + 1)) {
+        end = first;
+        while (end < Math.min(blocks.size(), first + MOST_SLAB_BLOCKS)
+            && holding(segment, blocks.get(end).number()) == null) {
+          end++;
+        }
+        if (end > first) {
+          add(segment, new Slab(blocks.subList(first, end)));
+        }
       }
     }
   }
 
+  /** Removes a block, with those that arrived with it. */
   void remove(Name name) {
-    byName.remove(name);
+    Slab slab = holding(name.segment(), name.number());
+    if (slab != null) {
+      slabs.remove(new Name(name.segment(), slab.firstNumber));
+    }
+  }
+
+  private @Nullable Slab holding(SegmentId segment, int number) {
+    Slab[] held = bySegment.getOrDefault(segment, NONE);
+    int place = place(held, number);
+    return place < held.length && held[place].firstNumber <= number ? held[place] : null;
+  }
+
+  private Slab use(SegmentId segment, Slab slab) {
+    slabs.get(new Name(segment, slab.firstNumber));
+    return slab;
+  }
+
+  private void add(SegmentId segment, Slab slab) {
+    if (slab.heapBytes() <= limitBytes / 4) {
+      Slab[] held = bySegment.getOrDefault(segment, NONE);
+      int place = place(held, slab.firstNumber);
+      Slab[] more = Arrays.copyOf(held, held.length + 1);
+      System.arraycopy(held, place, more, place + 1, held.length - place);
+      more[place] = slab;
+      bySegment.put(segment, more);
+      slabs.merge(new Name(segment, slab.firstNumber), slab, (old, _) -> old);
+    }
   }
 
   private void unlist(Name name) {
     bySegment.computeIfPresent(
         name.segment(),
-        (_, blocks) -> {
-          int place = place(blocks, name.number());
-          Block[] fewer = Arrays.copyOf(blocks, blocks.length - 1);
-          System.arraycopy(blocks, place + 1, fewer, place, fewer.length - place);
+        (_, held) -> {
+          int place = place(held, name.number());
+          Slab[] fewer = Arrays.copyOf(held, held.length - 1);
+          System.arraycopy(held, place + 1, fewer, place, fewer.length - place);
           return fewer.length == 0 ? null : fewer;
         });
   }
 
-  private static int place(Block[] blocks, int number) {
-    return Search.first(blocks.length, i -> blocks[i].number() >= number);
-  }
-
-  private static int weight(Block block) {
-    return RunOutput.bytes(block) + ENTRY_BYTES;
+  /** Returns the place of the first slab that ends after a block. */
+  private static int place(Slab[] held, int number) {
+    return Search.first(held.length, i -> held[i].endNumber() > number);
   }
 }

@@ -37,9 +37,9 @@ final class BlockFetcher {
             for (Block block : replies.get(i).blocks()) {
               blocks.increment();
               bytes.add(block.payload().length);
-              if (priority == SegmentReader.Priority.SHORT) {
-                cache.put(batch.get(i).segment(), block);
-              }
+            }
+            if (priority == SegmentReader.Priority.SHORT) {
+              cache.put(batch.get(i).segment(), replies.get(i).blocks());
             }
           }
           return replies;

@@ -116,11 +116,15 @@ final class OpenRun implements Source {
   /**
    * Tells whether a scan is for one of many small things that readers ask for at random, a unique
    * value or a small family, while the cache has room for its neighbours. Fetching those with it
-   * spares a cold peer most of its messages for them, and wastes at most one cacheful.
+   * spares a cold peer most of its messages for them, and wastes at most one cacheful. A large
+   * cache also takes the neighbours of any one entity, such as a transaction's.
    */
   boolean isWorthReadingAround(Scan scan) {
     if (!fetcher.cache.hasRoom()) {
       return false;
+    }
+    if (fetcher.cache.isLarge() && scan.firstE() == scan.lastE()) {
+      return true;
     }
     return scan.index() == Index.EAVT
         ? scan.firstE() < scan.lastE()
@@ -176,7 +180,11 @@ final class OpenRun implements Source {
       return new BlockStream(fetcher, ref.job(), List.of(), key, key);
     }
     byte[] last = Key.min(key, extent.lastKey());
-    return new BlockStream(fetcher, ref.job(), List.of(extent), last, last);
+    BlockStream seek = new BlockStream(fetcher, ref.job(), List.of(extent), last, last);
+    if (fetcher.cache.isLarge() && fetcher.cache.hasRoom()) {
+      seek.readAround();
+    }
+    return seek;
   }
 
   private @Nullable Extent floor(byte[] key) {

@@ -89,13 +89,6 @@ public record RunConfig(
         true);
   }
 
-  /**
-   * Tells whether the cache has room for the blocks of whole families, besides those of look-ups.
-   */
-  boolean keepsFamilies() {
-    return blockCacheBytes > 256L << 20;
-  }
-
   /** Returns the size below which an extent is not worth a file of its own. */
   int smallSegmentBytes() {
     return segmentBytes / 16;

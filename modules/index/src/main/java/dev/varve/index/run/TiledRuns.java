@@ -167,8 +167,7 @@ final class TiledRuns implements Runs {
       int end = plan.streams().size();
       drains.add(() -> {
         Fetched fetched = drain(cursor, maxDatoms);
-        if (!config.keepsFamilies()
-            && read.scan().index() == Index.EAVT
+        if (read.scan().index() == Index.EAVT
             && read.scan().firstE() != read.scan().lastE()
             && fetched.datoms().size() >= LARGE_FAMILY_DATOMS) {
           plan.streams().subList(first, end).forEach(BlockStream::uncache);
