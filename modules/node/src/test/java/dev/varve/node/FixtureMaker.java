@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -77,6 +78,12 @@ class FixtureMaker {
       varve.transact("[{:claim/number \"C-1\" :is/tuple [1 nil] " + values(0) + "}]");
       awaitIndexed(varve);
     }
+    try (Connection varve = open(parent, 300)) {
+      // One run in which a value is common, and has so few holders at the end that it has eras.
+      varve.transact(flags(100, true));
+      varve.transact(flags(70, false));
+      awaitIndexed(varve);
+    }
     backUp(parent, dir.resolve("first"));
 
     // The database is a restored one, so that its identity has a fork.
@@ -84,7 +91,7 @@ class FixtureMaker {
     Embedded.restore(dir.resolve("first"), database);
     try (Connection varve = open(database, 40)) {
       varve.transact("[{:claim/number \"C-1\" :is/tuple [2 \"b\"] " + values(1) + "}]");
-      for (int i = 0; varve.status().indexedT() < 12; i++) {
+      for (int i = 0; varve.status().indexedT() < 14; i++) {
         note(varve, i);
       }
     }
@@ -104,6 +111,12 @@ class FixtureMaker {
     Fixture.copy(database, fixture.resolve("database"));
     Fixture.copy(dir.resolve("backup"), fixture.resolve("backup"));
     assertThat(Fixture.all()).endsWith(fixture);
+  }
+
+  private static String flags(int claims, boolean value) {
+    return IntStream.range(0, claims)
+        .mapToObj(i -> "{:claim/number \"F-" + i + "\" :is/boolean " + value + "}")
+        .collect(Collectors.joining(" ", "[", "]"));
   }
 
   private static String values(int which) {

@@ -102,6 +102,31 @@ final class ReadCostTest {
   }
 
   @Test
+  void theHoldersOfACommonValueCostOneBlockAndANumberLiesInOneRun() {
+    addClaims(3000);
+    shelf.flush(history);
+    addClaims(3000);
+    shelf.flush(history);
+    Runs runs = shelf.open(SMALL);
+    Runs.Read open =
+        new Runs.Read(Scan.value(status, OPEN), 0, shelf.runs.getFirst().lastT(), false);
+
+    assertThat(
+            cost(() ->
+                assertThat(
+                        shelf
+                            .host
+                            .await(runs.holdings(open, false))
+                            .getFirst()
+                            .asserted()
+                            .getCardinality())
+                    .isEqualTo(3000)))
+        .isEqualTo(new Cost(1, 1));
+    assertThat(runs.reachBack(claim(7), number, runs.indexedT(), 0)).isEqualTo(open.upToT());
+    assertThat(runs.reachBack(claim(7), number, runs.indexedT(), 1)).isZero();
+  }
+
+  @Test
   void aFilterLetsThroughFewAbsentValues() {
     RandomGenerator random = new SplittableRandom(1);
     ValueFilter filter = ValueFilter.sizedFor(100_000);
