@@ -25,7 +25,13 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {LocalRun.class, StormBench.class, DatalogBench.class, WideBench.class})
+    subcommands = {
+      LocalRun.class,
+      StormBench.class,
+      DatalogBench.class,
+      QuestionBench.class,
+      WideBench.class
+    })
 public final class Bench {
   /** The folder that the parts of a run share. */
   static final class Out {

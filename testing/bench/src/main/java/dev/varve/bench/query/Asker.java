@@ -34,8 +34,7 @@ final class Asker implements AutoCloseable {
   record Case(long adjuster, long t, List<Long> expected) {}
 
   /** What answering took: a wait, the asking thread's processor time, and reads of storage. */
-  record Cost(
-      double waitMicros, double cpuMicros, double roundTrips, double kibibytes, double keys) {}
+  record Cost(double waitMicros, double cpuMicros, double roundTrips, double kibibytes) {}
 
   final Host host = new LocalNetwork().host("peer", Role.PEER, new Address("peer", 0), null);
   private final Portfolio portfolio;
@@ -68,7 +67,7 @@ final class Asker implements AutoCloseable {
   Cost ask(String query, List<Case> cases) {
     long trips = portfolio.segments.reads();
     long bytes = portfolio.segments.bytesRead();
-    long keys = fetchedKeys();
+
     long cpuNs = THREADS.getCurrentThreadCpuTime();
     long startNs = System.nanoTime();
     for (Case one : cases) {
@@ -90,8 +89,7 @@ final class Asker implements AutoCloseable {
         (System.nanoTime() - startNs) / n / 1000,
         (THREADS.getCurrentThreadCpuTime() - cpuNs) / n / 1000,
         (portfolio.segments.reads() - trips) / n,
-        (portfolio.segments.bytesRead() - bytes) / n / 1024,
-        (fetchedKeys() - keys) / n);
+        (portfolio.segments.bytesRead() - bytes) / n / 1024);
   }
 
   double sieveBytes() {
@@ -101,9 +99,5 @@ final class Asker implements AutoCloseable {
   @Override
   public void close() {
     host.close();
-  }
-
-  private long fetchedKeys() {
-    return host.metrics().counts().getOrDefault("db_fetched_keys", 0L);
   }
 }

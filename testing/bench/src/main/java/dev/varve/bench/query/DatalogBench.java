@@ -24,7 +24,7 @@ public final class DatalogBench {
   private static final String QUERY = Asker.query(Asker.CLAUSES);
   private static final int ROUNDS = 7;
   private static final int COLD_QUERIES = 100;
-  private static final int FRESH_PEERS = 3;
+  private static final int FEW = 3;
   private static final int FIRST_COLD_ADJUSTER = 100;
 
   /** The planner's own way to test the status, and the others. */
@@ -69,12 +69,39 @@ public final class DatalogBench {
   @Option(names = "--warm", description = "Adjusters in the warm rounds.")
   int warm = 50;
 
-  /** A peer to time, and its warm cases. */
-  private record Trial(
-      String name, Asker asker, List<Asker.Case> cases, String cold, List<Asker.Cost> rounds) {}
+  /** A peer to time, its cases, and what they have cost. Trials take turns, to share any noise. */
+  private static final class Trial {
+    final String name;
+    final Portfolio portfolio;
+    final Join join;
+    final Asker asker;
+    final List<Asker.Case> warmCases;
+    final List<Asker.Case> coldCases;
+    final List<Asker.Cost> warm = new ArrayList<>();
+    final List<Asker.Cost> cold = new ArrayList<>();
+    final List<Asker.Cost> fresh = new ArrayList<>();
+
+    Trial(String name, Portfolio portfolio, Join join, int warmAdjusters, long firstT) {
+      this.name = name;
+      this.portfolio = portfolio;
+      this.join = join;
+      asker = new Asker(portfolio, join);
+      warmCases = Asker.cases(portfolio, 0, join == Join.WALK ? FEW : warmAdjusters, firstT);
+      coldCases = Asker.cases(portfolio, FIRST_COLD_ADJUSTER, COLD_QUERIES, firstT);
+      warmed(asker, QUERY, warmCases);
+    }
+
+    void askCold(int index) {
+      List<Asker.Case> one = List.of(coldCases.get(index));
+      cold.add(asker.ask(QUERY, one));
+      try (Asker newcomer = new Asker(portfolio, join)) {
+        fresh.add(newcomer.ask(QUERY, one));
+      }
+    }
+  }
 
   @Command(description = "Time it as closed claims grow: now and in the past, warm and cold.")
-  void growth() throws InterruptedException {
+  void growth() {
     System.out.println(
         "Warm: processor time, median of rounds. Cold: an adjuster that the peer has not read. Fresh: a peer's first query.");
     for (Portfolio.Layout layout : layouts) {
@@ -83,30 +110,40 @@ public final class DatalogBench {
         Portfolio portfolio = portfolio(layout, count);
         for (Join join : joins) {
           String name = String.format(Locale.ROOT, "%-11s %,10d closed %-7s ", layout, count, join);
-          trials.add(trial(name + "now ", portfolio, join, portfolio.lastT));
+          trials.add(new Trial(name + "now ", portfolio, join, warm, portfolio.lastT));
           trials.add(
-              trial(name + "past", portfolio, join, Portfolio.openedAt(Math.min(open, count))));
+              new Trial(
+                  name + "past", portfolio, join, warm, Portfolio.openedAt(Math.min(open, count))));
         }
       }
       for (int round = 0; round < ROUNDS; round++) {
-        trials.forEach(trial -> trial.rounds().add(warmed(trial.asker(), QUERY, trial.cases())));
+        trials.forEach(trial -> trial.warm.add(warmed(trial.asker, QUERY, trial.warmCases)));
+      }
+      for (int i = 0; i < COLD_QUERIES; i++) {
+        for (Trial trial : trials) {
+          if (i < FEW || trial.join.uses(Steering.Method.SIEVE, true)) {
+            trial.askCold(i);
+          }
+        }
       }
       for (Trial trial : trials) {
         System.out.printf(
             Locale.ROOT,
-            "%s %3.0f rows | warm %,7.0f us | %s%n",
-            trial.name(),
-            trial.cases().stream().mapToInt(one -> one.expected().size()).average().orElseThrow(),
-            percentile(trial.rounds(), Asker.Cost::cpuMicros, 50),
-            trial.cold());
-        trial.asker().close();
+            "%s %3.0f rows | warm %,7.0f us | cold %s | fresh %s | sieve %,.0f KiB%n",
+            trial.name,
+            trial.warmCases.stream().mapToInt(one -> one.expected().size()).average().orElseThrow(),
+            percentile(trial.warm, Asker.Cost::cpuMicros, 50),
+            medians(trial.cold),
+            medians(trial.fresh),
+            trial.asker.sieveBytes() / 1024);
+        trial.asker.close();
       }
     }
   }
 
   @Command(
       description = "Time every order of its five clauses, and some of them as they are written.")
-  void orders() throws InterruptedException {
+  void orders() {
     Portfolio portfolio = portfolio(layouts.getFirst(), closed.getLast());
     List<Asker.Case> cases = Asker.cases(portfolio, 0, warm, portfolio.lastT);
     Map<String, List<Asker.Cost>> costs = new LinkedHashMap<>();
@@ -121,8 +158,7 @@ public final class DatalogBench {
         };
     try (Asker planned = new Asker(portfolio, Steering.NONE);
         Asker written = new Asker(portfolio, asWritten)) {
-      awaitSieve(planned, portfolio);
-      awaitSieve(written, portfolio);
+      warmed(planned, QUERY, cases);
       for (int round = 0; round < ROUNDS; round++) {
         costs.forEach((query, rounds) -> rounds.add(planned.ask(query, cases)));
         byHand.add(warmed(written, QUERY, cases));
@@ -156,60 +192,13 @@ public final class DatalogBench {
     }
   }
 
-  private Trial trial(String name, Portfolio portfolio, Join join, long firstT)
-      throws InterruptedException {
-    Asker asker = new Asker(portfolio, join);
-    boolean sieves = join.uses(Steering.Method.SIEVE, true);
-    double gatherSeconds = sieves ? awaitSieve(asker, portfolio) : 0;
-    List<Asker.Case> cases =
-        Asker.cases(portfolio, 0, join == Join.WALK ? FRESH_PEERS : warm, firstT);
-    warmed(asker, QUERY, cases);
-    List<Asker.Cost> cold = new ArrayList<>();
-    for (Asker.Case one :
-        Asker.cases(
-            portfolio, FIRST_COLD_ADJUSTER, sieves ? COLD_QUERIES : COLD_QUERIES / 10, firstT)) {
-      cold.add(asker.ask(QUERY, List.of(one)));
-    }
-    List<Asker.Cost> fresh = new ArrayList<>();
-    for (Asker.Case one : cases.subList(0, FRESH_PEERS)) {
-      try (Asker newcomer = new Asker(portfolio, join)) {
-        fresh.add(newcomer.ask(QUERY, List.of(one)));
-      }
-    }
-    String figures =
-        String.format(
-            Locale.ROOT,
-            "cold p99 %5.1f, %s | fresh %s | sieve %,.0f KiB after %.1f s",
-            percentile(cold, Asker.Cost::waitMicros, 99) / 1000,
-            medians(cold),
-            medians(fresh),
-            asker.sieveBytes() / 1024,
-            gatherSeconds);
-    return new Trial(name, asker, cases, figures, new ArrayList<>());
-  }
-
   private static String medians(List<Asker.Cost> costs) {
     return String.format(
         Locale.ROOT,
-        "p50 %5.1f ms %3.0f trips %,5.0f keys %,6.0f KiB",
+        "p50 %5.1f ms %3.0f fetches %,6.0f KiB",
         percentile(costs, Asker.Cost::waitMicros, 50) / 1000,
         percentile(costs, Asker.Cost::roundTrips, 50),
-        percentile(costs, Asker.Cost::keys, 50),
         percentile(costs, Asker.Cost::kibibytes, 50));
-  }
-
-  /**
-   * Asks about a few adjusters until the peer has gathered the open claims, and returns the
-   * seconds.
-   */
-  private static double awaitSieve(Asker asker, Portfolio portfolio) throws InterruptedException {
-    long startNs = System.nanoTime();
-    List<Asker.Case> cases = Asker.cases(portfolio, 0, FRESH_PEERS, portfolio.lastT);
-    while (asker.sieveBytes() == 0) {
-      asker.ask(QUERY, cases);
-      Thread.sleep(10);
-    }
-    return (System.nanoTime() - startNs) / 1e9;
   }
 
   /** Repeats cases for a fifth of a second, and returns the cost of the last time. */
