@@ -43,10 +43,13 @@ final class Fields {
 
   private static final int CACHE_BYTES_PER_COUNTER = 512;
 
-  /** So many searches cost about twice as much as the family. */
-  private static final int SEARCHES_BEFORE_FETCHING = 6;
+  /** What a search costs, where finding a value in the table costs 1. */
+  private static final int SEARCH_COST = 16;
 
-  private static final int COUNT_BITS = 3;
+  /** About twice what the whole family costs. */
+  private static final int COST_BEFORE_FETCHING = 6 * SEARCH_COST;
+
+  private static final int COUNT_BITS = 7;
 
   record Field(long e, int a) {
     @Override
@@ -84,8 +87,8 @@ final class Fields {
   private final NewestRuns runs;
   private final AtomicReferenceArray<@Nullable Known> known;
 
-  /** Each has part of a family's number, and how often it was searched since it took the place. */
-  private final AtomicIntegerArray searches;
+  /** Each has part of a family's number, and what it has cost since it took the place. */
+  private final AtomicIntegerArray costs;
 
   private final LongAdder searched;
 
@@ -95,7 +98,7 @@ final class Fields {
     known =
         new AtomicReferenceArray<>(
             Math.clamp(config.cacheBytes() / CACHE_BYTES_PER_VALUE, 1, 1 << 22));
-    searches =
+    costs =
         new AtomicIntegerArray(
             Math.clamp(config.cacheBytes() / CACHE_BYTES_PER_COUNTER, 1, 1 << 22));
     searched =
@@ -127,7 +130,7 @@ final class Fields {
               && !Ids.isTransaction(e)
               && attribute != null
               && !attribute.everMany()
-              && !(cacheHasRoom && searchesOf(Ids.family(e)) >= SEARCHES_BEFORE_FETCHING);
+              && !(cacheHasRoom && costOf(Ids.family(e)) >= COST_BEFORE_FETCHING);
       entityOf.merge(
           Ids.family(e), single ? e : Ids.NONE, (x, y) -> x.equals(y) ? x : (Long) Ids.NONE);
     }
@@ -136,8 +139,8 @@ final class Fields {
       long family = Ids.family(scan.firstE());
       boolean narrow = entityOf.getOrDefault(family, Ids.NONE) != Ids.NONE;
       (narrow ? split.narrow : split.whole).add(scan);
-      if (!narrow && searchesOf(family) >= SEARCHES_BEFORE_FETCHING) {
-        searches.setPlain(counterOf(family), 0);
+      if (!narrow && costOf(family) >= COST_BEFORE_FETCHING) {
+        costs.setPlain(counterOf(family), 0);
       }
     }
     return split;
@@ -155,9 +158,10 @@ final class Fields {
       Known kept = recent == null ? kept(field, sweptT) : null;
       if (recent != null || kept != null) {
         found.put(field, holding(kept != null ? kept.last : recent));
+        charge(Ids.family(field.e()), 1);
       } else {
         if (wanted.isEmpty() || wanted.getLast().e() != field.e()) {
-          countSearch(Ids.family(field.e()));
+          charge(Ids.family(field.e()), SEARCH_COST);
           searched.increment();
         }
         want(field, sweptT, wanted);
@@ -278,20 +282,20 @@ final class Fields {
   }
 
   private int counterOf(long family) {
-    return (int) (family % searches.length());
+    return (int) (family % costs.length());
   }
 
-  private int searchesOf(long family) {
-    int counter = searches.getPlain(counterOf(family));
+  private int costOf(long family) {
+    int counter = costs.getPlain(counterOf(family));
     return counter >>> COUNT_BITS == ((int) family << COUNT_BITS) >>> COUNT_BITS
         ? counter & ((1 << COUNT_BITS) - 1)
         : 0;
   }
 
   /** A race may lose a count, which does no harm. */
-  private void countSearch(long family) {
-    searches.setPlain(
+  private void charge(long family, int cost) {
+    costs.setPlain(
         counterOf(family),
-        (int) family << COUNT_BITS | Math.min(searchesOf(family) + 1, SEARCHES_BEFORE_FETCHING));
+        (int) family << COUNT_BITS | Math.min(costOf(family) + cost, COST_BEFORE_FETCHING));
   }
 }

@@ -181,6 +181,7 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
     private final IntPredicate certain;
     private final List<RoaringBitmap> bitmaps = new ArrayList<>();
     private final PeekableIntIterator[] ahead;
+    private final long[] heads;
     private long lastFamily = Long.MAX_VALUE;
 
     Mesh(IntPredicate excluded, IntPredicate certain, RoaringBitmap... all) {
@@ -192,6 +193,7 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
         }
       }
       ahead = new PeekableIntIterator[bitmaps.size()];
+      heads = new long[ahead.length];
     }
 
     @Override
@@ -202,13 +204,16 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
       }
       if (family < lastFamily) {
         Arrays.setAll(ahead, i -> bitmaps.get(i).getIntIterator());
+        Arrays.fill(heads, -1);
       }
       lastFamily = family;
       long next = END;
-      for (PeekableIntIterator families : ahead) {
-        families.advanceIfNeeded((int) family);
-        next =
-            families.hasNext() ? Math.min(next, Integer.toUnsignedLong(families.peekNext())) : next;
+      for (int i = 0; i < heads.length; i++) {
+        if (heads[i] < family) {
+          ahead[i].advanceIfNeeded((int) family);
+          heads[i] = ahead[i].hasNext() ? Integer.toUnsignedLong(ahead[i].peekNext()) : END;
+        }
+        next = Math.min(next, heads[i]);
       }
       return next > family
           ? Ids.of(next, 0)

@@ -1,0 +1,38 @@
+package dev.varve.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.runtime.Pauses;
+import org.junit.jupiter.api.Test;
+
+class PauseDebtTest {
+  private static final long SECOND_NS = 1_000_000_000;
+
+  private final PauseDebt debt = new PauseDebt(0);
+
+  @Test
+  void longPausesCallForARestUntilTimeHasPaidForThem() {
+    debt.add(Pauses.NONE, new Pauses(2, 62), 0);
+
+    assertThat(debt.callsForRest(1, 0)).isTrue();
+    assertThat(debt.callsForRest(2, SECOND_NS * 19 / 10)).isTrue();
+    assertThat(debt.callsForRest(3, SECOND_NS * 21 / 10)).isFalse();
+  }
+
+  @Test
+  void nothingRestsOnceOtherReadsHaveStopped() {
+    debt.add(Pauses.NONE, new Pauses(1, 1000), 0);
+
+    assertThat(debt.callsForRest(1, 0)).isTrue();
+    assertThat(debt.callsForRest(1, SECOND_NS)).isFalse();
+  }
+
+  @Test
+  void shortPausesAreFreeAndOneThatTwoQueriesSawCountsOnce() {
+    debt.add(Pauses.NONE, new Pauses(500, 500), 0);
+    debt.add(new Pauses(500, 500), new Pauses(501, 540), 0);
+    debt.add(new Pauses(500, 500), new Pauses(501, 540), 0);
+
+    assertThat(debt.callsForRest(1, 0)).isFalse();
+  }
+}
