@@ -180,11 +180,6 @@ public final class Changes {
     return last[0];
   }
 
-  /** Tells whether an entity or its components changed after t. */
-  public static boolean changedAfter(Db db, long e, long t) {
-    return lastChangeAfter(db, e, t) >= 0;
-  }
-
   /**
    * Reads the instant, author, user and reason of transactions up to the value's t, fetching them
    * together.

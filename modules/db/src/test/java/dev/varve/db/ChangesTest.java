@@ -90,8 +90,8 @@ class ChangesTest {
   @Test
   void aChangeToAComponentCountsAndOneToASharedEntityDoesNot() {
     assertThat(Changes.lastChangeAfter(db, CLAIM, 2)).isEqualTo(5);
-    assertThat(Changes.changedAfter(db, CLAIM, 4)).isTrue();
-    assertThat(Changes.changedAfter(db, CLAIM, 5)).isFalse();
+    assertThat(Changes.lastChangeAfter(db, CLAIM, 4)).isEqualTo(5);
+    assertThat(Changes.lastChangeAfter(db, CLAIM, 5)).isEqualTo(-1);
   }
 
   @Test

@@ -45,9 +45,4 @@ public record FeedConfig(
     }
     return reply.size() < replyBytes ? usual : Duration.ZERO;
   }
-
-  public FeedConfig withPace(Duration newPace) {
-    return new FeedConfig(
-        bufferBytes, replyBytes, hold, patience, newPace, rootPace, maxNoveltyBytes);
-  }
 }

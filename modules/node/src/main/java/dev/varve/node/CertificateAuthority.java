@@ -4,6 +4,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.SmallFiles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;

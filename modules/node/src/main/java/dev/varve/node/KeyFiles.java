@@ -4,6 +4,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.PublicKey;
 import dev.varve.model.merkle.SigningKey;
+import dev.varve.runtime.SmallFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

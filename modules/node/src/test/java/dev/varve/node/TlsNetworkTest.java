@@ -14,6 +14,7 @@ import dev.varve.runtime.LocalNetwork;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.SmallFiles;
 import dev.varve.runtime.SystemHost;
 import dev.varve.runtime.Unit;
 import java.io.IOException;

@@ -6,8 +6,7 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import dev.varve.model.merkle.Hash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -65,10 +64,6 @@ record LogRecord(Position after, long previousHash, Mark mark, byte[] frames) {
     crc.update(frames);
     ByteWriter named = new ByteWriter(32);
     named.writeLong(previousHash).writeLong(epoch).writeLong(t).writeLong(crc.getValue());
-    try {
-      return new ByteReader(MessageDigest.getInstance("SHA-256").digest(named.buffer())).readLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    return new ByteReader(Hash.of(named.buffer()).bytes()).readLong();
   }
 }

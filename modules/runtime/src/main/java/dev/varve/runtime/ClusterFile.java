@@ -6,8 +6,6 @@ import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -63,15 +61,9 @@ public final class ClusterFile {
   public static void write(Path file, Cluster cluster) {
     Content content =
         new Content(cluster.database(), cluster.nodes().stream().map(ClusterFile::entry).toList());
-    Path draft = file.resolveSibling(file.getFileName() + ".tmp");
     try {
-      Files.writeString(
-          draft,
-          JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n",
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.SYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      SmallFiles.publish(
+          file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
     } catch (IOException e) {
       throw new VarveException(ErrorCode.INVALID, "cannot write the cluster file: " + e, e);
     }

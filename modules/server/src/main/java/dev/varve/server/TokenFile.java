@@ -1,6 +1,8 @@
 package dev.varve.server;
 
 import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Hash;
+import dev.varve.runtime.SmallFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -8,10 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,7 +102,6 @@ public record TokenFile(Path path) {
   }
 
   private void change(Consumer<List<Token>> edit) {
-    Path next = Path.of(path + ".tmp");
     try (FileChannel lock =
         FileChannel.open(
             Path.of(path + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -118,26 +117,13 @@ public record TokenFile(Path path) {
                 + " "
                 + HexFormat.of().formatHex(token.hash()));
       }
-      Files.write(next, lines);
-      sync(next);
-      Files.move(next, path, StandardCopyOption.ATOMIC_MOVE);
-      sync(path.toAbsolutePath().resolveSibling("."));
+      SmallFiles.publish(path, String.join("\n", lines) + "\n");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
-  }
-
   private static byte[] hash(String secret) {
-    try {
-      return MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    return Hash.of(secret.getBytes(StandardCharsets.UTF_8)).bytes();
   }
 }

@@ -1,4 +1,4 @@
-package dev.varve.node;
+package dev.varve.runtime;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;

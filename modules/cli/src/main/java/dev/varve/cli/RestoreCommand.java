@@ -1,0 +1,114 @@
+package dev.varve.cli;
+
+import dev.varve.audit.BackupSource;
+import dev.varve.audit.Restore;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Instants;
+import dev.varve.model.VarveException;
+import dev.varve.node.Embedded;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.server.Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "restore", description = "Check a backup, and make a new cluster from it.")
+final class RestoreCommand implements Callable<Integer> {
+  @Option(names = "--from", required = true, paramLabel = "B", description = "The backup.")
+  private Path from = Path.of("");
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "D",
+      description = "A new directory, or one from \"varve init\" whose storage nodes are running.")
+  private Path root = Path.of("");
+
+  @Option(names = "--port", paramLabel = "P", description = "As for \"varve up\".")
+  private @Nullable Integer port;
+
+  @Option(names = "--storage", paramLabel = "N", description = "As for \"varve up\".")
+  private @Nullable Integer storage;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDir dir = new ClusterDir(root);
+    try (Sources sources = new Sources()) {
+      BackupSource backup = sources.backup(from);
+      checkUnused(dir, backup);
+      Restore restore = Restore.checked(backup, Console::note);
+      try (LocalNodes local = new LocalNodes(dir)) {
+        checkUnused(dir, backup);
+        dir.set(ClusterDir.RESTORING, backup.fingerprint());
+        if (!dir.exists()) {
+          Up up = new Up();
+          up.port = port;
+          up.storage = storage;
+          up.initialise(dir);
+        }
+        report(dir, fill(dir, local, restore));
+      }
+    }
+    return 0;
+  }
+
+  private static void checkUnused(ClusterDir dir, BackupSource backup) {
+    String begun = dir.setting(ClusterDir.RESTORING);
+    if (Files.exists(dir.root().resolve(Embedded.CLUSTER_FILE))
+        || (dir.exists() && dir.setting(ClusterDir.CREATE_IMPORTING) == null && begun == null)) {
+      throw VarveException.invalid(
+          dir.root() + " already holds a database: restore into a new directory");
+    }
+    if (begun != null && !begun.equals(backup.fingerprint())) {
+      throw VarveException.invalid(
+          dir.root() + " holds part of another backup: restore into a new directory");
+    }
+  }
+
+  /** Storage nodes on this machine run only for as long as it takes. */
+  private static DatabaseInfo fill(ClusterDir dir, LocalNodes local, Restore restore)
+      throws IOException, InterruptedException {
+    List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
+    Client client = new Client(dir);
+    List<Cluster.Node> own =
+        client.health(stores).stream()
+            .filter(node -> !node.answered())
+            .map(Client.Health::node)
+            .filter(node -> Server.isLoopback(node.address()))
+            .toList();
+    try (Host admin = dir.admin()) {
+      Up.check(dir, local.start(own, Up.PATIENCE, () -> client.firstUnhealthy(own)));
+      DatabaseInfo database = restore.into(admin, dir.cluster(), Console::note);
+      dir.set(ClusterDir.CREATE_IMPORTING, null);
+      dir.set(ClusterDir.RESTORING, null);
+      return database;
+    } finally {
+      local.stop(own);
+    }
+  }
+
+  private static void report(ClusterDir dir, DatabaseInfo database) {
+    DatabaseInfo.Fork fork = database.forks().getLast();
+    Console.print(
+        "Restored database %s up to t = %d, as the new database %s"
+            .formatted(fork.parent(), fork.t(), database.id()));
+    if (fork.restoredMicros() > fork.settledMicros()) {
+      Console.print(
+          "The dates after %s up to %s are lost"
+              .formatted(
+                  Instants.format(Instants.ofMicros(fork.settledMicros())),
+                  Instants.format(Instants.ofMicros(fork.restoredMicros()))));
+    }
+    Console.note("Its credentials, tokens and signing key are new.");
+    if (dir.nodes().stream().allMatch(node -> Server.isLoopback(node.address()))) {
+      Console.note("Start it with: varve up --dir " + dir.root());
+    }
+  }
+}
