@@ -110,6 +110,10 @@ includes about 2 s that it also takes on six transactions.
 | Verify, running | 6.0 | 444 files |
 | Verify, stopped | 5.7 | The same |
 
+The keyed digest was timed on a stopped cluster of 4.4 million facts, on four cores of that machine at a load of about 70,
+three times each and alternately: 13.1 to 15.7 s of CPU for release 0.1.0, and 17.3 to 20.2 s with it. Running, verify took 17 s
+at the default pace and 76 s with `--rate 5`, and a backup of 137 MB took 35 s with `--rate 5`.
+
 Nothing larger was tried. In a log of billions a claim's transactions share fewer blocks, so an export will fetch more.
 The effect of a verification or an export on the main read was not measured. The default pace of 40 MiB/s is
 that of a node's repairs, and was not tuned.
