@@ -34,6 +34,9 @@ access=(--cluster "$cluster/cluster.json" --credentials "$cluster/credentials/pe
 results=(--out "$work/results")
 mkdir -p "$work/logs"
 
+# Dozens of JVMs share a host's cores, so each starts few threads and spends less on compiling.
+crowded="-XX:ActiveProcessorCount=2 -XX:ParallelGCThreads=2 -XX:FreqInlineSize=120 -XX:MaxInlineLevel=8 -XX:InlineSmallCode=1000"
+
 # Prints the name and role of each node on this host.
 nodes() {
   python3 -c '
@@ -76,7 +79,7 @@ drive() {
   done
   "$here/bin/bench" plan "${access[@]}" "${results[@]}" "${all[@]/#/--drivers=}" "$@"
   for index in "${mine[@]}"; do
-    VARVE_JAVA_OPTS="-XX:ActiveProcessorCount=2 ${VARVE_JAVA_OPTS:-}" "$here/bin/bench" drive \
+    VARVE_JAVA_OPTS="$crowded ${VARVE_JAVA_OPTS:-}" "$here/bin/bench" drive \
       "${access[@]}" "${results[@]}" --index "$index" >"$work/logs/driver-$index.log" 2>&1 &
   done
   wait

@@ -46,6 +46,7 @@ public final class LocalRelay implements StoredDatabase {
   private volatile boolean shunned;
 
   private final AtomicLong nextProbeNs;
+  private final AtomicLong answers = new AtomicLong();
 
   private LocalRelay(Host host, Address address, StoredDatabase stored, Duration patience) {
     this.host = host;
@@ -118,15 +119,21 @@ public final class LocalRelay implements StoredDatabase {
       return direct.get();
     }
     relayed.increment();
+    long answersBefore = answers.get();
     return host.network()
         .call(address, rpc, request, patience)
+        .whenComplete((_, failure) -> answers.addAndGet(failure == null ? 1 : 0))
         .exceptionallyCompose(failure -> {
           LOG.debug(
               "Reading past the relay at {}: {}",
               address,
               VarveException.from(failure).getMessage());
           failures.increment();
-          shunned = true;
+          // A relay that answers others is only busy, and reading past it would cost the machine
+          // more.
+          if (answers.get() == answersBefore) {
+            shunned = true;
+          }
           return host.spawn(direct::get).thenCompose(read -> read);
         });
   }

@@ -190,6 +190,8 @@ class ArchitectureTest {
             "log.read",
             "notary.sign",
             "ref.peek",
+            "runs.date",
+            "runs.fetch",
             "segments.read",
             "tx.hail",
             "tx.load",
