@@ -171,7 +171,8 @@ final class Applier implements AutoCloseable {
         attempt.judged.complete(Unit.UNIT);
       } else if (work instanceof Load.Slice slice) {
         apply(slice, group);
-        slice.judged.complete(Unit.UNIT);
+        // That starts several tasks, and waking a thread for each is slow.
+        host.spawn(() -> slice.judged.complete(Unit.UNIT));
       } else {
         break;
       }

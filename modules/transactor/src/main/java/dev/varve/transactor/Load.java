@@ -81,10 +81,10 @@ final class Load {
     }
   }
 
-  private static final int SLICE_ATTEMPTS = 32;
-  private static final int SLICE_BYTES = 48 << 10;
-  private static final int FETCHED_AHEAD = 128;
-  private static final int REHEARSED_AHEAD = 10;
+  private static final int SLICE_ATTEMPTS = 64;
+  private static final int SLICE_BYTES = 56 << 10;
+  private static final int FETCHED_AHEAD = 96;
+  private static final int REHEARSED_AHEAD = 6;
   private static final Duration ROOM_POLL = Duration.ofMillis(20);
   private static final Duration ROOM_PATIENCE = Duration.ofSeconds(10);
 
