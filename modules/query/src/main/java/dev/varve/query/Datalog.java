@@ -195,7 +195,7 @@ public final class Datalog {
         tuples.subList((int) Math.min(skip, tuples.size()), (int) Math.min(end, tuples.size()));
     return new Answer(
         find,
-        new ArrayList<>(page),
+        tuples instanceof Packed ? page : new ArrayList<>(page),
         budget,
         pullers,
         tuples.size() > end && end > skip && !find.shape().isSingle(),

@@ -28,12 +28,8 @@ final class Results implements Rows.Sink {
   private final long wanted;
   private final Map<Object, @Nullable Object[]> distinct = new HashMap<>();
   private final Map<Object, Group> groups = new HashMap<>();
-  private final Part part;
+  private final Shelf shelf;
   private long distinctBytes;
-
-  /** The last tuple of the part, once some have been dropped to make room. */
-  private @Nullable Object @Nullable [] ceiling;
-
   private long largestBytes;
 
   /**
@@ -57,7 +53,7 @@ final class Results implements Rows.Sink {
     this.aggregates = find.aggregates();
     this.streaming = streaming;
     this.wanted = wanted;
-    this.part = part;
+    this.shelf = new Shelf(part, this::compare, wanted, budget);
   }
 
   @Override
@@ -69,10 +65,11 @@ final class Results implements Rows.Sink {
       }
       if (streaming) {
         accumulate(tuple);
-      } else if (isInPart(tuple)) {
+      } else if (shelf.admits(tuple)) {
         remember(tuple);
-        if (distinctBytes > part.maxBytes() && !aggregates && distinct.size() > 1) {
-          endPartEarlier();
+        if (distinctBytes > shelf.looseBytes() && !aggregates) {
+          shelf.put(sorted(distinct.values()));
+          keepOnly(List.of());
         }
       }
     }
@@ -83,20 +80,7 @@ final class Results implements Rows.Sink {
 
   /** Tells whether tuples were left for a later part. */
   boolean isPartial() {
-    return ceiling != null;
-  }
-
-  private boolean isInPart(@Nullable Object[] tuple) {
-    return (ceiling == null || compare(tuple, ceiling) <= 0)
-        && (part.after() == null || compare(tuple, part.after()) > 0);
-  }
-
-  private void endPartEarlier() {
-    int keep = distinct.size() - Math.ceilDiv(distinct.size(), 4);
-    List<@Nullable Object[]> first = sorted(distinct.values());
-    first = first.subList(0, Math.min(keep, first.size()));
-    ceiling = first.getLast();
-    keepOnly(first);
+    return shelf.isPartial();
   }
 
   private void keepOnly(List<@Nullable Object[]> tuples) {
@@ -132,7 +116,7 @@ final class Results implements Rows.Sink {
     if (!aggregates) {
       List<@Nullable Object[]> tuples = sorted(distinct.values());
       distinct.clear();
-      return tuples;
+      return shelf.finish(tuples);
     }
     distinct.values().forEach(this::accumulate);
     List<@Nullable Object[]> tuples = new ArrayList<>(groups.size());
@@ -202,7 +186,7 @@ final class Results implements Rows.Sink {
     }
   }
 
-  private static void keepFinest(@Nullable Object[] kept, @Nullable Object[] same) {
+  static void keepFinest(@Nullable Object[] kept, @Nullable Object[] same) {
     for (int i = 0; i < kept.length; i++) {
       kept[i] = Ordering.isFiner(same[i], kept[i]) ? same[i] : kept[i];
     }

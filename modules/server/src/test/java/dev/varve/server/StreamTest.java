@@ -46,17 +46,27 @@ class StreamTest {
               "?k ?n " + where,
               "?n (pull ?c [*]) " + where + " :order-by [?sum :desc]",
               "[?k ...] :with ?n " + where + " :offset 30000",
-              "?n ?k " + where + " :order-by [?n :desc] :offset 5 :limit 33000",
+              "?long ?k "
+                  + where
+                  + " [(str ?n \\\""
+                  + "y".repeat(200)
+                  + "\\\") ?long] :order-by [?k :desc] :offset 9000 :limit 23000",
+              "?long ?sum ?pair "
+                  + where
+                  + " [(str ?n \\\""
+                  + "x".repeat(300)
+                  + "\\\") ?long] [(tuple ?j ?n) ?pair]",
+              "?sum ?odd " + where + " [(mod ?k 7) ?odd]",
               "?n (sum ?k) :where [?c :claim/count ?k] [?c :claim/number ?n]")) {
         String fields = "'timeoutMs': 60000, 'query': '[:find " + query + "]'";
         List<Object> streamed =
-            rows(http.ok("query", "{" + fields + ", 'stream': true, 'maxBytes': 4000000}"));
+            rows(http.ok("query", "{" + fields + ", 'stream': true, 'maxBytes': 8000000}"));
         assertThat(streamed.equals(http.ok("query", "{" + fields + "}").at("result")))
             .as(query)
             .isTrue();
       }
       assertThat(
-              http.post("query", "{'query': '[:find ?k ?n " + where + "]', 'maxBytes': 4000000}")
+              http.post("query", "{'query': '[:find ?k ?n " + where + "]', 'maxBytes': 8000000}")
                   .outcome())
           .isEqualTo("413 too-large");
       assertThat(http.post("query", "{'query': '[:find ?x]', 'stream': true}").outcome())
