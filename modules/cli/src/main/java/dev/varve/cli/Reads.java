@@ -221,7 +221,8 @@ final class Reads {
       Duration timeout = finish();
       while (true) {
         Client.Answer page = client.call("/v1/log?" + query(), null, options.format(), timeout);
-        Object next = page.field("next");
+        Object reply = options.format().read(page.body()).getFirst();
+        Object next = Client.field(reply, "next");
         if (next == null) {
           return page;
         }
@@ -231,7 +232,7 @@ final class Reads {
         }
         Console.print(options.format(), page.body());
         put("from", next);
-        put("to", page.field("t"));
+        put("to", Client.field(reply, "t"));
       }
     }
 

@@ -91,7 +91,7 @@ final class Crowds {
       List<Future<Integer>> sweeps =
           Stream.generate(() -> threads.submit(auditor)).limit(auditors).toList();
       try {
-        for (int i = 0; i < HOT_CLAIMS; i++) {
+        for (int i = 0; i < READS; i++) {
           readHot(way, book, i);
         }
         long startNs = System.nanoTime();

@@ -7,9 +7,11 @@ import dev.varve.model.VarveException;
 import dev.varve.server.Format;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,8 +28,11 @@ interface Way {
   /** Returns the whole answer, in this way's own form. An export comes as an {@link Export}. */
   @Nullable Object call(String name, Map<String, Object> fields) throws IOException;
 
-  /** Calls a peer over HTTP, with the JDK's blocking client. */
+  /** Calls a peer over HTTP, with the JDK's client. */
   record Http(String url, String token) implements Way {
+    private static final HttpClient CLIENT =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
     @Override
     public Object call(String name, Map<String, Object> fields) throws IOException {
       return Way.pages(name, fields, page -> send(name, page));
@@ -36,21 +41,25 @@ interface Way {
     private byte[] send(String name, Map<String, Object> fields) throws IOException {
       String query =
           name.equals("log") ? "?from=" + fields.get("from") + "&to=" + fields.get("to") : "";
-      HttpURLConnection http =
-          (HttpURLConnection) URI.create(url + "/v1/" + name + query).toURL().openConnection();
-      http.setRequestProperty("Authorization", "Bearer " + token);
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder(URI.create(url + "/v1/" + name + query))
+              .header("Authorization", "Bearer " + token);
       if (query.isEmpty()) {
-        http.setDoOutput(true);
-        Format.JSON.write(fields, http.getOutputStream());
+        request.POST(HttpRequest.BodyPublishers.ofString(json(fields)));
       }
-      if (http.getResponseCode() != HttpURLConnection.HTTP_OK) {
-        String error = new String(http.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
-        boolean conflict = http.getResponseCode() == HttpURLConnection.HTTP_CONFLICT;
-        throw new VarveException(conflict ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE, error);
+      HttpResponse<byte[]> reply;
+      try {
+        reply = CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      } catch (InterruptedException e) {
+        throw new IOException(e);
       }
-      try (InputStream in = http.getInputStream()) {
-        return in.readAllBytes();
+      if (reply.statusCode() != HttpURLConnection.HTTP_OK) {
+        boolean conflict = reply.statusCode() == HttpURLConnection.HTTP_CONFLICT;
+        throw new VarveException(
+            conflict ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
+            new String(reply.body(), StandardCharsets.UTF_8));
       }
+      return reply.body();
     }
   }
 
@@ -69,18 +78,18 @@ interface Way {
       fields.forEach((field, value) -> {
         switch (name + " " + field) {
           case "datoms index" -> words.addFirst(value.toString());
-          case "datoms components" -> ((List<?>) value).forEach(one -> words.add(word(one)));
-          case "datoms start", "datoms end" -> Collections.addAll(words, "--" + field, word(value));
-          case "export entity" -> words.add(word(value));
+          case "datoms components" -> ((List<?>) value).forEach(one -> words.add(json(one)));
+          case "datoms start", "datoms end" -> Collections.addAll(words, "--" + field, json(value));
+          case "export entity" -> words.add(json(value));
           case "export transactions" ->
-              Collections.addAll(words, "--transaction", word(value).replaceAll("[\\[\\]]", ""));
+              Collections.addAll(words, "--transaction", json(value).replaceAll("[\\[\\]]", ""));
           default -> {}
         }
       });
       if (words.isEmpty()) {
         Files.writeString(
             file,
-            word(
+            json(
                 name.equals("transact")
                     ? List.of(Objects.requireNonNull(fields.get("data")))
                     : fields));
@@ -91,17 +100,17 @@ interface Way {
       }
       return cluster.varve(name, words.toArray(String[]::new)).getBytes(StandardCharsets.UTF_8);
     }
-
-    private static String word(Object data) {
-      ByteArrayOutputStream json = new ByteArrayOutputStream();
-      Format.JSON.write(data, json);
-      return json.toString(StandardCharsets.UTF_8).strip();
-    }
   }
 
   /** Fetches one page. */
   interface Pager {
     byte[] fetch(Map<String, Object> fields) throws IOException;
+  }
+
+  private static String json(Object data) {
+    ByteArrayOutputStream json = new ByteArrayOutputStream();
+    Format.JSON.write(data, json);
+    return json.toString(StandardCharsets.UTF_8).strip();
   }
 
   private static Object pages(String name, Map<String, Object> fields, Pager pager)

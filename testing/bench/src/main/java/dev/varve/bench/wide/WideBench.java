@@ -31,6 +31,8 @@ import picocli.CommandLine;
     description = "Time every feature through Java, HTTP and the command line, on a new cluster.")
 public final class WideBench implements Callable<Integer> {
   private static final int LEAST_TIMES = 3;
+  private static final double SLOW_MS = 2500;
+  private static final int WARM_UP_ROUNDS = 150;
   private static final long SMALL_NS = 600_000_000;
 
   @CommandLine.Option(names = "--claims", description = "Small claims, and notes of the giant one.")
@@ -98,6 +100,16 @@ public final class WideBench implements Callable<Integer> {
     ways.keySet().retainAll(wayNames);
     PublicKey key =
         PublicKey.parse(Files.readString(cluster.dir().resolve("credentials/checkpoint.pub")));
+    for (Way way : ways.values()) {
+      for (int i = 0; i < WARM_UP_ROUNDS && !(way instanceof Way.Command); i++) {
+        for (Cases.Case one : Cases.of(book)) {
+          Cases.Call call = one.small().apply(i);
+          if (!List.of("entity", "export").contains(call.name())) {
+            time(way, call, connection, key);
+          }
+        }
+      }
+    }
     System.out.println("Median ms, small and large (the first large), through " + ways.keySet());
     for (Cases.Case one : Cases.of(book)) {
       if (only.matcher(one.label()).find()) {
@@ -131,7 +143,7 @@ public final class WideBench implements Callable<Integer> {
           small.size() < LEAST_TIMES || System.nanoTime() < endNs; ) {
         small.add(timer.applyAsDouble(one.small().apply(random.nextInt(claims))));
       }
-      while (large.size() < LEAST_TIMES) {
+      while (large.isEmpty() || (large.size() < LEAST_TIMES && large.getLast() < SLOW_MS)) {
         large.add(timer.applyAsDouble(one.large().get()));
       }
       return "%s %s (%s)".formatted(median(small), median(large), median(large.subList(0, 1)));
