@@ -57,7 +57,9 @@ start() {
 
 stop() {
   nodes | while read -r name _; do
-    pid=$(cat "$work/$name.pid" 2>/dev/null) && kill "$pid" && tail --pid "$pid" -f /dev/null || true
+    if pid=$(cat "$work/$name.pid" 2>/dev/null) && kill "$pid"; then
+      tail --pid "$pid" -f /dev/null
+    fi
   done
 }
 
