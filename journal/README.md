@@ -11,7 +11,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | --- | --- |
 | [Log replication](log-replication.md) | Why the writer appends straight to a quorum, not through Raft, and how that survives an old disk |
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
-| [Bulk import](bulk-import.md) | Ordered batches, drafts and hints, the collapse of a cold writer, and what should break first at full size |
+| [Bulk import](bulk-import.md) | Ordered batches and drafts, sharing the indexing, the collapse of a cold writer, and what limits it now |
+| [The writer's present](present.md) | Keeping current values in place of histories, so that the writer's memory does not follow the store |
 | [The feed](feed.md) | Why peers pull new transactions |
 
 ## Storing
@@ -19,7 +20,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | Entry | Subject |
 | --- | --- |
 | [The format of runs](run-format.md) | Block size, compression, sorting and filters for the four indexes |
-| [Tiering](tiering.md) | Which runs to merge, and why six at a time |
+| [Tiering](tiering.md) | Which runs to merge, and how many at a time |
 | [The sealed log](sealed-log.md) | Keeping every transaction and its proof for ever, under a catalog of a few KB |
 | [Segment placement](segment-placement.md) | Placing, repairing and serving segments, and knowing when one is gone |
 

@@ -11,6 +11,8 @@
  * Committer       one thread              appends groups to the log, publishes, acknowledges
  * </pre>
  *
+ * <p>An import's calls take the same stages through a {@code Load}, which keeps them in order.
+ *
  * <p>The private database runs ahead of the log. So nothing that was read from it is told to anyone
  * before the log has caught up, and it is thrown away when the term ends.
  */

@@ -46,7 +46,7 @@ public record RunConfig(
   public static RunConfig forTransactor() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return defaults()
-        .withCaches(Math.min(256L << 20, heapBytes / 16), Math.min(3L << 30, heapBytes / 3))
+        .withCaches(Math.min(256L << 20, heapBytes / 16), Math.min(3L << 30, heapBytes / 6))
         .withPreloadedFilters();
   }
 

@@ -12,7 +12,7 @@ final class Families {
   /** Fetching a family costs a round trip besides its bytes, which is worth about so many. */
   private static final int FETCH_BYTES = 2048;
 
-  private static final int BYTES_PER_CHAIN = 256;
+  private static final int BYTES_PER_CHAIN = 1024;
 
   private final long limitBytes;
 
