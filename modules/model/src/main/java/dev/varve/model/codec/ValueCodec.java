@@ -60,6 +60,10 @@ public final class ValueCodec {
     return required(read(in, 0));
   }
 
+  public static @Nullable Object readNullable(ByteReader in) {
+    return read(in, 0);
+  }
+
   /** Moves past one value. */
   public static void skip(ByteReader in) {
     int tag = in.readByte();
