@@ -7,7 +7,7 @@ thread. Sent one at a time, each naming the key before it, they took 43 µs ther
 7,000 tx/s on a busy machine. Figures below are single runs on an idle 32-core machine unless they say otherwise;
 [docs/performance.md](../docs/performance.md) has the commands.
 
-## What was built
+## The first version
 
 The first four went in together, so their shares of the gain are not known.
 
@@ -39,6 +39,45 @@ Not built: hashing a frame's links in the rehearsal, overlapping the cache misse
 with movable ids. Importers working on disjoint families would remove the serial stage, but not under the same
 rules, since unique values cross families.
 
+## Making it fit the full size
+
+5 billion facts in an hour is 63,000 transactions a second, through machines of 8 cores that send 145 MB/s. That
+leaves the writer 127 µs a transaction, and the first version took 152. It sent each frame five times, which is
+160 MB/s. One indexer needed 12 cores and 250 MB/s. So every one of these had to change. CPU times are from a machine
+with a load average of 40 to 80.
+
+| Step | Effect |
+| --- | --- |
+| [Current values in place of histories](present.md) | Writer 152 to 88 µs a transaction, and its memory is bounded |
+| Followers that fall behind take 2 MB/s, and jump from root to root | The writer sends 1,480 bytes a transaction: the log's three copies. Relay and peer 0.7 to 0.2 cores |
+| [Standby indexers share the work](tiering.md#sharing-a-backlog) | CPU and network grow with the indexers listed |
+| [Cheaper runs](tiering.md#less-work-for-each-fact) | About 8.4 to 4.6 µs a fact, flushed and merged |
+| Draft at once, and keep only the draft | 100 to 81 µs a transaction, in one process with the generator |
+| New ids that can be moved | Rules run again in the serial stage: 5% to 0.6% of transactions |
+
+**Plans went cold.** Fetching runs thousands of transactions ahead of rehearsing. By its turn a plan, which is
+hundreds of objects, had left every cache and been copied by the collector. The profile's hottest lines were plain
+field reads. Now a transaction with nothing to fetch is rehearsed at once, and only its draft waits. Just before its
+turn the draft is checked, and the request is parsed again if it is spoilt.
+
+That distance made the table of recent changes too coarse: by arithmetic, collisions alone would spoil 12% of
+drafts. A cell now has a fingerprint of its newest entry, and one t for all the others.
+
+**Moving ids** costs a walk over the encoded datoms. New ids stay above the old and in their order, so nothing is
+sorted again. An id inside a tuple or a unique value still means no draft.
+
+**A wrong guess.** The serial stage was expected to halve once a draft was one array and its table updates overlapped.
+It went from 12.6 µs to about 10. Half of it is cache misses in tables of hundreds of megabytes, and waking a thread took
+17 µs on this virtual machine, so slices are now 64 transactions and wake one.
+
+Not built:
+
+- **Appending on a second thread.** Keeping the summary and novelty is 57% of the serial stage. But any transaction
+  that is judged again must wait for that thread, and on paper the gain is a fifth. Eight-core machines run out of
+  network first, at about 2.5 million facts a second.
+- **Runs written once.** The writer cannot hold 200 million unindexed facts, and needs runs to read closed claims.
+- **A smaller wire form.** Decoding is 7% of the parallel stage, and the writer receives half of what it sends.
+
 ## Resuming
 
 Keys alone are enough, at the price of a look-up and a read of the log for each saved transaction. A checkpoint
@@ -63,16 +102,13 @@ each. Finding a block now takes no lock. The cold run was not repeated after tha
 
 ## What should break first at 5 billion facts
 
-This is arithmetic, for a writer with a 16 GiB heap. A first run at 200 million was stopped after 300 s with no
-output. A second, on a busy machine, finished in 356 s. For two minutes past about 170 million facts it ran at a sixth of
-its rate and then recovered, for a reason that was not found. No failover took place.
+This is arithmetic.
 
-1. **The family cache.** 500,000 open claims of perhaps 900 facts, at about 20 bytes each, are 9 GB against a cache
-   of 3.2. Most writes would fetch a family from dozens of runs. The writer wants a heap of 48 GiB.
-2. **Time.** With the transactions' own facts the store has 6 billion: 80 minutes at today's rate. Flushing takes
-   4.9 µs of CPU a fact, so an indexer with 8 cores stops at 1.6 million a second before it merges anything.
-3. **Hints** hold about 64 million of 550 million values, so revising an old child costs a fetch.
-4. **Filters** take 1.6 GB of the 3 allowed. But each run lets one absent value in a thousand through, so with 90
-   runs a third of transactions fetch a block for nothing.
+1. **The indexers**, if there are fewer than three of 8 cores. With 4 and 8 cores, an import of 477 million facts ran at
+   2.4 million a second until merges began, and 1.8 million overall.
+2. **The writer's network.** Frames go to the log's three members uncompressed.
+3. **A failover.** The successor has followed only roots, so it reads 500,000 claims and their parties again, and proves
+   each new value absent against every run's filter. That has been tested for its answers, but not timed.
+4. **The writer's heap**, below 16 GiB: 6 for the summary, 1.7 of filters, 1.5 of novelty and 2 of caches.
 5. **The log tail** stays under about 1 GB, since the import waits for the indexer. While a segment node is down it
    is not trimmed, and grows by about 20 bytes a fact.

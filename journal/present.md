@@ -18,7 +18,7 @@ that it had looked up. Three things followed.
 `dev.varve.tx.present` answers the rules' three frequent questions, live as well as importing. Whatever it cannot
 answer goes to the database as before.
 
-- **Only attributes that have been read**, and unique ones. The standard load asks for 10 of its 60 or so within its
+- **Only attributes that have been read**, and unique ones. The standard load asks for 10 of its 54 attributes within its
   first transactions. Texts, codes and links to components are never kept. A link to a new entity cannot be there
   already, so adding a component no longer reads its siblings.
 - **One array for each family, changed in place** by the frame. Nothing is extended or swept, and there is little garbage.

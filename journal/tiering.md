@@ -44,6 +44,9 @@ smallest fan-in tried that needs only four merges, and eight pays for more runs 
 Twelve would save one write in five for half as many open runs again. Reads are the headline and merges
 are background work, so six it is. That last step is reasoned: no read was timed under either.
 
+Reads were later counted under fan-ins of 3 to 12. Four saved about a tenth of their block requests, for 0.15 of a core
+on the indexer, so the fan-in is now four.
+
 Small flushes are rewritten often, because all of tier 0 is merged every fifth flush. That is at most
 about 500,000 datoms every 15 seconds, which is less than the standard load flushes. Without the floor a
 quiet database would have seven more tiers of tiny runs.
@@ -77,6 +80,44 @@ The two variants were run alternately while the machine's load average rose from
 The run writer already decodes what it encodes. Only the read-back checks the manifest and filters, and
 a wrong filter is a wrong answer, so it stays. For a merge it keeps to the merge's pace. A CPU profile
 put over a third of the time in sorting rows, and nothing of the indexer's own among the hottest methods.
+
+That check was later replaced: see below.
+
+## Less work for each fact
+
+The standard load's first 20 million facts, flushed in six pieces and merged, with storage in memory. These are CPU
+times on a heavily shared machine. The first row includes the JVM's warm-up, so its like is the second.
+
+| µs a fact | Flush | Merge |
+| --- | --- | --- |
+| Before, first round | 5.8 | 2.6 |
+| After, first round | 4.2 | 1.7 |
+| After, second round | 3.0 | 1.6 |
+
+The changes went in together. Their shares are those of the first profile, which left out zstd.
+
+- **Each block was decoded and audited twice** (18%): when written, and when read back. The second pass also read
+  EAVT on one thread, which for a final run would outlast the merge. The read-back now opens the manifest, streams
+  every section and compares hashes of the bytes. It no longer derives filters and statistics a second time. The same
+  code derived both, so that could catch only a fault in storing them. `varve verify` still does it.
+- **Counting common values** (7%) pruned a hash map through streams. It is now 64 summaries of four counters.
+- **Merging** (13%) compared rows through a heap. A tree of losers compares two cached numbers.
+- **Sorting values** (5%) now goes by their first eight bytes, and compares only those that tie.
+
+What is left is flat, but for zstd at a quarter. Leaving short columns of an import's flushes uncompressed would save
+perhaps 7%, and send 16% more. It was not tried.
+
+## Sharing a backlog
+
+At 1.7 million facts a second, flushing and merging need 8 cores and send 250 MB/s. The active indexer now hands large
+flushes, and merges that are in a hurry, to whichever indexer has the least to do. It still names every job and
+publishes every result, so a helper needs no epoch and is as harmless as a deposed indexer.
+
+Starting a task and waiting for it are separate calls. With one call, repeated until it answers, a helper that had
+restarted would write a job's name twice. With one long call, a frozen helper would hold up every later flush.
+
+Merges first kept their half of the cores and two places, and an import on separate machines went live with 75 runs.
+They now get up to 8 cores, and a place for each helper.
 
 ## Wrong guesses
 
