@@ -4,7 +4,8 @@
 #   hosts.sh pack HOSTS BUNDLE       in a checkout. Copy the bundle to every host
 #   BUNDLE/hosts.sh ADDRESS STEP …   on the host with that address
 #
-# Each line of HOSTS is an address and a role: log, segments, transactor, indexer or peers.
+# Each line of HOSTS is an address and a role: log, segments, transactor, indexer, peers, or
+# writers, whose drivers make all the writes. A host may have several lines.
 # A host keeps its data and logs in $VARVE_WORK.
 set -euo pipefail
 here=$(dirname "$(readlink -f "$0")")
@@ -73,12 +74,17 @@ import() {
 drive() {
   local each=$1 all=() mine=() host port index
   shift
-  for host in $(with_role peers); do
-    for port in $(seq 9000 $((9000 + each - 1))); do
-      [[ $host == "$address" ]] && mine+=("${#all[@]}")
-      all+=("$host:$port")
+  seat() {
+    for host in $(with_role "$1"); do
+      for port in $(seq "$2" $(($2 + $3 - 1))); do
+        [[ $host == "$address" ]] && mine+=("${#all[@]}")
+        all+=("$host:$port")
+      done
     done
-  done
+  }
+  seat writers 8900 2
+  set -- --writers "${#all[@]}" "$@"
+  seat peers 9000 "$each"
   "$here/bin/bench" plan "${access[@]}" "${results[@]}" "${all[@]/#/--drivers=}" "$@"
   for index in "${mine[@]}"; do
     VARVE_JAVA_OPTS="$crowded ${VARVE_JAVA_OPTS:-}" "$here/bin/bench" drive \

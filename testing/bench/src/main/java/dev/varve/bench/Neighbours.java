@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Neighbours implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Neighbours.class);
-  private static final int MOST_NEIGHBOURS = 4;
+
   private static final long PATIENCE_NS = 30 * Plan.SECOND_NS;
   private static final Measure[] MEASURES = {Measure.CLAIM, Measure.OWN_WRITE};
 
@@ -58,9 +58,8 @@ final class Neighbours implements AutoCloseable {
     server = new ServerSocket();
     server.bind(address(seat.index()));
     Thread.ofPlatform().daemon().start(this::accept);
-    int others = Math.clamp(seat.plan().drivers().size() - 1L, 1, MOST_NEIGHBOURS);
-    for (int i = 1; i <= others; i++) {
-      Socket link = connect(address(seat.index() + i));
+    for (int neighbour : seat.plan().neighboursOf(seat.index()).toArray()) {
+      Socket link = connect(address(neighbour));
       links.add(link);
       listen(link, in -> answered(in.readLong(), in.readBoolean()));
     }
@@ -187,8 +186,7 @@ final class Neighbours implements AutoCloseable {
   }
 
   private InetSocketAddress address(int driver) throws IOException {
-    List<String> drivers = seat.plan().drivers();
-    Address address = Address.parse(drivers.get(driver % drivers.size()));
+    Address address = Address.parse(seat.plan().drivers().get(driver));
     return new InetSocketAddress(InetAddress.getByName(address.host()), address.port());
   }
 }

@@ -31,4 +31,11 @@ final class Pace {
       description =
           "Check every value of one answer in N. The version and basis of each are always checked.")
   int retellOneIn = 1;
+
+  @Option(
+      names = "--writers",
+      paramLabel = "N",
+      description =
+          "The first N drivers make all the writes and no reads. Each of a few readers then bears what one of 500 would. With 0, all write.")
+  int writers;
 }

@@ -11,10 +11,12 @@ import dev.varve.oracle.load.StandardLoad;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What all drivers of one run must agree on. Their clocks should be within a few milliseconds.
  *
+ * @param writers how many drivers, the first ones, only write. With 0, all write and read
  * @param drivers the {@code host:port} at which each driver takes own-write reads
  * @param tailSeconds how long untimed writes go on afterwards, so that a crash can catch some in
  *     flight
@@ -32,10 +34,12 @@ record Plan(
     boolean routeByClaim,
     int rampSeconds,
     int retellOneIn,
+    int writers,
     List<String> drivers,
     List<Long> earlierMicros) {
   static final long SECOND_NS = 1_000_000_000;
   private static final int EARLIER_MARKS = 256;
+  private static final int MOST_NEIGHBOURS = 4;
 
   /** Plans a run that carries on from whatever the store holds. */
   static Plan next(
@@ -70,6 +74,7 @@ record Plan(
         pace.routeByClaim,
         Math.min(pace.rampSeconds, pace.warmupSeconds),
         pace.retellOneIn,
+        pace.writers,
         drivers,
         marks);
   }
@@ -86,7 +91,25 @@ record Plan(
 
   /** Returns the one driver that writes to a rank's claims. */
   int ownerOf(int rank) {
-    return rank % drivers.size();
+    return rank % (writers > 0 ? writers : drivers.size());
+  }
+
+  int readers() {
+    return drivers.size() - writers;
+  }
+
+  /** Returns the driver that reads a rank's claims, when they are routed. */
+  int readerOf(int rank) {
+    return writers + rank % readers();
+  }
+
+  /** Returns the drivers that read what one has written. */
+  IntStream neighboursOf(int driver) {
+    if (writers > 0) {
+      return IntStream.range(writers, driver < writers ? drivers.size() : writers);
+    }
+    return IntStream.rangeClosed(1, Math.clamp(drivers.size() - 1L, 1, MOST_NEIGHBOURS))
+        .map(step -> (driver + step) % drivers.size());
   }
 
   /** Returns about when a tick after the imported past was written. */

@@ -43,9 +43,12 @@ final class Reads {
   }
 
   void run() {
+    if (seat.index() < plan.writers()) {
+      return;
+    }
     Dice dice = new Dice(plan.scale().seed(), plan.startMicros(), seat.index());
     // To route by claim, each driver draws the whole load and keeps what is its own.
-    int sharers = plan.routeByClaim() ? 1 : plan.drivers().size();
+    int sharers = plan.routeByClaim() ? 1 : plan.readers();
     double gapNs = Plan.SECOND_NS * sharers / (plan.readsPerSecond() * (1 - OWN_WRITE_SHARE));
     for (double at = gapNs * dice.exponential();
         at < (double) plan.endNs();
@@ -53,7 +56,7 @@ final class Reads {
       long ticks = ticks();
       Claim claim = seat.load().readers().claim(dice, ticks);
       if (dice.fraction() < plan.readShare((long) at)
-          && (!plan.routeByClaim() || plan.ownerOf(claim.rank()) == seat.index())) {
+          && (!plan.routeByClaim() || plan.readerOf(claim.rank()) == seat.index())) {
         send((long) at, claim, ticks, dice);
       }
     }

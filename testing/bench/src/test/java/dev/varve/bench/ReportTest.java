@@ -26,6 +26,7 @@ class ReportTest {
           false,
           0,
           1,
+          0,
           List.of("a:1", "b:1"),
           List.of());
 
