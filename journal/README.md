@@ -20,7 +20,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | Entry | Subject |
 | --- | --- |
 | [The format of runs](run-format.md) | Block size, compression, sorting and filters for the four indexes |
-| [Tiering](tiering.md) | Which runs to merge, and how many at a time |
+| [Tiering](tiering.md) | Which runs to merge, and why four at a time |
+| [Runs or one tree](one-tree.md) | Both built and given the standard load: what each writes, and what a read costs |
 | [The sealed log](sealed-log.md) | Keeping every transaction and its proof for ever, under a catalog of a few KB |
 | [Segment placement](segment-placement.md) | Placing, repairing and serving segments, and knowing when one is gone |
 
@@ -31,6 +32,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Novelty](novelty.md) | Keeping unindexed transactions as the frames that arrived, with hash links |
 | [The family cache](family-cache.md) | Packed histories that answer at any t and outlive a new root |
 | [The read path](read-path.md) | What a miss costs, family cache against block cache, HTTP and the collector |
+| [Sharing a cache](shared-cache.md) | Family cache against block cache, with and without one shared by a machine's peers |
+| [The fetch storm](fetch-storm.md) | New roots and cold starts at full scale, a comparison that misled, and reading around |
 | [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |
 

@@ -124,7 +124,7 @@ of one, three and five, half of the runs with spare nodes to change to.
 ## Figures
 
 `LogBench` runs three node processes and a writer on one 32-core machine, over TLS on loopback, on one
-disk. Transactions are 500 bytes, open-loop, and all 1.8 million are read back and checked. **The machine
+disk. At first transactions were 500 bytes of noise, open-loop, and all 1.8 million were read back and checked. **The machine
 was shared and overloaded throughout**, with the load averages shown, so waits are mostly waits for a
 core: a bare append and sync took about 0.4 ms at the median. Every run is listed, in order. Waits are p50 /
 p99 in ms.
@@ -143,9 +143,22 @@ The node killed is Raft's leader, and for the quorum any one. A writer that fell
 after 744 to 820 ms. In simulation, with 5 ms each way, a commit takes under 12 ms: one round trip and
 one sync.
 
-The noise is larger than the difference in latency, so these runs do not rank the two on it, and the hop
-that the quorum saves costs little on loopback. Both carry 30,000 tx/s. The quorum passed 150 MB/s in the
-two least loaded runs of four. Two results do not depend on load, and they decide it:
+The noise was larger than the difference in latency, so the comparison was made again, a few commits before `43babf4`, with
+the standard load's own transactions: 598,000 frames of 490 bytes on average, made by the real rules, appended, read back
+and checked. The two ran alternately, three times each, with priority on a machine whose load average was 40 to 68.
+
+| Three runs | Quorum | MicroRaft |
+| --- | --- | --- |
+| 3,000 tx/s, p50 in ms | 2.0, 1.7, 1.9 | 2.7, 3.0, 3.0 |
+| 3,000 tx/s, p99 | 6.5, 5.9, 6.3 | 8.3, 12.3, 10.0 |
+| 30,000 tx/s, p50 | 2.7, 2.7, 2.7 | 2.8, 3.7, 3.9 |
+| 30,000 tx/s, p99 | 9.0, 8.5, 10.3 | 83, 131, 121 |
+| Flat out, for about a second, in thousand tx/s | 570, 533, 528 | 261, 201, 209 |
+| Longest wait when a node is killed, ms | 14, 15, 17 | 2,736, 2,347, 2,615 |
+
+The quorum won every pair. Raft's tail at 30,000 tx/s was not profiled, and may be the collector's doing, since this
+`RaftLog` keeps its whole log in the heap. A wait here is the log's part of a commit: neither side ran under a transactor.
+Both carry far more than one writer can make, so rate does not decide it. Two other results do:
 
 - **Losing Raft's leader stops writes for over 2 s.** MicroRaft's heartbeat period and timeout are whole
   seconds, here 1 and 2, so the timeout alone uses up the budget.

@@ -47,7 +47,8 @@ datoms or more out of the block cache.
 | 96 / 96 | Dropped | 2.09 | 4.0 | 43, 55, 1.6, 0.2 |
 
 Both caches stay. Blocks alone need two or more fetches thirteen times as often as the chosen split, and decode
-on every hit. The losers are in `experiments/cache-split`. A cache shared by a machine's peers was not built.
+on every hit. The losers are in `experiments/cache-split`. [shared-cache.md](shared-cache.md) repeats the comparison at full
+scale, with a cache shared by a machine's peers. `bin/bench storm` has since replaced `bin/bench caches`.
 
 The third fetch is now rare, not gone. It needs the parties to fit in 64 MiB, and a peer to have met them: by
 arithmetic, 2 million parties about fill it, and take many minutes to meet at 160 reads/s. A claim on a

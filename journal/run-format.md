@@ -70,6 +70,19 @@ another 28%, but doubles the blocks that storage nodes index and uses most of th
 Transactions' blocks are a quarter of the size, 842 bytes stored, because a history reads scattered ones.
 Blocks of values and of small families were later cut the same way: see `read-path.md`.
 
+The sizes were later compared under the standard reads, with caches, by the [sweep](tiering.md#fan-in) at a fan-in of six.
+
+| `blockBytes` | Stored bytes a datom | A claim: rounds | Messages | KB | µs | Any read: KB | µs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 KB | 20.0 | 1.63 | 2.44 | 3.2 | 268 | 11.7 | 756 |
+| 4 KB | 17.0 | 1.49 | 2.16 | 3.6 | 275 | 14.5 | 812 |
+| **8 KB** | 15.1 | 1.34 | 1.83 | 4.6 | 323 | 20.3 | 967 |
+| 16 KB | 13.7 | 1.20 | 1.56 | 6.6 | 370 | 31.2 | 1,169 |
+| 32 KB | 12.8 | 1.11 | 1.42 | 10.7 | 452 | 51.8 | 1,501 |
+
+No size wins on every count. Large blocks save messages, probably because they bring neighbouring parties along, and cost
+decoding on every miss. [Reading around](fetch-storm.md#reading-around) gets the first without the second, so 8 KB stays.
+
 ### Compression, at 8 KB
 
 | | Bytes a datom | Decoding a family |

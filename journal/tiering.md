@@ -31,7 +31,7 @@ often a fact is written, its flush included. "Open" runs are those below the fin
 | 200,000 facts | 2 | 11.63 | 5.1 | 10 | 16 |
 | | 3 | 7.97 | 6.5 | 13 | 17 |
 | | 4 | 5.97 | 7.5 | 15 | 24 |
-| | **6** | **4.99** | **9.5** | **19** | **23** |
+| | 6 | 4.99 | 9.5 | 19 | 23 |
 | | 8 | 4.96 | 11.0 | 22 | 24 |
 | | 12 | 3.96 | 14.0 | 28 | 24 |
 | | 16 | 3.98 | 16.5 | 33 | 24 |
@@ -41,15 +41,31 @@ often a fact is written, its flush included. "Open" runs are those below the fin
 
 Writes move in whole steps, with the number of levels between a flush and a final run. Six is the
 smallest fan-in tried that needs only four merges, and eight pays for more runs with nothing in return.
-Twelve would save one write in five for half as many open runs again. Reads are the headline and merges
-are background work, so six it is. That last step is reasoned: no read was timed under either.
+Twelve would save one write in five for half as many open runs again. So six was chosen, by reasoning, before any
+read had been counted.
 
-Reads were later counted under fan-ins of 3 to 12. Four saved about a tenth of their block requests, for 0.15 of a core
-on the indexer, so the fan-in is now four.
+Reads were counted later, by [experiments/run-sweep](experiments/run-sweep/): one log of 20 million datoms, a tenth of
+the standard load in claims, rates and caches, indexed in each way while a peer makes the standard reads, with answers
+checked. Each row is one run. Counts repeat, and processor times are from a shared machine. The last merge into a
+final run is left out, so every row writes about 15 bytes a datom more.
 
-Small flushes are rewritten often, because all of tier 0 is merged every fifth flush. That is at most
-about 500,000 datoms every 15 seconds, which is less than the standard load flushes. Without the floor a
-quiet database would have seven more tiers of tiny runs.
+| Fan-in | Runs, mean | Bytes written a datom | Indexer µs a datom | A claim: messages | Requests | KB | µs | Any read: requests | µs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | 5.0 | 144 | 14.1 | 1.75 | 2.62 | 3.8 | 271 | 10.5 | 767 |
+| 3 | 6.3 | 101 | 10.0 | 1.74 | 2.84 | 4.0 | 297 | 11.4 | 844 |
+| **4** | 7.5 | 76 | 7.8 | 1.71 | 2.99 | 4.2 | 306 | 12.8 | 906 |
+| 6 | 9.6 | 58 | 6.0 | 1.83 | 3.35 | 4.6 | 323 | 14.0 | 967 |
+| 8 | 11.1 | 55 | 5.8 | 1.92 | 3.57 | 4.8 | 319 | 14.6 | 989 |
+| 12 | 14.5 | 44 | 4.5 | 1.97 | 3.91 | 5.2 | 318 | 16.6 | 1,037 |
+| 32 | 31.8 | 31 | 3.3 | 2.70 | 5.88 | 7.4 | 403 | 25.2 | 1,459 |
+
+The reasoning had weighed one indexer against one reader, and there are 500 readers. Going from six to four costs the
+indexer 0.14 of a core at 3,000 tx/s, and spares every peer about a tenth of its requests. Below four, messages stop
+falling, perhaps because merges replace cached blocks more often, and writes climb fast. So the fan-in is now four.
+
+Small flushes are rewritten often, because all of tier 0 is merged every third flush. That is at most
+about 500,000 datoms every 9 seconds, which is less than the standard load flushes. Without the floor a
+quiet database would have several more tiers of tiny runs.
 
 ## Import
 

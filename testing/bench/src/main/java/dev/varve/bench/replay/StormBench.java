@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
@@ -43,7 +44,7 @@ public final class StormBench implements Callable<Integer> {
   private int divisor = 1;
 
   @Option(names = "--peers", description = "Peers that are averaged.")
-  private int peers = 6;
+  private int peers = 3;
 
   @Option(
       names = "--recording",
@@ -66,22 +67,29 @@ public final class StormBench implements Callable<Integer> {
         recording.root(merge - 1).size(),
         recording.root(merge).size());
     coldStart("Cold start, loading all filters first", recording, usual.preloadingFilters());
-    Traffic normal = coldStart("Cold start", recording, usual).until(end);
+    List<Traffic> played =
+        Stream.of(
+                coldStart("Cold start", recording, usual),
+                new Replay(recording, usual.forgettingAfter(merge), peers),
+                new Replay(recording, usual.adopting(flush -> Math.min(flush, merge - 1)), peers),
+                new Replay(recording, usual.adopting(flush -> Math.min(flush, merge)), peers))
+            .parallel()
+            .map(replay -> replay.until(end))
+            .toList();
+    Traffic normal = played.getFirst();
     System.out.println("\nBy cause, in the minute before the merge");
     for (Cause cause : Cause.values()) {
       row(cause.name(), normal.between(arrival(merge) - 60, arrival(merge)).of(cause), 60, "");
     }
-    Traffic forgetful = new Replay(recording, usual.forgettingAfter(merge), peers).until(end);
-    for (int frozenFlush : new int[] {merge - 1, merge}) {
-      Setup frozen = usual.adopting(flush -> Math.min(flush, frozenFlush));
-      int start = arrival(frozenFlush + 1);
-      Traffic still = new Replay(recording, frozen, peers).until(start + WATCHED_SECONDS);
-      String event = frozenFlush < merge ? "The merge" : "Flushes";
-      newRoots(event + ", with the root frozen", start, still, still);
-      newRoots(event, start, normal, still);
-      newRoots(event + ", with only blocks outliving a root", start, forgetful, still);
-    }
+    compare("The merge", arrival(merge), normal, played.get(1), played.get(2));
+    compare("Flushes", arrival(merge + 1), normal, played.get(1), played.get(3));
     return 0;
+  }
+
+  private void compare(String event, int start, Traffic normal, Traffic forgetful, Traffic frozen) {
+    newRoots(event + ", with the root frozen", start, frozen, frozen);
+    newRoots(event, start, normal, frozen);
+    newRoots(event + ", with only blocks outliving a root", start, forgetful, frozen);
   }
 
   private Recording recording() throws IOException {
