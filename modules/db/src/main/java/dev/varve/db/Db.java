@@ -95,8 +95,10 @@ public interface Db {
    * As {@link #prefetch}, giving this same value for one thread's brief use. That keeps what was
    * fetched, which a full cache might not. Where the scans ask many families for a few single
    * values each, only those are fetched.
+   *
+   * @param soon attributes that the caller is about to ask of the same entities
    */
-  default CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
+  default CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
     return prefetch(scans).thenApply(_ -> this);
   }
 

@@ -1,7 +1,6 @@
 package dev.varve.db;
 
 import com.carrotsearch.hppc.BitMixer;
-import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -9,12 +8,15 @@ import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
-import dev.varve.model.Search;
 import dev.varve.runtime.Metrics;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -26,16 +28,13 @@ import org.jspecify.annotations.Nullable;
  * Reads a few single values of many families without fetching the families, as a list's rows want.
  * Thread-safe.
  *
- * <p>A value is the last datom of its attribute, so the search goes from the newest run that may
- * have one towards the oldest, and mostly ends at once. What it finds is kept in a small table of
- * its own, so a list pushes no family out of the cache. While the cache has room, a family that is
- * searched again and again is fetched whole after all.
+ * <p>A value is the last datom of its attribute, which {@link Runs#latest} searches for. What it
+ * finds is kept in a small table of its own, so a list pushes no family out of the cache. While the
+ * cache has room, a family that is searched again and again is fetched whole after all.
  */
 final class Fields {
   private static final int MANY_FAMILIES = 4;
-  private static final int FIRST_RUNS = 1;
-  private static final int RUN_GROWTH = 2;
-  private static final int MAX_DATOMS = 4096;
+
   private static final int MAX_KEPT_VALUE_BYTES = 128;
 
   /** The tables take about a sixteenth as much as the cache. */
@@ -79,9 +78,6 @@ final class Fields {
       this.coversT = coversT;
     }
   }
-
-  /** An entity's attributes that have no datom after {@code upToT}. */
-  private record Wanted(long e, List<Integer> attributes, long upToT) {}
 
   private final Supplier<Tiers> tiers;
   private final NewestRuns runs;
@@ -146,103 +142,72 @@ final class Fields {
     return split;
   }
 
-  /** Fetches what holds at t. An entity that has too many datoms in a run is left out. */
-  CompletableFuture<Map<Field, List<Datom>>> load(List<Scan> scans, long t) {
+  /**
+   * Fetches what holds at t, in one call.
+   *
+   * @param soon attributes to fetch and keep as well, for the entities that need a fetch anyway
+   */
+  CompletableFuture<Map<Field, List<Datom>>> load(List<Scan> scans, int[] soon, long t) {
     Tiers now = tiers.get();
     long sweptT = Math.min(t, now.sweptT());
     Map<Field, List<Datom>> found = HashMap.newHashMap(scans.size());
-    List<Wanted> wanted = new ArrayList<>();
+    Map<Field, Known> wanted = new LinkedHashMap<>();
+    long lastSearched = Ids.NONE;
     for (Scan scan : scans) {
-      Field field = new Field(scan.firstE(), scan.a());
+      long e = scan.firstE();
+      Field field = new Field(e, scan.a());
       Datom recent = Scanner.lastInNovelty(scan, t, now);
       Known kept = recent == null ? kept(field, sweptT) : null;
-      if (recent != null || kept != null) {
+      if (kept == null || reaches(kept, sweptT)) {
         found.put(field, holding(kept != null ? kept.last : recent));
-        charge(Ids.family(field.e()), 1);
-      } else {
-        if (wanted.isEmpty() || wanted.getLast().e() != field.e()) {
-          charge(Ids.family(field.e()), SEARCH_COST);
-          searched.increment();
-        }
-        want(field, sweptT, wanted);
+        charge(Ids.family(e), 1);
+        continue;
       }
-    }
-    return search(wanted, FIRST_RUNS, sweptT, found);
-  }
-
-  /** Attributes of the last entity whose searches start in the same run are read together. */
-  private void want(Field field, long upToT, List<Wanted> all) {
-    long startT = runs.get().reachBack(field.e(), field.a(), upToT, 0);
-    for (Wanted wanted : all.reversed()) {
-      if (wanted.e() != field.e()) {
-        break;
-      }
-      if (wanted.upToT() == startT) {
-        wanted.attributes().add(field.a());
-        return;
-      }
-    }
-    all.add(new Wanted(field.e(), new ArrayList<>(List.of(field.a())), startT));
-  }
-
-  /** Reads some runs for each entity, and then more for those that still lack a value. */
-  private CompletableFuture<Map<Field, List<Datom>>> search(
-      List<Wanted> open, int runCount, long t, Map<Field, List<Datom>> found) {
-    if (open.isEmpty()) {
-      return CompletableFuture.completedFuture(found);
-    }
-    List<Runs.Read> reads = open.stream().map(search -> read(search, runCount)).toList();
-    return runs.read(newest -> newest.fetch(reads, MAX_DATOMS))
-        .thenCompose(results -> {
-          List<Wanted> left = new ArrayList<>();
-          for (int i = 0; i < open.size(); i++) {
-            if (results.get(i).complete()) {
-              take(open.get(i), results.get(i).datoms(), reads.get(i).afterT(), t, found, left);
-            }
+      wanted.put(field, kept);
+      if (e != lastSearched) {
+        lastSearched = e;
+        charge(Ids.family(e), SEARCH_COST);
+        searched.increment();
+        for (int a : soon) {
+          Known other = kept(new Field(e, a), sweptT);
+          if (!reaches(other, sweptT)) {
+            wanted.put(other.field, other);
           }
-          return search(left, runCount * RUN_GROWTH, t, found);
-        });
-  }
-
-  /** A first member's unique value has blocks of its own in AEVT, far smaller than EAVT's. */
-  private Runs.Read read(Wanted search, int runCount) {
-    Runs newest = runs.get();
-    long e = search.e();
-    long afterT = search.upToT();
-    for (int a : search.attributes()) {
-      afterT = Math.min(afterT, newest.reachBack(e, a, search.upToT(), runCount));
-    }
-    int a = search.attributes().size() == 1 ? search.attributes().getFirst() : Scan.ANY;
-    Attribute attribute = newest.schema().attribute(a);
-    boolean name = attribute != null && attribute.isUnique() && Ids.member(e) == 0;
-    return new Runs.Read(
-        name ? Scan.attribute(a).entities(e, e) : Scan.entity(e, a), afterT, search.upToT(), false);
-  }
-
-  /** Takes what the datoms after some t settle, and adds to what is left to search. */
-  private void take(
-      Wanted search,
-      List<Datom> fetched,
-      long afterT,
-      long t,
-      Map<Field, List<Datom>> found,
-      List<Wanted> left) {
-    PackedDatoms datoms = PackedDatoms.byEntity(fetched);
-    for (int a : search.attributes()) {
-      Field field = new Field(search.e(), a);
-      int end = Search.first(datoms.size(), i -> datoms.a(i) > a);
-      Datom last = end > 0 && datoms.a(end - 1) == a ? datoms.get(end - 1) : null;
-      if (last == null && afterT > 0) {
-        Known older = kept(field, afterT);
-        if (older == null) {
-          want(field, afterT, left);
-          continue;
         }
-        last = older.last;
       }
-      found.put(field, holding(last));
-      keep(new Known(field, last, t));
     }
+    return wanted.isEmpty()
+        ? CompletableFuture.completedFuture(found)
+        : extend(wanted.values(), sweptT)
+            .thenApply(extended -> {
+              for (Scan scan : scans) {
+                found.computeIfAbsent(
+                    new Field(scan.firstE(), scan.a()),
+                    field -> holding(Objects.requireNonNull(extended.get(field)).last));
+              }
+              return found;
+            });
+  }
+
+  /** Brings what is known of some fields up to t, and offers that to the table. */
+  private CompletableFuture<Map<Field, Known>> extend(Collection<Known> all, long t) {
+    List<Runs.Seek> seeks =
+        all.stream().map(old -> new Runs.Seek(old.field.e(), old.field.a(), old.coversT)).toList();
+    return runs.read(newest -> newest.latest(seeks, t))
+        .thenApply(datoms -> {
+          Map<Field, Known> extended = HashMap.newHashMap(all.size());
+          Iterator<Datom> later = datoms.iterator();
+          Datom next = Datoms.poll(later);
+          for (Known old : all) {
+            boolean changed =
+                next != null && next.e() == old.field.e() && next.a() == old.field.a();
+            Known now = new Known(old.field, changed ? next : old.last, t);
+            next = changed ? Datoms.poll(later) : next;
+            extended.put(old.field, now);
+            keep(now);
+          }
+          return extended;
+        });
   }
 
   /**
@@ -261,16 +226,19 @@ final class Fields {
     }
   }
 
-  private @Nullable Known kept(Field field, long t) {
+  /** Returns what the table knows of a field up to t at most, which may be nothing after 0. */
+  private Known kept(Field field, long t) {
     Known kept = known.get(placeOf(field));
-    if (kept == null
-        || !kept.field.equals(field)
-        || (kept.last != null && t < kept.last.t())
-        || (t > kept.coversT && runs.get().reachBack(field.e(), field.a(), t, 0) > kept.coversT)) {
-      return null;
+    if (kept == null || !kept.field.equals(field) || (kept.last != null && t < kept.last.t())) {
+      return new Known(field, null, 0);
     }
     kept.used = true;
     return kept;
+  }
+
+  private boolean reaches(Known kept, long t) {
+    return t <= kept.coversT
+        || runs.get().reachBack(kept.field.e(), kept.field.a(), t, 0) <= kept.coversT;
   }
 
   private static List<Datom> holding(@Nullable Datom last) {

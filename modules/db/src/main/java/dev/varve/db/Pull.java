@@ -35,6 +35,9 @@ public final class Pull {
   /** The deepest that entities may nest. */
   public static final int MAX_DEPTH = 200;
 
+  /** Fewer nested entities than this are likely to be shared, and are better cached whole. */
+  private static final int LONG_LIST = 64;
+
   private static final int ROW_BYTES = 60;
   private static final int PAIR_BYTES = 8;
 
@@ -93,6 +96,12 @@ public final class Pull {
     return new Pull(db, allowance).roots(PullPlan.of(db, pattern), entities);
   }
 
+  /** Returns the attributes that a pattern reads of its own entity, unless it reads them all. */
+  public static int[] selected(Db db, PullPattern pattern) {
+    PullPlan plan = PullPlan.of(db, pattern);
+    return plan.wildcard ? new int[0] : plan.selected.clone();
+  }
+
   private List<@Nullable Map<Keyword, Object>> roots(PullPlan plan, long[] entities) {
     @Nullable Object[] trees = new Object[entities.length];
     for (int i = 0; i < trees.length; i++) {
@@ -111,7 +120,7 @@ public final class Pull {
       int end = Math.min(holes.size(), next + Batches.SIZE);
       List<Scan> scans = new ArrayList<>();
       for (Hole hole : holes.subList(next, end)) {
-        addFactScans(hole.trail, scans);
+        addFactScans(hole.trail, hole.trail.parent() == null || end - next >= LONG_LIST, scans);
         scans.addAll(refScans(hole.trail));
       }
       batches.load(scans);
@@ -146,10 +155,10 @@ public final class Pull {
     return trail.plan().readsFacts || trail.parent() == null;
   }
 
-  /** A root names the attributes that it reads, so that a list of roots can fetch only those. */
-  private static void addFactScans(Trail trail, List<Scan> scans) {
+  /** An entity in a list names the attributes that it reads, so that only those need be fetched. */
+  private static void addFactScans(Trail trail, boolean listed, List<Scan> scans) {
     PullPlan plan = trail.plan();
-    if (trail.parent() == null && plan.readsFacts && !plan.wildcard) {
+    if (listed && plan.readsFacts && !plan.wildcard) {
       for (PullPlan.Step step : plan.steps) {
         if (step.attribute() != null && !step.reverse()) {
           scans.add(Scan.entity(trail.e(), step.attribute().id()));

@@ -251,12 +251,12 @@ final class Snapshot implements Db {
   }
 
   @Override
-  public CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
+  public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
     Snapshot pinning = pinning(allowance);
     List<Scan> missing = pinning.missing(scans);
     return missing.isEmpty()
         ? CompletableFuture.completedFuture(pinning)
-        : pinning.hold(missing, Fields.spanManyFamilies(scans)).thenApply(_ -> pinning);
+        : pinning.hold(missing, soon, Fields.spanManyFamilies(scans)).thenApply(_ -> pinning);
   }
 
   @Override
@@ -305,20 +305,20 @@ final class Snapshot implements Db {
 
   /** Fetches these scans together and holds them, in place of those held before. */
   void pin(List<Scan> scans) {
-    source.host.await(hold(scans, Fields.spanManyFamilies(scans)));
+    source.host.await(hold(scans, new int[0], Fields.spanManyFamilies(scans)));
   }
 
   /**
    * Holds some scans: as single values if that is asked for and suits them, or else in histories.
    */
-  private CompletableFuture<Unit> hold(List<Scan> scans, boolean asFields) {
+  private CompletableFuture<Unit> hold(List<Scan> scans, int[] soon, boolean asFields) {
     Pins held = Objects.requireNonNull(pins);
     Fields.Split split =
         asFields && t == baseT
             ? source.fields.split(scans, schema, source.cache.hasRoom())
             : new Fields.Split(List.of(), scans);
     CompletableFuture<Map<Fields.Field, List<Datom>>> fields =
-        source.fields.load(split.narrow(), t);
+        source.fields.load(split.narrow(), soon, t);
     return load(split.whole())
         .thenCombine(
             fields,

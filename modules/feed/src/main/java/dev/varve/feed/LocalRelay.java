@@ -162,6 +162,15 @@ public final class LocalRelay implements StoredDatabase {
     }
 
     @Override
+    public CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
+      return ask(
+              RunsProtocol.LATEST,
+              new RunsProtocol.Latest(seeks, upToT),
+              () -> own.latest(seeks, upToT).thenApply(RunsProtocol.Datoms::new))
+          .thenApply(RunsProtocol.Datoms::datoms);
+    }
+
+    @Override
     public CompletableFuture<Long> tAt(long instantMicros) {
       return ask(
           RunsProtocol.DATE,

@@ -2,6 +2,7 @@ package dev.varve.feed;
 
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
+import dev.varve.model.Datom;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
@@ -20,6 +21,10 @@ final class RunsProtocol {
 
   /** Asks for the last transaction up to {@code upToT} that is at or before an instant. */
   record Date(long instantMicros, long upToT) {}
+
+  record Latest(List<Runs.Seek> seeks, long upToT) {}
+
+  record Datoms(List<Datom> datoms) {}
 
   record Answer(Runs.Read read, Runs.Fetched fetched) {}
 
@@ -57,6 +62,7 @@ final class RunsProtocol {
   static final Rpc<Fetch, Reply> FETCH =
       new Rpc<>("runs.fetch", EnumSet.allOf(Role.class), Codec.of(Fetch.class), REPLY);
 
+  static final Rpc<Latest, Datoms> LATEST = Rpc.open("runs.latest", Latest.class, Datoms.class);
   static final Rpc<Date, Long> DATE = Rpc.open("runs.date", Date.class, Long.class);
 
   private RunsProtocol() {}

@@ -49,6 +49,7 @@ final class RunsServer {
                 server
                     .read(date.upToT(), runs -> runs.tAt(date.instantMicros()))
                     .thenApply(t -> Math.min(t, date.upToT())));
+    host.network().serve(RunsProtocol.LATEST, (_, request) -> server.latest(request));
     loop.every(
         config.rootPace().dividedBy(4),
         () -> {
@@ -79,6 +80,15 @@ final class RunsServer {
                 ? Sequels.of(runs, request.reads().getFirst(), results.getFirst())
                     .thenApply(sequels -> new RunsProtocol.Reply(results, sequels))
                 : CompletableFuture.completedFuture(new RunsProtocol.Reply(results, List.of())));
+  }
+
+  private CompletableFuture<RunsProtocol.Datoms> latest(RunsProtocol.Latest request) {
+    return read(
+            request.upToT(),
+            runs ->
+                host.spawn(() -> runs.latest(request.seeks(), request.upToT()))
+                    .thenCompose(found -> found))
+        .thenApply(RunsProtocol.Datoms::new);
   }
 
   private <T> CompletableFuture<T> read(long upToT, Function<Runs, CompletableFuture<T>> read) {

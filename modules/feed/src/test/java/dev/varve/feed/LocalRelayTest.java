@@ -49,6 +49,16 @@ class LocalRelayTest {
   }
 
   @Test
+  void aWholeSearchForLastDatomsIsOneCall() {
+    Runs runs = open("p1");
+    assertThat(
+            world.<List<Datom>>run(
+                () -> host.await(runs.latest(List.of(new Runs.Seek(9, 70, 0)), 10))))
+        .isEqualTo(DATOMS);
+    assertThat(List.of(relays.reads, own.reads)).containsExactly(1, 0);
+  }
+
+  @Test
   void aPeerElsewhereReadsStorage() {
     fetch(open("p2"));
     assertThat(List.of(relays.reads, own.reads)).containsExactly(0, 1);

@@ -100,8 +100,8 @@ record SinceDb(Db whole, long afterT) implements Db {
   }
 
   @Override
-  public CompletableFuture<Db> pinned(List<Scan> scans, Allowance allowance) {
-    return whole.pinned(scans, allowance).thenApply(pinned -> new SinceDb(pinned, afterT));
+  public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
+    return whole.pinned(scans, soon, allowance).thenApply(pinned -> new SinceDb(pinned, afterT));
   }
 
   @Override

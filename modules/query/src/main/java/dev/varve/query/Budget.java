@@ -116,8 +116,8 @@ final class Budget implements AutoCloseable {
   }
 
   /** Fetches together what some short scans need, and returns the value to read them from. */
-  Db fetch(Db db, List<Scan> scans) {
-    CompletableFuture<Db> fetched = db.pinned(scans, allowance);
+  Db fetch(Db db, List<Scan> scans, int... soon) {
+    CompletableFuture<Db> fetched = db.pinned(scans, soon, allowance);
     if (fetched.isDone()) {
       return host.await(fetched);
     }

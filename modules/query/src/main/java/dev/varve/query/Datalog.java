@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one peer's queries, within the memory that they share. Thread-safe. */
@@ -182,7 +183,14 @@ public final class Datalog {
             Term.slots(find.variables()),
             results,
             false,
-            steering.uses(Steering.Method.PAGE, true) ? results.page() : null);
+            steering.uses(Steering.Method.PAGE, true) ? results.page() : null,
+            (entity, rows) ->
+                pullers.stream()
+                    .filter(puller ->
+                        rows <= end
+                            && find.columns().get(puller.column()).variable().equals(entity))
+                    .flatMapToInt(
+                        puller -> IntStream.of(Pull.selected(puller.db(), puller.pattern()))));
     Stage first =
         new Stage(
             plan,

@@ -55,7 +55,7 @@ final class Page {
     dropLate(left);
     left.sort((a, b) -> order.compare(keyOf(a), keyOf(b)));
     while (!left.isEmpty()) {
-      long count = passed == 0 ? wanted : Math.max(wanted, passed) / 2 + 1;
+      long count = passed == 0 ? wanted + wanted / 2 : passed / 2 + 1;
       List<@Nullable Object[]> next = left.subList(0, (int) Math.min(count, left.size()));
       passed += next.size();
       sink.accept(new ArrayList<>(next));

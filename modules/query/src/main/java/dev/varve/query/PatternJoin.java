@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ final class PatternJoin implements Step {
   private final Clause.Pattern pattern;
   private final List<Clause> left;
   private final BitSet bound;
+  private final Stage.Pulled pulled;
   private @Nullable Hints hints;
   private @Nullable Scan firstSought;
   private @Nullable Scan firstWalked;
@@ -60,7 +62,9 @@ final class PatternJoin implements Step {
       Source.Facts source,
       Clause.Pattern pattern,
       List<Clause> left,
-      BitSet bound) {
+      BitSet bound,
+      Stage.Pulled pulled) {
+    this.pulled = pulled;
     this.budget = context.budget();
     this.steering = context.steering();
     this.db = source.db();
@@ -216,7 +220,7 @@ final class PatternJoin implements Step {
       scans.add(scan(probe));
     }
     firstSought = firstSought == null ? scans.getFirst() : firstSought;
-    Db near = budget.fetch(db, scans);
+    Db near = budget.fetch(db, scans, soon(probes));
     for (int i = 0; i < scans.size(); i++) {
       Probe probe = probes.get(i);
       if (probe.e() != Ids.NONE && !history) {
@@ -236,6 +240,38 @@ final class PatternJoin implements Step {
         }
       }
     }
+  }
+
+  /**
+   * Returns the other single values that the query will read of these entities, if they are a short
+   * list and all that is left is to read such values.
+   */
+  private int[] soon(List<Probe> probes) {
+    Term entity = pattern.at(Probe.E);
+    if (history
+        || probes.size() < WORTH_SIEVING
+        || probes.size() >= FETCH_TOGETHER
+        || probes.getFirst().e() == Ids.NONE) {
+      return new int[0];
+    }
+    IntStream.Builder all = IntStream.builder();
+    for (Clause clause : left) {
+      if (!(clause instanceof Clause.Pattern other
+          && other.at(Probe.E).equals(entity)
+          && other.at(Probe.A) instanceof Term.Constant(Given name)
+          && !other.at(Probe.V).isBound(bound))) {
+        return new int[0];
+      }
+      Attribute attribute =
+          other.source().equals(pattern.source()) ? Probe.attribute(db, name) : null;
+      if (attribute != null) {
+        all.add(attribute.id());
+      }
+    }
+    pulled.attributes(entity, probes.size()).forEach(all);
+    return all.build()
+        .filter(a -> db.schema().attribute(a) instanceof Attribute one && !one.many())
+        .toArray();
   }
 
   private void walk(Scan scan, List<Probe> probes, Sieve sieve, Rows.Out out) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +34,20 @@ final class Stage implements Rows.Sink {
       BitSet wanted,
       Rows.Sink end,
       boolean lenient,
-      @Nullable Page page) {
+      @Nullable Page page,
+      Pulled pulled) {
     Plan(Context context, Fixpoint rules, BitSet wanted, Rows.Sink end, boolean lenient) {
-      this(context, rules, wanted, end, lenient, null);
+      this(context, rules, wanted, end, lenient, null, Pulled.NOTHING);
     }
+  }
+
+  /**
+   * Says which attributes an answer will pull of a variable, if it shows every one of some rows.
+   */
+  interface Pulled {
+    Pulled NOTHING = (_, _) -> IntStream.empty();
+
+    IntStream attributes(Term entity, int rows);
   }
 
   private record Choice(Clause clause, Step step, Stage next, Rows.Out out) {}
@@ -174,7 +185,8 @@ final class Stage implements Rows.Sink {
     return switch (clause) {
       case Clause.Pattern pattern ->
           switch (context.source(pattern.source())) {
-            case Source.Facts facts -> new PatternJoin(context, facts, pattern, left, bound);
+            case Source.Facts facts ->
+                new PatternJoin(context, facts, pattern, left, bound, plan.pulled());
             case Source.Tuples tuples -> new TupleJoin(context.budget(), tuples, pattern);
           };
       case Clause.Call call ->

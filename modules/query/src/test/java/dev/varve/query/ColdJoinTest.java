@@ -75,8 +75,8 @@ class ColdJoinTest {
     assertThat(Desk.ask(datalog, db, OPEN_CLAIMS, 1).toList()).hasSize(20);
     assertThat(count("db_fetched_keys") - keys).as("a desk and its list of claims").isEqualTo(2);
     assertThat(count("db_searched_entities") - searched)
-        .as("20 numbers and 20 pulls")
-        .isEqualTo(40);
+        .as("the numbers, and with them the pulls")
+        .isEqualTo(20);
   }
 
   @Test
@@ -86,7 +86,7 @@ class ColdJoinTest {
     Answer answer = Desk.ask(datalog, desk.cold(DbConfig.defaults()), query);
     assertThat(answer.toList()).containsExactly(List.of(1994L), List.of(1984L), List.of(1974L));
     assertThat(answer.plan().getLast())
-        .isEqualTo("[?c :claim/days 3]  seek EAVT, until the page is full, 200 -> 4 rows");
+        .isEqualTo("[?c :claim/days 3]  seek EAVT, until the page is full, 200 -> 6 rows");
   }
 
   @Test

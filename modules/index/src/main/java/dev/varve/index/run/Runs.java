@@ -71,6 +71,15 @@ public interface Runs {
    */
   CompletableFuture<List<Datom>> last(long e, int a, long upToT);
 
+  /**
+   * Fetches the last datom up to t of each of many entities' attributes, reading few runs.
+   *
+   * @return the datoms in the order of the seeks, without those that found none
+   */
+  default CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
+    return LatestSearch.of(this, seeks, upToT);
+  }
+
   /** Fetches the last indexed transaction at or before an instant, or 0 if there is none. */
   CompletableFuture<Long> tAt(long instantMicros);
 
@@ -85,6 +94,9 @@ public interface Runs {
    *     later
    */
   record Read(Scan scan, long afterT, long upToT, boolean netOnly) {}
+
+  /** Asks for an entity's last datom of an attribute, if that came after some t. */
+  record Seek(long e, int a, long afterT) {}
 
   /** The datoms of one read. If it is not complete, there are none. */
   record Fetched(List<Datom> datoms, boolean complete) {}

@@ -195,6 +195,8 @@ final class ReadCostTest {
     shelf.flush(history);
     Runs runs = shelf.open(SMALL);
 
+    assertThat(shelf.host.await(runs.latest(List.of(new Runs.Seek(claim(1), amount, 0)), 12_347)))
+        .isEqualTo(shelf.host.await(runs.last(claim(1), amount, 12_347)));
     assertThat(
             cost(() ->
                 assertThat(shelf.host.await(runs.last(claim(1), amount, 12_347)))

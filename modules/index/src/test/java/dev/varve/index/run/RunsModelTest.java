@@ -110,6 +110,13 @@ final class RunsModelTest {
         history.answer(new Runs.Read(Scan.entity(e, some.a()), 0, t, false), history.schema);
     assertThat(shelf.host.await(runs.last(e, some.a(), t)))
         .isEqualTo(all.subList(Math.max(0, all.size() - 1), all.size()));
+    long floorT = random.nextBoolean() ? 0 : random.nextLong(t + 1);
+    assertThat(shelf.host.await(runs.latest(List.of(new Runs.Seek(e, some.a(), floorT)), t)))
+        .isEqualTo(
+            all.stream()
+                .skip(Math.max(0, all.size() - 1))
+                .filter(datom -> datom.t() > floorT)
+                .toList());
     long quietSinceT = runs.reachBack(e, some.a(), t, 0);
     assertThat(all).allMatch(datom -> datom.t() <= quietSinceT);
     assertThat(shelf.host.await(runs.tAt(History.instantMicros(t) + pick(random, 0, 1, 999))))
