@@ -46,9 +46,6 @@ final class Term {
   /** Enough to hide two round trips to storage at the highest rate. */
   private static final int PREPARED_AT_ONCE = 128;
 
-  /** Past this, the sender is about to send again, and the work would be wasted. */
-  private static final Duration LONGEST_QUEUEING = Duration.ofSeconds(1);
-
   private static final List<Object> KEY_NAMES =
       Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
 
@@ -63,7 +60,7 @@ final class Term {
   private final Admission admission;
   private final LongConsumer replyNs;
   private final LongAdder notAdmitted;
-  private final Turnstile turnstile = new Turnstile(PREPARED_AT_ONCE);
+  private final Turnstile turnstile;
   private final AtomicLong arrivals = new AtomicLong();
 
   // Guarded by this.
@@ -84,6 +81,7 @@ final class Term {
       TransactorConfig config) {
     this.host = host;
     this.epoch = epoch;
+    this.turnstile = new Turnstile(PREPARED_AT_ONCE, host::nowNs);
     this.live = live;
     this.preparation = new Preparation(host, live, rules, applier);
     this.retries = retries;
@@ -275,16 +273,11 @@ final class Term {
       host.schedule(Duration.ofNanos(delayNs), () -> start(attempt, 0));
       return;
     }
-    long queuedNs = host.nowNs();
-    turnstile.enter(() -> {
-      if (attempt.refusal == null && host.nowNs() - queuedNs > LONGEST_QUEUEING.toNanos()) {
+    turnstile.enter(late -> {
+      if (late && attempt.refusal == null) {
         notAdmitted.increment();
         attempt.refusal =
-            new VarveException(
-                ErrorCode.OVERLOADED,
-                "the transactor is "
-                    + LONGEST_QUEUEING.toSeconds()
-                    + " s behind with its requests");
+            new VarveException(ErrorCode.OVERLOADED, "the transactor is behind with its requests");
       }
       return attempt.reply.isDone() ? Unit.done() : spawnPreparation(attempt);
     });
