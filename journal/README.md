@@ -41,7 +41,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 
 | Entry | Subject |
 | --- | --- |
-| [Tamper evidence](tamper-evidence.md) | Who signs checkpoints, what an export proves, and where verification is weak |
+| [Tamper evidence](tamper-evidence.md) | Who signs checkpoints, what an export proves, the keyed digest, revoking a certificate, and where verification is weak |
 | [Backup and restore](backup.md) | What to copy, and why a restored database is a new one |
 | [The HTTP server](http-server.md) | Whole replies and bounded memory on a small heap |
 | [The console](console.md) | Exact numbers and dates in a browser, and operating a cluster from the manual |

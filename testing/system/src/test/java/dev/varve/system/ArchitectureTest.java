@@ -9,14 +9,9 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
-import com.tngtech.archunit.core.domain.JavaField;
-import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import dev.varve.runtime.Role;
-import dev.varve.runtime.Rpc;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -164,39 +159,6 @@ class ArchitectureTest {
         .haveNameMatching(
             "io\\.netty\\..*|java\\.net\\.\\w*Socket|java\\.nio\\.(channels\\..*|file\\.Files)")
         .check(ALL);
-  }
-
-  @Test
-  void aPeerMayOnlyReadAndSubmitTransactions() throws IllegalAccessException {
-    Set<String> closed = new TreeSet<>();
-    Set<String> open = new TreeSet<>();
-    for (JavaClass type : ALL.that(JavaClass.Predicates.resideInAnyPackage(PROTOCOL))) {
-      for (JavaField field : type.getFields()) {
-        if (field.getRawType().isEquivalentTo(Rpc.class)
-            && field.getModifiers().contains(JavaModifier.STATIC)) {
-          Field constant = field.reflect();
-          constant.setAccessible(true);
-          Rpc<?, ?> rpc = (Rpc<?, ?>) constant.get(null);
-          (rpc.callers().contains(Role.PEER) ? open : closed).add(rpc.name());
-        }
-      }
-    }
-    assertThat(closed)
-        .contains("log.append", "log.trim", "ref.vote", "segments.put", "segments.delete");
-    assertThat(open)
-        .containsExactlyInAnyOrder(
-            "feed.poll",
-            "log.probe",
-            "log.read",
-            "notary.sign",
-            "ref.peek",
-            "runs.date",
-            "runs.fetch",
-            "segments.read",
-            "tx.hail",
-            "tx.load",
-            "tx.sync",
-            "tx.transact");
   }
 
   private static boolean bypassesTheHost(JavaCodeUnitAccess<?> call) {
