@@ -44,6 +44,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Tamper evidence](tamper-evidence.md) | Who signs checkpoints, what an export proves, the keyed digest, revoking a certificate, and where verification is weak |
 | [Backup and restore](backup.md) | What to copy, and why a restored database is a new one |
 | [The HTTP server](http-server.md) | Whole replies and bounded memory on a small heap |
+| [What a read over HTTP costs](http-speed.md) | The floor under a round trip, and ten remedies with their figures |
+| [Streaming an answer](streaming.md) | Lines that cannot end by accident, and sorted answers larger than memory |
 | [The console](console.md) | Exact numbers and dates in a browser, and operating a cluster from the manual |
 | [Local processes](local-processes.md) | Keeping track of ten processes with no supervisor |
 

@@ -20,7 +20,7 @@ import java.util.function.ToIntFunction;
  */
 final class Reads {
   private static final int THREADS = 8;
-  private static final int COMPILING_MS = 4000;
+  private static final int COMPILING_MS = 6000;
   private static final int CHECKED_CLAIMS = 40;
   private static final int CHECKED_WORKLISTS = 2;
 
