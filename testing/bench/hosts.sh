@@ -94,8 +94,12 @@ drive() {
 }
 
 audit() {
-  [[ $address == "$(with_role peers | head -1)" ]] || set -- --evidence-only
-  "$here/bin/bench" audit "${access[@]}" "${results[@]}" "$@"
+  local drivers part
+  mapfile -t drivers < <({ with_role peers && with_role writers; } | awk '!seen[$0]++')
+  for part in "${!drivers[@]}"; do
+    [[ ${drivers[part]} == "$address" ]] && break
+  done
+  "$here/bin/bench" audit "${access[@]}" "${results[@]}" --part "$part" --parts "${#drivers[@]}"
 }
 
 case $step in

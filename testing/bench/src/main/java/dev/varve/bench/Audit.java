@@ -12,9 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
+import picocli.CommandLine.Option;
 
 /**
  * Proves, after a run, what its drivers could not. Throws a {@link WrongAnswer} at the first fault.
@@ -45,9 +45,20 @@ final class Audit {
     }
   }
 
+  /** Lets several machines each audit their own evidence, and share the rest of the work. */
+  static final class Share {
+    @Option(names = "--parts", description = "How many machines share the reading back of claims.")
+    int parts = 1;
+
+    @Option(
+        names = "--part",
+        description = "Which of them this is. Number 0 also sends the writes that were cut off.")
+    int part;
+  }
+
   private Audit() {}
 
-  static Result run(Connection connection, Plan plan, List<Path> evidence, boolean evidenceOnly) {
+  static Result run(Connection connection, Plan plan, List<Path> evidence, Share share) {
     StandardLoad load = StandardLoad.of(plan.scale());
     long t = connection.db(SYNCED).t();
     if (t < load.past().tOf(plan.firstTick() - 1)) {
@@ -60,7 +71,8 @@ final class Audit {
     Target target = new EmbeddedTarget(connection);
     Checker checker = new Checker(load, ledger::check);
     Basis last = Basis.NEWEST.asOf(t);
-    Set<Claim> claims = evidenceOnly ? Set.of() : ledger.claims();
+    List<Claim> claims =
+        ledger.claims().stream().filter(claim -> claim.rank() % share.parts == share.part).toList();
     Runnable checks =
         () -> {
           evidence.parallelStream()
@@ -84,7 +96,7 @@ final class Audit {
     long completed;
     try (ForkJoinPool pool = new ForkJoinPool(THREADS)) {
       pool.submit(checks).join();
-      completed = evidenceOnly ? 0 : pool.submit(() -> complete(load, ledger, target)).join();
+      completed = share.part > 0 ? 0 : pool.submit(() -> complete(load, ledger, target)).join();
     }
     return new Result(t, ledger.size(), commits.sum(), answers.sum(), claims.size(), completed);
   }

@@ -131,17 +131,9 @@ public final class Bench {
   @Command(
       description =
           "Hold the drivers' evidence against the log, and ready the store for another run.")
-  void audit(
-      @Mixin Access access,
-      @Mixin Out out,
-      @Option(
-              names = "--evidence-only",
-              description =
-                  "Leave the reading back of claims and the cut-off writes to another machine.")
-          boolean evidenceOnly)
-      throws IOException {
+  void audit(@Mixin Access access, @Mixin Out out, @Mixin Audit.Share share) throws IOException {
     try (Connection connection = access.connect()) {
-      System.out.println(out.folder().audit(connection, evidenceOnly));
+      System.out.println(out.folder().audit(connection, share));
     }
   }
 

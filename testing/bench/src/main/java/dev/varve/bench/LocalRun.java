@@ -74,7 +74,7 @@ final class LocalRun implements Callable<Integer> {
           cluster.varve("up");
         }
         try (Connection connection = Varve.connect(cluster.dir())) {
-          System.out.println(folder.audit(connection, false));
+          System.out.println(folder.audit(connection, new Audit.Share()));
         }
       } finally {
         System.out.println((losses ? Losses.table(report) : "") + report.table());

@@ -24,12 +24,12 @@ record RunFolder(Path path) {
     return Json.MAPPER.readValue(path.resolve("plan.json"), Plan.class);
   }
 
-  Audit.Result audit(Connection connection, boolean evidenceOnly) throws IOException {
+  Audit.Result audit(Connection connection, Audit.Share share) throws IOException {
     List<Path> evidence = files(Evidence.SUFFIX);
     if (evidence.isEmpty()) {
       throw VarveException.invalid(path + " holds no driver's evidence");
     }
-    return Audit.run(connection, plan(), evidence, evidenceOnly);
+    return Audit.run(connection, plan(), evidence, share);
   }
 
   /** Merges the tallies into {@code report.json}. */
