@@ -121,6 +121,10 @@ class LocalRelayTest {
                       switch (method.getName()) {
                         case "indexedT" -> indexedT;
                         case "tAt" -> CompletableFuture.completedFuture(indexedT);
+                        case "latest" -> {
+                          reads++;
+                          yield CompletableFuture.completedFuture(DATOMS);
+                        }
                         default -> {
                           reads++;
                           yield CompletableFuture.completedFuture(

@@ -269,9 +269,12 @@ final class PatternJoin implements Step {
       }
     }
     pulled.attributes(entity, probes.size()).forEach(all);
-    return all.build()
-        .filter(a -> db.schema().attribute(a) instanceof Attribute one && !one.many())
-        .toArray();
+    return all.build().filter(this::isSingle).toArray();
+  }
+
+  private boolean isSingle(int a) {
+    Attribute attribute = db.schema().attribute(a);
+    return attribute != null && !attribute.many();
   }
 
   private void walk(Scan scan, List<Probe> probes, Sieve sieve, Rows.Out out) {
