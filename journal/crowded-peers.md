@@ -63,8 +63,8 @@ the peers all went to storage, which cost the saturated machine more.
 | **G1 with a fixed heap, 64 MiB young, one copy of survivors, marking at 68%** | 7% | 5 to 12 ms, every 1.5 s |
 
 Pauses take about 0.6% of the time, just under the 1% that would make them the p99. Copying survivors no times at all made the mixed
-collections 10 to 40 ms. The relay's G1 paused 5 to 24 ms once or twice a second, for all its peers at once, so it has ZGC. Its cache
-holds consecutive blocks in one array, since 2 GB of them were over ten million objects.
+collections 10 to 40 ms, on the slower host. The relay's G1 paused 5 to 24 ms once or twice a second, for all its peers at once, so it has ZGC. Its cache
+holds consecutive blocks in one array, since 2 GB of them would be ten million objects.
 
 ## The policy that turned new claims away
 
@@ -79,7 +79,7 @@ still resists a scan. The next import, with 200,000 open claims and on other mac
 
 ## Wrong guesses
 
-- That the quick compiler alone would suit a peer with a fifth of a core. It saves the minutes of compiling and then costs two or three times as much for good.
+- That the quick compiler alone would suit a peer with a fifth of a core. It saved the compiling, and still collapsed at half the density.
 - That huge pages would help, as they do the writer. No gain could be seen.
 - The driver asked a dated value for its t before it pulled, which put the date's round trip in front of the claim's.
 - The driver ran every waiting read at once, so a backlog filled the heap, and the collector made the backlog worse. A peer does not bound
@@ -88,5 +88,5 @@ still resists a scan. The next import, with 200,000 open claims and on other mac
 ## What is left
 
 A peer with its share of the relay takes about 0.3 of a core, at which 26 fill an 8-core machine. The full load in 220 cores therefore
-has no room to spare, and a p99 of 5 ms needs about half that cost. The relay spends its time on blocks, at about 35 µs each, mostly for lists.
+has no room to spare, and a p99 of 5 ms needs about half that cost. The relay spends its time on blocks, at an estimated 35 µs each, mostly for lists.
 The peer spends its on waking: every call passes through the network thread and back.
