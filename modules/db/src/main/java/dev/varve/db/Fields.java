@@ -1,6 +1,7 @@
 package dev.varve.db;
 
 import com.carrotsearch.hppc.BitMixer;
+import dev.varve.db.KnownValues.Known;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -10,16 +11,13 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Metrics;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class Fields {
   private static final int MANY_FAMILIES = 4;
 
-  private static final int MAX_KEPT_VALUE_BYTES = 128;
-
   /** The tables take about a sixteenth as much as the cache. */
-  private static final int CACHE_BYTES_PER_VALUE = 2560;
+  private static final int SHARE_OF_CACHE = 16;
 
   private static final int CACHE_BYTES_PER_COUNTER = 512;
 
@@ -65,23 +61,9 @@ final class Fields {
   /** The scans to be read here, and those whose histories are to be loaded. */
   record Split(List<Scan> narrow, List<Scan> whole) {}
 
-  /** A field has this last datom, or none, from the datom's t to {@code coversT}. */
-  private static final class Known {
-    final Field field;
-    final @Nullable Datom last;
-    final long coversT;
-    boolean used;
-
-    Known(Field field, @Nullable Datom last, long coversT) {
-      this.field = field;
-      this.last = last;
-      this.coversT = coversT;
-    }
-  }
-
   private final Supplier<Tiers> tiers;
   private final NewestRuns runs;
-  private final AtomicReferenceArray<@Nullable Known> known;
+  private final KnownValues known;
 
   /** Each has part of a family's number, and what it has cost since it took the place. */
   private final AtomicIntegerArray costs;
@@ -91,9 +73,7 @@ final class Fields {
   Fields(Supplier<Tiers> tiers, NewestRuns runs, DbConfig config, Metrics metrics) {
     this.tiers = tiers;
     this.runs = runs;
-    known =
-        new AtomicReferenceArray<>(
-            Math.clamp(config.cacheBytes() / CACHE_BYTES_PER_VALUE, 1, 1 << 22));
+    known = new KnownValues(config.cacheBytes() / SHARE_OF_CACHE);
     costs =
         new AtomicIntegerArray(
             Math.clamp(config.cacheBytes() / CACHE_BYTES_PER_COUNTER, 1, 1 << 22));
@@ -157,8 +137,8 @@ final class Fields {
       long e = scan.firstE();
       Field field = new Field(e, scan.a());
       Datom recent = Scanner.lastInNovelty(scan, t, now);
-      Known kept = recent == null ? kept(field, sweptT) : null;
-      if (kept == null || reaches(kept, sweptT)) {
+      Known kept = recent == null ? known.kept(field, sweptT) : null;
+      if (kept == null || kept.reaches(sweptT, runs.get())) {
         found.put(field, holding(kept != null ? kept.last : recent));
         charge(Ids.family(e), 1);
         continue;
@@ -169,8 +149,8 @@ final class Fields {
         charge(Ids.family(e), SEARCH_COST);
         searched.increment();
         for (int a : soon) {
-          Known other = kept(new Field(e, a), sweptT);
-          if (!reaches(other, sweptT)) {
+          Known other = known.kept(new Field(e, a), sweptT);
+          if (!other.reaches(sweptT, runs.get())) {
             wanted.put(other.field, other);
           }
         }
@@ -178,7 +158,7 @@ final class Fields {
     }
     return wanted.isEmpty()
         ? CompletableFuture.completedFuture(found)
-        : extend(wanted.values(), sweptT)
+        : runs.read(newest -> known.extend(newest, wanted.values(), sweptT))
             .thenApply(extended -> {
               for (Scan scan : scans) {
                 found.computeIfAbsent(
@@ -189,64 +169,8 @@ final class Fields {
             });
   }
 
-  /** Brings what is known of some fields up to t, and offers that to the table. */
-  private CompletableFuture<Map<Field, Known>> extend(Collection<Known> all, long t) {
-    List<Runs.Seek> seeks =
-        all.stream().map(old -> new Runs.Seek(old.field.e(), old.field.a(), old.coversT)).toList();
-    return runs.read(newest -> newest.latest(seeks, t))
-        .thenApply(datoms -> {
-          Map<Field, Known> extended = HashMap.newHashMap(all.size());
-          Iterator<Datom> later = datoms.iterator();
-          Datom next = Datoms.poll(later);
-          for (Known old : all) {
-            boolean changed =
-                next != null && next.e() == old.field.e() && next.a() == old.field.a();
-            Known now = new Known(old.field, changed ? next : old.last, t);
-            next = changed ? Datoms.poll(later) : next;
-            extended.put(old.field, now);
-            keep(now);
-          }
-          return extended;
-        });
-  }
-
-  /**
-   * A value that was used since it last had to give way keeps its place, and so does a newer one.
-   */
-  private void keep(Known next) {
-    int place = placeOf(next.field);
-    Known old = known.get(place);
-    boolean same = old != null && old.field.equals(next.field);
-    if (old != null && !same && old.used) {
-      old.used = false;
-    } else if ((old == null || !same || old.coversT < next.coversT)
-        && (next.last == null || Views.heapBytes(next.last.v()) <= MAX_KEPT_VALUE_BYTES)) {
-      next.used = same;
-      known.set(place, next);
-    }
-  }
-
-  /** Returns what the table knows of a field up to t at most, which may be nothing after 0. */
-  private Known kept(Field field, long t) {
-    Known kept = known.get(placeOf(field));
-    if (kept == null || !kept.field.equals(field) || (kept.last != null && t < kept.last.t())) {
-      return new Known(field, null, 0);
-    }
-    kept.used = true;
-    return kept;
-  }
-
-  private boolean reaches(Known kept, long t) {
-    return t <= kept.coversT
-        || runs.get().reachBack(kept.field.e(), kept.field.a(), t, 0) <= kept.coversT;
-  }
-
   private static List<Datom> holding(@Nullable Datom last) {
     return last != null && last.added() ? List.of(last) : List.of();
-  }
-
-  private int placeOf(Field field) {
-    return Math.floorMod(field.hashCode(), known.length());
   }
 
   private int counterOf(long family) {

@@ -1,5 +1,6 @@
 package dev.varve.feed;
 
+import dev.varve.db.KnownValues;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.run.Runs;
 import dev.varve.model.ErrorCode;
@@ -21,18 +22,24 @@ import org.jspecify.annotations.Nullable;
 final class RunsServer {
   private static final int MOST_IN_FLIGHT = 1024;
 
+  /** Room for the values that lists show, of about half a million entities. */
+  private static final long VALUE_BYTES =
+      Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 16);
+
   /** A batch of up to so many reads is quick enough to make on the network thread. */
   private static final int FEW_READS = 8;
 
   private final Host host;
   private final StoredDatabase stored;
   private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
+  private final KnownValues known;
   private final LongConsumer serviceTimes;
   private volatile @Nullable Runs newest;
   private volatile boolean asked;
   private CompletableFuture<?> opening = Unit.done();
 
   private RunsServer(Host host, StoredDatabase stored) {
+    this.known = new KnownValues(VALUE_BYTES);
     this.host = host;
     this.stored = stored;
     this.serviceTimes = host.metrics().timer("relay_read", "Time to make a peer's short reads");
@@ -86,7 +93,7 @@ final class RunsServer {
     return read(
             request.upToT(),
             runs ->
-                host.spawn(() -> runs.latest(request.seeks(), request.upToT()))
+                host.spawn(() -> known.latest(runs, request.seeks(), request.upToT()))
                     .thenCompose(found -> found))
         .thenApply(RunsProtocol.Datoms::new);
   }

@@ -54,7 +54,7 @@ class LocalRelayTest {
     assertThat(
             world.<List<Datom>>run(
                 () -> host.await(runs.latest(List.of(new Runs.Seek(9, 70, 0)), 10))))
-        .isEqualTo(DATOMS);
+        .containsExactly(DATOMS.get(1));
     assertThat(List.of(relays.reads, own.reads)).containsExactly(1, 0);
   }
 
@@ -119,11 +119,11 @@ class LocalRelayTest {
                   new Class<?>[] {Runs.class},
                   (_, method, _) ->
                       switch (method.getName()) {
-                        case "indexedT" -> indexedT;
+                        case "indexedT", "reachBack" -> indexedT;
                         case "tAt" -> CompletableFuture.completedFuture(indexedT);
                         case "latest" -> {
                           reads++;
-                          yield CompletableFuture.completedFuture(DATOMS);
+                          yield CompletableFuture.completedFuture(List.of(DATOMS.get(1)));
                         }
                         default -> {
                           reads++;
