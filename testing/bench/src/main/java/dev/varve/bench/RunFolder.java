@@ -32,10 +32,11 @@ record RunFolder(Path path) {
     return Audit.run(connection, plan(), evidence, share);
   }
 
-  /** Merges the tallies into {@code report.json}. */
+  /** Merges the tallies into {@code report.json}, and plots them in {@code report.svg}. */
   Report report() throws IOException {
     Report report = Report.merge(plan(), files(Tally.SUFFIX));
     Json.save(path.resolve("report.json"), report);
+    Files.writeString(path.resolve("report.svg"), Plot.of(report));
     return report;
   }
 
