@@ -36,10 +36,12 @@ final class Budget implements AutoCloseable {
    */
   private static final int STEPS_BEFORE_QUEUEING = 1 << 13;
 
-  /** A query that has taken less than this never rests. */
+  /** A query that has taken less time and memory than these never rests. */
   private static final long NEVER_RESTED_NS = 100_000_000;
 
-  private static final Duration REST = Duration.ofMillis(50);
+  private static final long NEVER_RESTED_BYTES = 8 << 20;
+
+ private static final Duration REST = Duration.ofMillis(50);
 
   /** What all of a peer's queries share. */
   record Shared(Host host, Lanes lanes, PauseDebt debt, Supplier<Allowance> memory) {}
@@ -186,7 +188,7 @@ final class Budget implements AutoCloseable {
     }
     pausesSeen = pauses;
     readsBefore = Math.min(readsBefore, allowance.shortReads());
-    while (elapsedNs() - waitedNs >= NEVER_RESTED_NS
+    while ((elapsedNs() - waitedNs >= NEVER_RESTED_NS || usedBytes >= NEVER_RESTED_BYTES)
         && allowance.shortReads() > readsBefore
         && shared.debt().callsForRest(allowance.shortReads(), host.nowNs())) {
       leaveLane();
