@@ -202,11 +202,8 @@ final class History {
     for (int i = 0; i < layers.length; i++) {
       long[] entities = layers[i].entities;
       int place = places[i];
-      for (long to;
-          place < entities.length && (to = sieve.skipFrom(entities[place])) > entities[place]; ) {
-        while (layers[i].entityAt(place) < to) {
-          place++;
-        }
+      while (place < entities.length && !sieve.admits(entities[place])) {
+        place++;
       }
       places[i] = place;
     }

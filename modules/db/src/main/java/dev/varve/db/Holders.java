@@ -21,12 +21,18 @@ import org.roaringbitmap.RoaringBitmap;
  * @param settled the first members that hold the value at the start of {@code recent}
  * @param parts the families in which another member held it before then
  * @param recent kept small, since it is copied whenever it grows
+ * @param screen of {@code settled}
  */
-record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holding recent) {
+record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holding recent, Screen screen) {
   static final Holders NONE =
       new Holders(List.of(), new RoaringBitmap(), new RoaringBitmap(), Holding.empty(0, 0));
 
   private static final int MOST_ERAS = 128;
+
+ /** For each holder, now and in an era. */
+ private static final int SCREEN_BITS = 16;
+
+ private static final int ERA_SCREEN_BITS = 6;
 
   /** An era is closed once one holder in this many has changed. */
   private static final int CHANGES_PER_ERA = 32;
@@ -37,7 +43,15 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
    * @param coarse whether it gained so many that it is worth cutting up
    */
   record Era(
-      long afterT, long lastT, RoaringBitmap before, RoaringBitmap asserted, boolean coarse) {}
+      long afterT, long lastT, RoaringBitmap before, RoaringBitmap asserted, boolean coarse, Screen screen) {
+    Era(long afterT, long lastT, RoaringBitmap before, RoaringBitmap asserted, boolean coarse) {
+      this(afterT, lastT, before, asserted, coarse, new Screen(before, asserted, ERA_SCREEN_BITS));
+    }
+  }
+
+  private Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holding recent) {
+    this(eras, settled, parts, recent, new Screen(settled, new RoaringBitmap(), SCREEN_BITS));
+  }
 
   long coversT() {
     return recent.lastT();
@@ -52,37 +66,26 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
   Sieve at(long t) {
     if (t >= recent.afterT()) {
       boolean exact = t == coversT();
+      RoaringBitmap gained = exact ? recent.held() : recent.asserted();
+      IntPredicate kept = family -> screen.contains(family) && !recent.released().contains(family);
       return new Mesh(
-          family ->
-              exact
-                  && recent.released().contains(family)
-                  && !recent.held().contains(family)
-                  && !parts.contains(family)
-                  && !recent.parts().contains(family),
-          family ->
-              (exact && recent.held().contains(family))
-                  || (settled.contains(family) && !recent.released().contains(family)),
-          settled,
-          exact ? recent.held() : recent.asserted(),
-          parts,
-          recent.parts());
+          family -> (exact ? kept.test(family) : screen.contains(family)) || has(gained, family) || has(parts, family) || has(recent.parts(), family),
+          family -> kept.test(family) || (exact && has(gained, family)));
     }
     int place = placeOf(t);
     Era era = eras.get(place);
     RoaringBitmap after = place + 1 < eras.size() ? eras.get(place + 1).before() : settled;
     return new Mesh(
-        _ -> false,
-        family ->
-            era.before().contains(family)
-                && after.contains(family)
-                && !era.asserted().contains(family),
-        era.before(),
-        era.asserted(),
-        parts);
+        family -> era.screen().contains(family) || has(parts, family),
+        family -> era.before().contains(family) && after.contains(family) && !era.asserted().contains(family));
+  }
+
+  private static boolean has(RoaringBitmap bitmap, int family) {
+    return !bitmap.isEmpty() && bitmap.contains(family);
   }
 
   long heapBytes() {
-    return heapBytes(eras) + settled.getLongSizeInBytes() * 9 / 8 + parts.getLongSizeInBytes();
+    return heapBytes(eras) + screen.heapBytes() * 9 / 8 + parts.getLongSizeInBytes();
   }
 
   /** Goes on through the stretches that follow {@link #coversT}, keeping the eras within a size. */
@@ -99,7 +102,7 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
     long gained = joined.asserted().getLongCardinality();
     long changes = gained + joined.released().getLongCardinality();
     if (changes <= settled.getLongCardinality() / CHANGES_PER_ERA) {
-      return new Holders(eras, settled, parts, joined);
+      return new Holders(eras, settled, parts, joined, screen);
     }
     RoaringBitmap after = joined.holdersAfter(settled);
     after.trim();
@@ -136,7 +139,7 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
       before = next.holdersAfter(before);
     }
     finer.addAll(eras.subList(place + 1, eras.size()));
-    return new Holders(shrunk(finer, maxBytes), settled, parts, recent);
+    return new Holders(shrunk(finer, maxBytes), settled, parts, recent, screen);
   }
 
   /** Joins the two neighbours that are shortest together, for as long as there is too much. */
@@ -165,59 +168,16 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
   private static long heapBytes(List<Era> eras) {
     long bytes = 0;
     for (Era era : eras) {
-      bytes += 256 + era.before().getLongSizeInBytes() + era.asserted().getLongSizeInBytes();
+      bytes += 256 + era.screen().heapBytes();
     }
     return bytes;
   }
 
-  /**
-   * Lets through the families of some bitmaps, and always the schema's family and the transactions.
-   * It goes forward through them, and starts again when it is asked about a lower entity.
-   */
-  private static final class Mesh implements Sieve {
-    private static final long END = Ids.family(Ids.FIRST_TRANSACTION);
-
-    private final IntPredicate excluded;
-    private final IntPredicate certain;
-    private final List<RoaringBitmap> bitmaps = new ArrayList<>();
-    private final PeekableIntIterator[] ahead;
-    private final long[] heads;
-    private long lastFamily = Long.MAX_VALUE;
-
-    Mesh(IntPredicate excluded, IntPredicate certain, RoaringBitmap... all) {
-      this.excluded = excluded;
-      this.certain = certain;
-      for (RoaringBitmap bitmap : all) {
-        if (!bitmap.isEmpty()) {
-          bitmaps.add(bitmap);
-        }
-      }
-      ahead = new PeekableIntIterator[bitmaps.size()];
-      heads = new long[ahead.length];
-    }
-
+  /** The schema's family and the transactions always pass. */
+  private record Mesh(IntPredicate possible, IntPredicate certain) implements Sieve {
     @Override
-    public long skipFrom(long e) {
-      long family = Ids.family(e);
-      if (family == Ids.SCHEMA_FAMILY || Ids.isTransaction(e)) {
-        return e;
-      }
-      if (family < lastFamily) {
-        Arrays.setAll(ahead, i -> bitmaps.get(i).getIntIterator());
-        Arrays.fill(heads, -1);
-      }
-      lastFamily = family;
-      long next = END;
-      for (int i = 0; i < heads.length; i++) {
-        if (heads[i] < family) {
-          ahead[i].advanceIfNeeded((int) family);
-          heads[i] = ahead[i].hasNext() ? Integer.toUnsignedLong(ahead[i].peekNext()) : END;
-        }
-        next = Math.min(next, heads[i]);
-      }
-      return next > family
-          ? Ids.of(next, 0)
-          : excluded.test((int) family) ? Ids.of(family + 1, 0) : e;
+    public boolean admits(long e) {
+      return Ids.family(e) == Ids.SCHEMA_FAMILY || Ids.isTransaction(e) || possible.test((int) Ids.family(e));
     }
 
     @Override

@@ -5,10 +5,9 @@ package dev.varve.db;
  * that does. For one thread.
  */
 public interface Sieve {
-  Sieve OPEN = e -> e;
+  Sieve OPEN = _ -> true;
 
-  /** Returns the entity itself if it may belong, or else a higher one below which none does. */
-  long skipFrom(long e);
+  boolean admits(long e);
 
   /** Tells whether an entity certainly belongs, so that it need not be read. */
   default boolean vouchesFor(long e) {
@@ -20,8 +19,7 @@ public interface Sieve {
     Sieve first = this;
     return new Sieve() {
       @Override
-      public long skipFrom(long e) {
-        return other.skipFrom(first.skipFrom(e));
+      public boolean admits(long e) { return first.admits(e) && other.admits(e);
       }
 
       @Override

@@ -54,7 +54,7 @@ final class Sieves {
   Sieves(TieredDb source, DbConfig config, Metrics metrics) {
     this.source = source;
     long maxBytes = config.cacheBytes() / 8;
-    eraBytes = maxBytes / 2;
+    eraBytes = maxBytes / 4 * 3;
     leastDatoms = config.maxLookupDatoms() / 32;
     kept =
         Caffeine.newBuilder()

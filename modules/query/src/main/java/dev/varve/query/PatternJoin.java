@@ -170,7 +170,7 @@ final class PatternJoin implements Step {
     Sieve sieve = probes.isEmpty() ? Sieve.OPEN : sieve(rows, probes);
     if (!sieve.equals(Sieve.OPEN)) {
       sieved = true;
-      probes.removeIf(probe -> probe.e() != Ids.NONE && sieve.skipFrom(probe.e()) != probe.e());
+      probes.removeIf(probe -> probe.e() != Ids.NONE && !sieve.admits(probe.e()));
       passVouched(probes, sieve, out);
     }
     Scan walk = probes.size() > 1 ? walkIfCheaper(probes) : null;
@@ -233,7 +233,7 @@ final class PatternJoin implements Step {
               read(near, scans.get(i), sieve, pattern.at(Probe.TX).in(probe.row()));
           datoms.hasNext(); ) {
         Datom datom = datoms.next();
-        if (sieve.skipFrom(datom.e()) == datom.e()) {
+        if (sieve.admits(datom.e())) {
           match(probe, datom, out);
         } else {
           budget.tick();
@@ -289,7 +289,7 @@ final class PatternJoin implements Step {
       Datom datom = datoms.next();
       budget.tick();
       List<Probe> matching = byKey.get(key(first, datom.e(), datom.v()));
-      if (matching != null && sieve.skipFrom(datom.e()) == datom.e()) {
+      if (matching != null && sieve.admits(datom.e())) {
         matching.forEach(probe -> match(probe, datom, out));
       }
     }
