@@ -42,24 +42,16 @@ The second row forces a scan for the number and the reserve too, which overstate
 claims does grow with the closed ones, though: a claim that closes in a later run than it opened leaves
 both datoms among the live ones.
 
-**A sieve** is a bitmap, for each of up to 64 eras, of the families that held a value at any moment of
-it. It only rules claims out. The clause still runs on the rest, whose families the query needs
-anyway, so a sieve's absence or coarseness cannot change an answer. Exact intervals would take about
-160 MB at 10 million claims (reasoned). The eras take 10 MiB, and let through 150 families for 118 rows.
-A peer gathers one in the background, once its unsieved tests could have paid for the scan.
-
-Leaping first searched the bitmap afresh for each claim, and with interleaved ids ten times the closed
-claims cost 2.3 times as much. A cursor that only goes forward made that 1.4. Some growth has to remain: two
-interleaved lists cannot be intersected without looking at one of them.
+**A sieve** says, from bitmaps of families, which entities held a value at some date. In that first form each
+peer gathered one by scanning the value's history, which took 10 s at 10 million claims, and it only ruled claims
+out: the open ones were still read whole. The table above is from then. At 200 million facts of real claims that
+failed, and [Lists](lists.md) has what replaced it.
 
 Not built:
 
 - **Leapfrog or point probes in the stored AVET.** As of a past date they must read the retired section
   of a run, and a block for each claim costs about as much as its family does.
 - **Using a composite tuple index unasked.** It helps only schemas that have one.
-- **Bitmaps written by the indexer into each run.** This is the next step. A peer with no sieve still reads every
-  claim, for 280 ms at 10 million claims, and takes some 10 s to gather one. Five hundred peers that
-  restart together would each scan the same history.
 
 ## Runaway queries
 
@@ -88,9 +80,42 @@ Yielding cannot protect other reads, since enough long queries fill every core. 
 the cores, lightest first. At first a query was free for its first 65,536 steps, and refused queries that were
 sent again at once filled the other core with those. While the lanes are full it now queues after 8,192.
 
-**Other reads still slow down.** With runaways the collector stopped the process 19 times a second for 10 ms
-on average, a fifth of the time. Resting long queries would make pauses rarer but no shorter, and would slow every
-honest report on a busy peer, so it was not built. Rows are still arrays of boxed values, copied at each step.
+### Resting for the collector
+
+With lanes alone the collector still stopped the process for about a seventh of the time. Run alone for up to 3 s in a peer's
+heap, each kind of runaway cost this:
+
+| Runaway | Ran, ms | Allocated, MB | Collections | Paused, ms |
+| --- | --- | --- | --- | --- |
+| A filter on a product | 3,004 | 3,176 | 78 | 494 |
+| A product of arguments | 3,001 | 4,759 | 132 | 743 |
+| Wide strings | 3,003 | 5,619 | 44 | 141 |
+| A sort with a large limit | 3,002 | 624 | 39 | 585 |
+| An aggregate that keeps its rows | 622 | 152 | 12 | 180 |
+| A deep rule | 649 | 218 | 13 | 278 |
+
+So bytes allocated say little about the harm: wide strings allocate most and pause least. A limit on the rate of
+allocation would have punished the wrong queries. Packing rows would help only the last three, and would touch every
+aggregate and the rules' tables; it was not built. What was built paces by the harm itself. Pauses that fall while a long
+query runs are a debt, paid off at 0.5% of the time, and long queries rest while over 50 ms is owed and other
+reads are arriving. The first version of this entry had argued against resting, because it makes pauses rarer but no
+shorter. That is true, but a 99th percentile needs only that they be rare.
+
+Six clusters side by side at a load average of about 60, 60 s each, one run. The change that makes a query holding 8 MiB rest at once came after.
+
+| Runaways | Rests | Paused in 57 s, ms | Whole claim p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| None | | 200 | 0.57 | 11.5 |
+| One at a time | No | 8,370 | 0.66 | 18.7 |
+| One at a time | Yes | 1,051 | 0.59 | 13.5 |
+| None, on two cores | | | 0.54 | 12.1 |
+| Four, on two cores | No | 9,604 | 1.63 | 42.8 |
+| Four, on two cores | Yes | 2,143 | 0.60 | 25.3 |
+
+The pauses that remain are above the 0.5%, most likely because each new query has 100 ms free. Without that an honest
+query of middling length would starve behind a runaway's debt. **The price** is that an honest long report on a busy
+peer is slowed like a runaway, since nothing can tell them apart, and may time out where it did not before. Its error says
+that it rested. Not counting rests against the time limit would let a runaway hold its memory for minutes.
 
 Two gaps are known. An answer that an application keeps, or iterates slowly, no longer counts against the
 pool. And datoms that a run drops for being after the basis are not counted as work.

@@ -87,6 +87,10 @@ the older excuse was for. In seed 150, twice, one tuple stands outside a list fo
 Varve accepts both and Datomic refuses. Both are now pinned and restated, and those two seeds pass; the
 other 98 were not run again. More seeds will probably find more rare transactions of this sort.
 
+**One tuple outside a list** was then tried in 22 shapes: strings, longs, keywords, nils, idents, lookup refs and mixed
+types. Datomic refused every bare tuple. Wherever it accepts, Varve stores the same.
+A bare tuple made only of lookup refs is a list of tuples to both, and both refused the one tried. Varve goes on accepting the rest.
+
 ## What it found in Datomic
 
 Each of these first looked like a bug in Varve, and was cut down until Datomic contradicted itself or

@@ -114,6 +114,12 @@ Comparison sorts over rows in log order took 4.0 µs of CPU a datom for the whol
 already in order of time, so stable radix sorts by attribute and entity give EAVT and AEVT. With the
 rows then copied into AEVT order, the write takes 2.7 µs. On the loaded machine wall time hardly moved.
 
+## Format 2
+
+It adds two lists to the manifest, both only to save reads: the range of entities that each attribute has in the run, and the
+common values whose holders are stored as bitmaps. A manifest of format 1 reads as having neither, so no run is rewritten. Blocks
+are unchanged, but those that lists seek in AEVT and VAET are cut smaller. [Lists](lists.md) has the reasons and figures.
+
 ## Decided by reasoning, not measured
 
 - **Blocks tile their keys.** A block's last key is the next one's first. So a reader with no

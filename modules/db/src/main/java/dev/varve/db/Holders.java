@@ -4,11 +4,9 @@ import dev.varve.index.run.Holding;
 import dev.varve.model.Ids;
 import dev.varve.model.Search;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -23,16 +21,17 @@ import org.roaringbitmap.RoaringBitmap;
  * @param recent kept small, since it is copied whenever it grows
  * @param screen of {@code settled}
  */
-record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holding recent, Screen screen) {
+record Holders(
+    List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holding recent, Screen screen) {
   static final Holders NONE =
       new Holders(List.of(), new RoaringBitmap(), new RoaringBitmap(), Holding.empty(0, 0));
 
   private static final int MOST_ERAS = 128;
 
- /** For each holder, now and in an era. */
- private static final int SCREEN_BITS = 16;
+  /** For each holder, now and in an era. */
+  private static final int SCREEN_BITS = 16;
 
- private static final int ERA_SCREEN_BITS = 6;
+  private static final int ERA_SCREEN_BITS = 6;
 
   /** An era is closed once one holder in this many has changed. */
   private static final int CHANGES_PER_ERA = 32;
@@ -43,7 +42,12 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
    * @param coarse whether it gained so many that it is worth cutting up
    */
   record Era(
-      long afterT, long lastT, RoaringBitmap before, RoaringBitmap asserted, boolean coarse, Screen screen) {
+      long afterT,
+      long lastT,
+      RoaringBitmap before,
+      RoaringBitmap asserted,
+      boolean coarse,
+      Screen screen) {
     Era(long afterT, long lastT, RoaringBitmap before, RoaringBitmap asserted, boolean coarse) {
       this(afterT, lastT, before, asserted, coarse, new Screen(before, asserted, ERA_SCREEN_BITS));
     }
@@ -69,7 +73,11 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
       RoaringBitmap gained = exact ? recent.held() : recent.asserted();
       IntPredicate kept = family -> screen.contains(family) && !recent.released().contains(family);
       return new Mesh(
-          family -> (exact ? kept.test(family) : screen.contains(family)) || has(gained, family) || has(parts, family) || has(recent.parts(), family),
+          family ->
+              (exact ? kept.test(family) : screen.contains(family))
+                  || has(gained, family)
+                  || has(parts, family)
+                  || has(recent.parts(), family),
           family -> kept.test(family) || (exact && has(gained, family)));
     }
     int place = placeOf(t);
@@ -77,7 +85,10 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
     RoaringBitmap after = place + 1 < eras.size() ? eras.get(place + 1).before() : settled;
     return new Mesh(
         family -> era.screen().contains(family) || has(parts, family),
-        family -> era.before().contains(family) && after.contains(family) && !era.asserted().contains(family));
+        family ->
+            era.before().contains(family)
+                && after.contains(family)
+                && !era.asserted().contains(family));
   }
 
   private static boolean has(RoaringBitmap bitmap, int family) {
@@ -177,7 +188,9 @@ record Holders(List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holdi
   private record Mesh(IntPredicate possible, IntPredicate certain) implements Sieve {
     @Override
     public boolean admits(long e) {
-      return Ids.family(e) == Ids.SCHEMA_FAMILY || Ids.isTransaction(e) || possible.test((int) Ids.family(e));
+      return Ids.family(e) == Ids.SCHEMA_FAMILY
+          || Ids.isTransaction(e)
+          || possible.test((int) Ids.family(e));
     }
 
     @Override

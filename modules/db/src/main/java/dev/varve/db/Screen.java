@@ -10,14 +10,15 @@ import org.roaringbitmap.RoaringBitmap;
  * to search for each. The table is built at first use. Thread-safe.
  */
 final class Screen {
-  
 
   private final RoaringBitmap first;
   private final RoaringBitmap second;
   private final int words;
 
- /** Whether the table has a bit for every family up to the last, so that none shares one. */
- private final boolean exact; private final long heapBytes;
+  /** Whether the table has a bit for every family up to the last, so that none shares one. */
+  private final boolean exact;
+
+  private final long heapBytes;
   private volatile long @Nullable [] folded;
 
   Screen(RoaringBitmap first, RoaringBitmap second, int bitsPerFamily) {
@@ -25,7 +26,10 @@ final class Screen {
     this.second = second;
     long bits = bitsPerFamily * (first.getLongCardinality() + second.getLongCardinality());
     long everyFamily = Math.max(end(first), end(second));
-    words = Integer.highestOneBit((int) (Math.min(bits, everyFamily) / Long.SIZE) * 2 + 1); exact = everyFamily < (long) words * Long.SIZE; heapBytes = (long) words * Long.BYTES + first.getLongSizeInBytes() + second.getLongSizeInBytes();
+    words = Integer.highestOneBit((int) (Math.min(bits, everyFamily) / Long.SIZE) * 2 + 1);
+    exact = everyFamily < (long) words * Long.SIZE;
+    heapBytes =
+        (long) words * Long.BYTES + first.getLongSizeInBytes() + second.getLongSizeInBytes();
   }
 
   long heapBytes() {

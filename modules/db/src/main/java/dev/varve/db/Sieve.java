@@ -19,7 +19,8 @@ public interface Sieve {
     Sieve first = this;
     return new Sieve() {
       @Override
-      public boolean admits(long e) { return first.admits(e) && other.admits(e);
+      public boolean admits(long e) {
+        return first.admits(e) && other.admits(e);
       }
 
       @Override

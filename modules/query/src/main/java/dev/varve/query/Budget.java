@@ -41,7 +41,7 @@ final class Budget implements AutoCloseable {
 
   private static final long NEVER_RESTED_BYTES = 8 << 20;
 
- private static final Duration REST = Duration.ofMillis(50);
+  private static final Duration REST = Duration.ofMillis(50);
 
   /** What all of a peer's queries share. */
   record Shared(Host host, Lanes lanes, PauseDebt debt, Supplier<Allowance> memory) {}

@@ -1,0 +1,73 @@
+# Lists: a page of twenty claims without reading two thousand
+
+## The problem
+
+At 200 million facts the standard load's Datalog reads filled the peers' heaps, and 533 of 3,929 timed out. A profile put
+53% of all allocation in worklists and searches by party. The engine's only way to read a claim's number was to fetch its family,
+about 900 facts for an open claim. It did so for all 2,100 claims of an adjuster until the peer had scanned the
+history of the open status, and for 125 after. The earlier benchmark had hidden this: its claims have four facts.
+
+The aim for a cold worklist was 2 ms of processor time and a few tens of requests and KB. **That was missed by about four
+times.** The figures are in [Performance](../docs/performance.md#datalog).
+
+The load was looked at first, and left alone. A party has about 13 claims, which is one page. Ordering the worklist by entity id would
+have made it far cheaper, but adjusters sort by a number or a date.
+
+## What was built
+
+| Step of a worklist | Before | Now |
+| --- | --- | --- |
+| Which claims are open | Each peer scans the value's history | Each run stores bitmaps of who gained, kept and lost each common value. The peer folds them |
+| Testing the status | Reads each claim that the sieve lets through | Reads only those whose status changed in the era of the basis, and only until the page is full |
+| 125 numbers, to sort by | 125 families | A 450-byte block of AEVT each, from the one run whose range of entities for that attribute has the claim |
+| Three values of 20 claims | The same families | The newest run of each, then 2, 4, … more until each value is found |
+| Caching | Families, which push out whole claims | A table of single values. A family is fetched only if it keeps being listed while the cache has room |
+
+**Changes, not snapshots.** A snapshot of the holders in each large run would make a run depend on those before it, which
+parallel flushes and imports do not have yet. A run's changes need only its own datoms. Claims that open and close within a
+run cost almost nothing, so the size follows the open claims times the runs.
+
+**Finding common values costs nothing for each row.** They are the values that fill whole blocks of AVET or VAET, and those
+few ranges are read from the sources a second time. Where a run has none stored, because it is small or of format 1, the reader scans that run.
+
+**Eras.** One set of bitmaps a run is enough for now. For a date inside a run that holds many generations of claims, it would let them all
+through. Such a run also stores up to 64 eras, which a peer fetches when it is first asked about a date in it.
+
+**The sieve now decides answers.** It used only to rule claims out, and it now also vouches for them. So `varve verify` rebuilds
+every stored bitmap from the run's datoms, and a random test holds pages against a plain model.
+
+## Measured on the way
+
+`bin/bench questions`, on 25 million facts in 37 runs, with the full store's claims for each adjuster and party. The first
+three rows kept small caches between queries, so they understate a cold worklist, and compare only with each other.
+
+| Change | Worklist: requests for EAVT | KB in all | Party: KB of VAET | KB in all |
+| --- | --- | --- | --- | --- |
+| First version | 136 | 276 | 48 | 136 |
+| No fetching of families into a full cache; blocks of VAET a quarter the size | 94 | 170 | 18 | 104 |
+| Start with one run, not two, and search each attribute's own runs | 71 | 123 | 18 | 96 |
+
+The smaller blocks of VAET cost 0.04 bytes a datom. Wholly cold, a worklist is about 187 block requests: roughly 73 for the page, 85 for numbers
+and 30 for the list.
+
+- **A decoder that stops at the wanted entity**, and unpacks text only if it meets some, took a cold worklist from about 11.5 to 10 ms
+  on a machine whose noise is as large. The profile is now flat, so only fewer blocks will help.
+- **Rounds cost more than blocks.** Through a relay on separate machines each call took about 350 µs of processor time whatever its size. So
+  the whole search is one call, and a short list fetches its later values with its first.
+- **Testing 2,400 closed claims against compressed bitmaps** took 70 ns each and made a warm query 1.9 times slower at
+  ten times the closed claims. A table of bits in front made it 1.3 for now. For past dates the table is smaller and not exact, and it stayed near 1.8.
+
+## Wrong guesses
+
+- Two runs were expected to settle a claim's three values. It takes 3.5, because the newest runs are small and a transaction revises few of them.
+- Fetching a family once it had been searched six times seemed fair. Into a full cache that only fetched it again and again.
+- A change to pull, made at the same time, read each row's family again, one round trip at a time, and no test noticed because the
+  test's pull had one attribute. It has two now.
+
+## Reasoned, not built
+
+- **Each referrer's unique value beside it in VAET** would remove the 85 requests for numbers, about a quarter of the time. It is a fifth order to write,
+  merge and verify, and helps no list that is sorted by anything else.
+- **Larger runs.** The list, a party's claims and the page all cost about a block a run. Runs of 800 million datoms would cut
+  them by more than half, at the price of another merge of everything.
+- **A composite index on adjuster, status and number** needs a change of schema, and would still ask every run.
