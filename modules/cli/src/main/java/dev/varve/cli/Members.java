@@ -34,6 +34,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "member", description = "List, add, remove and replace storage nodes, online.")
 final class Members {
   private static final Duration DRAIN_POLL = Duration.ofMillis(500);
+  private static final int MAX_PROBES = 8;
   private static final String SPREAD =
       "Copy cluster.json to every host and application, for their next start.";
 
@@ -58,8 +59,16 @@ final class Members {
       return new Admin(host, quorum, new KeeperAdmin(host, dir.cluster(), quorum.refs()));
     }
 
+    /** On a busy machine a new process's first probes can end before it has even connected. */
     LogStatus log() {
-      return host.await(quorum.status());
+      for (int probes = 1; ; probes++) {
+        LogStatus status = host.await(quorum.status());
+        if (probes == MAX_PROBES
+            || status.nodes().stream()
+                .noneMatch(node -> node.state() == LogStatus.State.UNREACHABLE)) {
+          return status;
+        }
+      }
     }
 
     void changeLog(@Nullable String leaving, Cluster.@Nullable Node joining) {
