@@ -51,7 +51,7 @@ class DifferencesTest {
 
   @BeforeAll
   static void load(@TempDir Path directory) {
-    twins = new Twins(directory);
+    twins = new Twins(directory, false);
     twins.save(
         ATTRIBUTES
             .lines()

@@ -39,7 +39,7 @@ final class Trial {
   }
 
   static void run(long seed, Path directory, Report report) {
-    try (Twins twins = new Twins(directory)) {
+    try (Twins twins = new Twins(directory, seed % 2 == 0)) {
       new Trial(seed, twins, report).run();
     }
   }

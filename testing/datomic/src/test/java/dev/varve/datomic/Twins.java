@@ -5,6 +5,7 @@ import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Fact;
+import dev.varve.db.DbConfig;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
@@ -30,6 +31,9 @@ final class Twins implements AutoCloseable {
       Set.of(
           "db/txInstant", "db/txAuthor", "db/txKey", "db.install/attribute", "db.alter/attribute");
 
+  private static final DbConfig CRAMPED =
+      new DbConfig(96 << 10, 1 << 20, 1 << 10, 64, 64, 80 << 20);
+
   private final String uri = "datomic:mem://" + UUID.randomUUID();
   private final Translator translator = new Translator();
   private final Connection varve;
@@ -40,10 +44,18 @@ final class Twins implements AutoCloseable {
 
   private long lastSchemaChange;
 
-  /** Indexes often, so that reads meet several runs as well as novelty. */
-  Twins(Path directory) {
-    varve =
-        Embedded.open(directory, NodeConfig.defaults().withIndexAfter(150), PeerConfig.defaults());
+  /**
+   * Indexes often, so that reads meet several runs as well as novelty.
+   *
+   * @param cramped whether the peer is so small that these few facts need sieves and lists' fetches
+   */
+  Twins(Path directory, boolean cramped) {
+    PeerConfig usual = PeerConfig.defaults();
+    PeerConfig peer =
+        cramped
+            ? new PeerConfig(CRAMPED, usual.runs(), usual.feed(), usual.connectTimeout())
+            : usual;
+    varve = Embedded.open(directory, NodeConfig.defaults().withIndexAfter(150), peer);
     Peer.createDatabase(uri);
     reference = Peer.connect(uri);
     values.add(reference.db());
