@@ -9,7 +9,7 @@ The first benchmark reported **3.7 times**, and no cold start had been counted.
 ## Method
 
 `bin/bench storm` puts the standard load's transactions through the real rules and run writer, with the full 500,000 open claims, 2 million parties
-and about 170 million facts. It then replays the last seven minutes, at 3,000 tx/s, to peers with real caches that make 160 of the standard reads a
+and 156 to 175 million facts. It then replays the last seven minutes, at 3,000 tx/s, to peers with real caches that make 160 of the standard reads a
 second. Every answer is checked, histories by their counts only. Time is simulated, tasks run on their caller's thread and storage is in memory, so counts
 do not depend on the machine. A *request* is for a range of one segment. A *message* carries a fetch's requests to one of 28 nodes. A *round* is a fetch that a read waits for.
 
@@ -70,3 +70,11 @@ two thirds of what is left in the first minute, and more later.
 
 A starting peer needed 27 messages and 550 KB, mostly its runs' manifests, besides up to 4 s of the feed. Had it loaded its filters of unique values first, as the writer does, that
 would be 223 messages and 46 MB, or 23 GB for 500 peers, and its next minute would have been no cheaper. So filters stay lazy. The first answer is not the hard part of a cold start. The minute after it is.
+
+## Still open
+
+- With the benchmark's second frozen root, a fan-in of four and the Datalog reads, a minute of flushes costs 1.13 times the requests and 1.21 times the messages.
+  Small runs lie on any node, so each that holds a claim is likely to be one more message. Holding more novelty and a lower fan-in each cut messages by 7%, but neither was measured against a frozen root.
+- A large merge still sends up the share of reads with two rounds, now from 4% to 29%, and it is 15% over the next 54 s. A peer could fetch the blocks of
+  claim numbers in a merged run before it adopts the root, since it never has to hurry. That was not tried.
+- The replay has no relay, so it does not count what peers ask of one.
