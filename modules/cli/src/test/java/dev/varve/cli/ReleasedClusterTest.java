@@ -39,7 +39,8 @@ class ReleasedClusterTest {
     Shell varve = new Shell(home);
     assertThat(varve.ok("verify", "--checkpoint", "checkpoint").out()).contains("up to t = 19");
     try {
-      varve.ok("up", "--port", "0");
+      // Another run of this test may be about to take the recorded ports.
+      varve.ok("up", "--port", Integer.toString(new Ports(0, dir.nodes()).take().port()));
       assertThat(varve.ok("log", "--from", "1", "--to", "19").at("result"))
           .isEqualTo(recorded(home, "log.json"));
       assertThat(
