@@ -11,6 +11,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | --- | --- |
 | [Log replication](log-replication.md) | Why the writer appends straight to a quorum, not through Raft, and how that survives an old disk |
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
+| [The commit path](commit-path.md) | The collector's pauses, thread hops, and what a commit's tail is made of |
+| [Failover](failover.md) | A standby that rehearses, what it tells storage, and why overload keeps a short queue |
 | [Bulk import](bulk-import.md) | Ordered batches and drafts, sharing the indexing, the collapse of a cold writer, and what limits it now |
 | [The writer's present](present.md) | Keeping current values in place of histories, so that the writer's memory does not follow the store |
 | [The feed](feed.md) | Why peers pull new transactions |

@@ -102,8 +102,8 @@ The same seeds passed again at ec8a0e8, after the speed work and the reviews' fi
 | Reads shed by a storage node or refused by a peer's database | 0 | 0 |
 
 Every peer had written again within 1 s of the end of 13,563 storms or outages, within 2 s of 2,757 more, 4 s of 1,528, 8 s of 573, 16 s of 7 and 32 s
-of 3. (The first count includes the calm before each outage.) The tail was not traced. Calls lost in a storm wait out time-outs of 4 and 5 s, which
-is the likely cause of most of it. At the start of an outage, 4 of 2,525 took 2 to 4 s and the rest less.
+of 3. (The first count includes the calm before each outage.) Calls lost in a storm wait out time-outs of 4 and 5 s, which
+is the cause in the seeds that were [traced](failover.md#the-simulations-slow-recoveries). At the start of an outage, 4 of 2,525 took 2 to 4 s and the rest less.
 
 ## Not covered, and seen only by reading
 

@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +94,7 @@ final class EpochWriter implements LogWriter {
   private Group group;
   private Mark last;
   private @Nullable Mark committed;
+  private Position told = Position.start(false);
   private long appended;
   private int stalledTicks;
   private int unheardTicks;
@@ -299,9 +301,13 @@ final class EpochWriter implements LogWriter {
     }
   }
 
-  /** Under load the next append carries the news of a commit, which halves the messages. */
+  /**
+   * Under load the next append carries the news of a commit, which halves the messages. News of a
+   * mere watermark always waits for one, or for a tick.
+   */
   private void announceUnlessAppending() {
-    if (!announcementIsDue) {
+    Position reached = Objects.requireNonNull(committed).position();
+    if (!announcementIsDue && (reached.t() != told.t() || reached.live() != told.live())) {
       announcementIsDue = true;
       loop.schedule(
           ANNOUNCE_AFTER,
@@ -342,6 +348,7 @@ final class EpochWriter implements LogWriter {
   }
 
   private Beat beat(boolean renew) {
+    told = committed == null ? told : committed.position();
     return new Beat(claim, committed, renew && unheardTicks == 0);
   }
 

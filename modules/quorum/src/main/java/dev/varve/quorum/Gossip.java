@@ -62,8 +62,7 @@ final class Gossip {
     }
     // Reports that are at least a tick old show a real gap, and not an append on its way.
     catchUp();
-    boolean unproven =
-        store.chain().mark().position().isAfter(store.chain().committed().position());
+    boolean unproven = store.chain().mark().t() > store.chain().committed().t();
     boolean settled =
         standing.isVoting() && !store.group().isChanging() && !missesAppends && !unproven;
     if (settled && ticks % TICKS_BETWEEN_POLLS != 0) {

@@ -48,6 +48,8 @@ public final class Transactor implements AutoCloseable {
   /** How long a writer that was at fault lets others go first. */
   private static final Duration STEP_ASIDE = Duration.ofSeconds(2);
 
+  private static final int ROUNDS_WHILE_GROWING = 4;
+
   /** How long a closing writer waits for the requests that it has taken. */
   private static final Duration DRAIN_LIMIT = Duration.ofSeconds(2);
 
@@ -247,9 +249,13 @@ public final class Transactor implements AutoCloseable {
   }
 
   private LogWriter acquire(long notBeforeNs, Follower follower) {
-    while (!closing.isDone()) {
+    Position seen = follower.position();
+    for (long round = 0; !closing.isDone(); round++) {
+      // While the log grows there is a writer, and storage is seldom worth asking.
+      boolean growing = follower.position().isAfter(seen) && round % ROUNDS_WHILE_GROWING != 0;
+      seen = follower.position();
       boolean forced = takeOver.get() != null;
-      if (forced || host.nowNs() - notBeforeNs >= 0) {
+      if (forced || (!growing && host.nowNs() - notBeforeNs >= 0)) {
         CompletableFuture<LogWriter> acquiring = log.acquire(host.name(), forced);
         try {
           return awaitUnlessClosing(acquiring);
