@@ -51,7 +51,7 @@ with a load average of 40 to 80.
 | [Current values in place of histories](present.md) | Writer 152 to 88 µs a transaction, and its memory is bounded |
 | Followers that fall behind take 2 MB/s, and jump from root to root | The writer sends 1,480 bytes a transaction: the log's three copies. Relay and peer 0.7 to 0.2 cores |
 | [Standby indexers share the work](tiering.md#sharing-a-backlog) | CPU and network grow with the indexers listed |
-| [Cheaper runs](tiering.md#less-work-for-each-fact) | About 8.4 to 4.6 µs a fact, flushed and merged |
+| [Cheaper runs](tiering.md#less-work-for-each-fact) | 8.4 to 5.9 µs a fact, flushed and merged, in one cold process |
 | Draft at once, and keep only the draft | 100 to 81 µs a transaction, in one process with the generator |
 | New ids that can be moved | Rules run again in the serial stage: 5% to 0.6% of transactions |
 

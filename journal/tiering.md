@@ -120,6 +120,10 @@ The changes went in together. Their shares are those of the first profile, which
 - **Merging** (13%) compared rows through a heap. A tree of losers compares two cached numbers.
 - **Sorting values** (5%) now goes by their first eight bytes, and compares only those that tie.
 
+On an idle machine, with all nodes running, the indexers' CPU for a 47-second import did **not** fall: 4.9 µs a fact
+against 4.8. That figure now has two JVMs warming up, a second read of the log and the smaller blocks of format 2, and
+their shares were not separated. Fifteen warm seconds of a longer import took 3.2.
+
 What is left is flat, but for zstd at a quarter. Leaving short columns of an import's flushes uncompressed would save
 perhaps 7%, and send 16% more. It was not tried.
 
