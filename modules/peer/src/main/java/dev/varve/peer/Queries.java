@@ -122,10 +122,14 @@ final class Queries {
 
     @Override
     public @Nullable Object value() {
-      List<@Nullable Object> items = answer.toList();
+      List<@Nullable Object> items = items();
       return !isSingle()
           ? Collections.<@Nullable Object>unmodifiableList(items)
           : items.isEmpty() ? null : items.getFirst();
+    }
+
+    List<@Nullable Object> items() {
+      return answer.toList();
     }
 
     @Override
@@ -147,14 +151,12 @@ final class Queries {
       super(t, first, null);
     }
 
+    /** Even a single value may lie in a later part, after an offset. */
     @Override
-    public @Nullable Object value() {
-      if (isSingle()) {
-        return super.value();
-      }
+    List<@Nullable Object> items() {
       List<@Nullable Object> items = new ArrayList<>();
       forEach(items::add);
-      return Collections.<@Nullable Object>unmodifiableList(items);
+      return items;
     }
 
     @Override

@@ -23,6 +23,9 @@ public final class Datalog {
   private static final int MAX_CHARACTERS = 1 << 16;
   private static final int MAX_CACHED_CHARACTERS = 1 << 18;
 
+  /** More than any stream can reach, and yet a few such numbers add up without overflow. */
+  private static final long MOST_ROWS = 1L << 60;
+
   /**
    * How much of an answer is wanted, and what it may cost.
    *
@@ -154,15 +157,13 @@ public final class Datalog {
     Checks.run(context, query, arguments.values());
     List<Answer.Puller> pullers = pullers(context, find);
 
-    long start =
-        Math.min(find.offset(), Integer.MAX_VALUE) + Math.min(limits.skip(), Integer.MAX_VALUE);
+    long start = Math.min(find.offset(), MOST_ROWS) + Math.min(limits.skip(), MOST_ROWS);
     long skip = Math.max(0, start - part.passed());
     long end =
         start
             - part.passed()
             + Math.min(
-                Math.min(limits.rows(), find.limit()),
-                find.shape().isSingle() ? 1 : Integer.MAX_VALUE);
+                Math.min(limits.rows(), find.limit()), find.shape().isSingle() ? 1 : MOST_ROWS);
     boolean streaming =
         find.aggregates()
             && arguments.bound(binding -> !binding.isSingle()).isEmpty()
