@@ -2,10 +2,19 @@ package dev.varve.tx;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.db.DbConfig;
+import dev.varve.db.LiveDb;
+import dev.varve.db.NoRuns;
+import dev.varve.db.TieredDb;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.tx.present.Present;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** What a writer's summary knows, and that it stays out of the way where it does not. */
@@ -77,6 +86,39 @@ class PresentTest {
     assertThat(figures.get("present_loads")).isEqualTo(1);
     assertThat(small.tx("{:claim/number \"C0\" :claim/code 1}"))
         .containsExactly("+1.0 claim/code 1");
+  }
+
+  @Test
+  void aFamilyThatChangesWhileItIsLoadedIsNotKeptStale() {
+    Ledger source = new Ledger(true, 0);
+    TieredDb tiered = TieredDb.empty(source.host, DbConfig.defaults());
+    Deque<Runnable> meanwhile = new ArrayDeque<>();
+    InvocationHandler overtaken =
+        (_, method, arguments) -> {
+          Object result = method.invoke(tiered, arguments);
+          if (!meanwhile.isEmpty()) {
+            meanwhile.remove().run();
+          }
+          return result;
+        };
+    LiveDb live =
+        (LiveDb)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {LiveDb.class}, overtaken);
+    Present summary = new Present(live, new NoRuns(), 1 << 20, source.host.metrics());
+    Consumer<String> commit = data -> summary.append(source.commit(Ledger.request(data)));
+    commit.accept(Ledger.CLAIMS);
+    commit.accept("{:claim/number \"A\" :claim/amount 1M}");
+    long claim = Ids.of(1, 0);
+    assertThat(summary.knows(claim, id("claim/amount"))).isFalse();
+
+    meanwhile.add(() -> commit.accept("{:claim/number \"A\" :claim/amount 2M}"));
+    summary.load(claim, id("claim/amount"));
+    assertThat(summary.facts(claim, id("claim/amount"))).isNull();
+
+    summary.load(claim, id("claim/amount"));
+    assertThat(ledger.show(summary.facts(claim, id("claim/amount"))))
+        .containsExactly("+1.0 claim/amount 2");
   }
 
   private static String tag(int number) {
