@@ -39,6 +39,7 @@ final class Nemesis {
           "segments.put",
           "segments.delete",
           "segments.read",
+          "runs.fetch",
           "tx.transact",
           "tx.sync",
           "feed.poll");

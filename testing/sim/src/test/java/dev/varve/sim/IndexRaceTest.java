@@ -103,13 +103,14 @@ class IndexRaceTest {
   void aFetchLandsAfterItsNoveltyWasDropped() {
     Stage.play(stage -> {
       stage.world.runFor(Duration.ofSeconds(2));
-      Rig.Client cold = restart(stage, "p1");
+      // This peer has no relay on its machine, and so fetches for itself.
+      Rig.Client cold = restart(stage, "p3");
       Database before = cold.peer().db();
       List<Object> claim = Claims.claim(0);
       // Looks up the claim's number, so that the fetch which is held is that of its family.
       assertThat(before.datoms(Index.AVET, claim.toArray())).hasSize(1);
       SimNetwork.Trap late =
-          stage.network.hold(SimNetwork.replies("segments.read").and(m -> m.to().equals("p1")));
+          stage.network.hold(SimNetwork.replies("segments.read").and(m -> m.to().equals("p3")));
       CompletableFuture<Unit> read =
           stage.rig.spawn(
               cold.host(), () -> stage.trial.readers.check(cold, before, Question.claim(0)));
