@@ -47,9 +47,7 @@ class ColdJoinTest {
 
   @Test
   void eachStepFetchesItsRowsTogetherEvenIfTheCacheKeepsNothing() {
-    assertThat(roundTrips(DbConfig.defaults(), OPEN_CLAIMS, 3, 20))
-        .as("a filter, four clauses and a pull")
-        .isLessThanOrEqualTo(6);
+    assertThat(roundTrips(DbConfig.defaults(), OPEN_CLAIMS, 3, 20)).isLessThanOrEqualTo(5);
     assertThat(roundTrips(DbConfig.defaults().withCacheBytes(0), OPEN_CLAIMS, 3, 20))
         .isLessThanOrEqualTo(6);
   }

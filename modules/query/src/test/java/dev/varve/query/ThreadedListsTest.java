@@ -122,7 +122,8 @@ class ThreadedListsTest {
                 case 500 -> "[[:db/add :c/days :db/index true]]";
                 case 699 -> oneQueueEach(own.latest());
                 case 700 -> "[[:db/add :c/queue :db/cardinality :db.cardinality/one]]";
-                default -> change(random, own.latest());
+                default ->
+                    i % 8 == 7 ? turnOver(random, own.latest()) : change(random, own.latest());
               });
           if (random.nextInt(40) == 0) {
             index(unindexed, live, random);
@@ -282,6 +283,20 @@ class ThreadedListsTest {
             "[:db/add %d :c/%s %s]".formatted(subject, name, Edn.print(value(random, name))));
       }
     }
+    return data.append("]").toString();
+  }
+
+  /** Passes a status on to other claims, so that a run has far more holders than any moment. */
+  private static String turnOver(Random random, Db db) {
+    int status = Objects.requireNonNull(db.attribute("c/status")).id();
+    StringBuilder data = new StringBuilder("[");
+    db.scan(Scan.attribute(status))
+        .forEachRemaining(fact -> {
+          boolean held = fact.v().equals(0L);
+          if (random.nextInt(held ? 2 : 20) == 0) {
+            data.append("[:db/add %d :c/status %d]".formatted(fact.e(), held ? 1 : 0));
+          }
+        });
     return data.append("]").toString();
   }
 
