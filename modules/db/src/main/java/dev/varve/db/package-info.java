@@ -5,6 +5,9 @@
  * ({@code Snapshot}) send a short read, which is a family or one value's holders, to the {@code
  * HistoryCache}, and stream any other through the {@code Scanner}. {@link dev.varve.db.Pull} and
  * {@link dev.varve.db.Changes} work on any {@link dev.varve.db.Db}.
+ *
+ * <p>A list of many families goes round the cache: {@code Sieves} tell which of them hold a common
+ * value, and {@code Fields} fetches single values.
  */
 @NullMarked
 package dev.varve.db;

@@ -5,8 +5,9 @@
  * {@code or} and {@code not} are nameless rules. Rows of variables flow through a body in batches.
  * Each {@code Stage} lets the {@code Planner} choose its clause when the first batch arrives, so a
  * plan rests on real values and never on the order in which clauses were written. {@code Hints} let
- * a scan use the clauses that come later. Rules are tabled by a {@code Fixpoint}. {@code Results}
- * then groups the rows and puts them in one canonical order.
+ * a scan use the clauses that come later, and a {@code Page} stops a limited answer early. Rules
+ * are tabled by a {@code Fixpoint}. {@code Results} then groups the rows and puts them in one
+ * canonical order.
  *
  * <p>An answer never depends on the plan. That is why only what the caller wrote ({@code Given})
  * changes type to meet an attribute, why sums are exact, and why a function's failure counts only
