@@ -54,4 +54,7 @@ also makes three round trips over TLS where PostgreSQL makes one.
 The writer was never what stopped 30,000 tx/s. In a profile at 17,500 tx/s its serial thread took 15 µs a transaction and the process 123 µs.
 The rate came with [the writer's present](present.md) and a faster indexer, with no change to the pipeline.
 
+A writer that starts cold on 200,000 open claims is another matter. It took 5.4 cores, and refused half of 3,000 tx/s at least once in its first 40 s. That
+run was not profiled. The short queue of [overload](failover.md) refuses sooner than the old one, and senders who retry at once add to the work.
+
 One trap in measuring: `varve up` gives each node a session of its own, so a priority given to the benchmark's session does not reach the nodes.
