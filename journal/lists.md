@@ -7,8 +7,8 @@ At 200 million facts the standard load's Datalog reads filled the peers' heaps, 
 about 900 facts for an open claim. It did so for all 2,100 claims of an adjuster until the peer had scanned the
 history of the open status, and for 125 after. The earlier benchmark had hidden this: its claims have four facts.
 
-The aim for a cold worklist was 2 ms of processor time and a few tens of requests and KB. **That was missed by about four
-times.** The figures are in [Performance](../docs/performance.md#datalog).
+The aim for a cold worklist was 2 ms of processor time and a few tens of requests and KB. **That was missed by four to five
+times in processor time, and by more in requests.** The figures are in [Performance](../docs/performance.md#datalog).
 
 The load was looked at first, and left alone. A party has about 13 claims, which is one page. Ordering the worklist by entity id would
 have made it far cheaper, but adjusters sort by a number or a date.
@@ -55,7 +55,7 @@ and 30 for the list.
 - **Rounds cost more than blocks.** Through a relay on separate machines each call took about 350 µs of processor time whatever its size. So
   the whole search is one call, and a short list fetches its later values with its first.
 - **Testing 2,400 closed claims against compressed bitmaps** took 70 ns each and made a warm query 1.9 times slower at
-  ten times the closed claims. A table of bits in front made it 1.3 for now. For past dates the table is smaller and not exact, and it stayed near 1.8.
+  ten times the closed claims. A table of bits in front made it 1.3 for now. For past dates the table is smaller and not exact, and it stayed at 1.5 to 2.
 
 ## Wrong guesses
 
