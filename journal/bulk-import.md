@@ -70,11 +70,13 @@ sorted again. An id inside a tuple or a unique value still means no draft.
 It went from 12.6 µs to about 10. Half of it is cache misses in tables of hundreds of megabytes, and waking a thread took
 17 µs on this virtual machine, so slices are now 64 transactions and wake one.
 
+**Appending on a second thread** was built and [left out](experiments/bulk-import). Keeping the summary and novelty is
+57% of the serial stage, but any transaction that is judged again must wait for that thread, so on paper the gain is a
+fifth. It was not timed on an idle machine, and machines of 8 cores run out of network first, at about 2.5 million facts
+a second. It is the next thing to try for 3 million on one machine.
+
 Not built:
 
-- **Appending on a second thread.** Keeping the summary and novelty is 57% of the serial stage. But any transaction
-  that is judged again must wait for that thread, and on paper the gain is a fifth. Eight-core machines run out of
-  network first, at about 2.5 million facts a second.
 - **Runs written once.** The writer cannot hold 200 million unindexed facts, and needs runs to read closed claims.
 - **A smaller wire form.** Decoding is 7% of the parallel stage, and the writer receives half of what it sends.
 
