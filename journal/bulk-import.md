@@ -71,9 +71,10 @@ It went from 12.6 µs to about 10. Half of it is cache misses in tables of hundr
 17 µs on this virtual machine, so slices are now 64 transactions and wake one.
 
 **Appending on a second thread** was built and [left out](experiments/bulk-import). Keeping the summary and novelty is
-57% of the serial stage, but any transaction that is judged again must wait for that thread, so on paper the gain is a
-fifth. It was not timed on an idle machine, and machines of 8 cores run out of network first, at about 2.5 million facts
-a second. It is the next thing to try for 3 million on one machine.
+57% of the serial stage, but any transaction that is judged again must wait for that thread. In one process, with the
+log in memory and no indexer, a transaction took 9.8 to 12.2 µs with it (two runs) and 12.8 to 13.4 without (one run).
+That would make 2.2 million facts a second about 2.6, still short of 3. It was not timed with the other nodes running,
+and machines of 8 cores run out of network first, at about 2.5 million. It is the next thing to try on one machine.
 
 Not built:
 
