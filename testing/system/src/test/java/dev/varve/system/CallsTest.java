@@ -45,6 +45,7 @@ class CallsTest {
             "ref.peek",
             "runs.date",
             "runs.fetch",
+            "runs.latest",
             "segments.read",
             "tx.hail",
             "tx.load",
