@@ -45,12 +45,11 @@ final class Listings implements Checker.Model {
     this.load = load;
     allTicks = new int[log.size() + 1];
     anyTicks = new int[log.size() + 1];
+    int[] ticks = log.parallelStream().mapToInt(this::tickOf).toArray();
     BitSet saved = new BitSet();
     for (int t = 1; t <= log.size(); t++) {
-      Entry entry = log.get(t - 1);
-      if (entry.subject() != null && !Subjects.REGISTERS.contains(entry.subject())) {
-        Write write = new Write(Claim.parse(entry.subject()), (int) entry.to());
-        saved.set(Math.toIntExact(load.schedule().tickOf(write)));
+      if (ticks[t - 1] >= 0) {
+        saved.set(ticks[t - 1]);
       }
       allTicks[t] = saved.nextClearBit(allTicks[t - 1]);
       anyTicks[t] = saved.length();
@@ -106,6 +105,15 @@ final class Listings implements Checker.Model {
       digest = extend(digest, Claim.parse(number), numbers.applyAsLong(number));
     }
     return digest;
+  }
+
+  /** Returns -1 for a transaction that writes no claim. */
+  private int tickOf(Entry entry) {
+    if (entry.subject() == null || Subjects.REGISTERS.contains(entry.subject())) {
+      return -1;
+    }
+    Write write = new Write(Claim.parse(entry.subject()), (int) entry.to());
+    return Math.toIntExact(load.schedule().tickOf(write));
   }
 
   private static long extend(long digest, Claim claim, long version) {
