@@ -2,7 +2,7 @@
 
 The simulation checks the protocol. These runs check what it cannot: threads, sockets, TLS, real disks
 and a cold JVM under the full load. No run showed a lost transaction or a wrong answer. They found one
-false promise in the Javadoc and three ways for a new writer to drown, and left one hang unexplained.
+false promise in the Javadoc and three ways for a new writer to drown, and left one hang unexplained, which has not come back.
 
 ## How the checker is built
 
@@ -23,6 +23,22 @@ trials then came out shorter than the 700 ms lease: a late acknowledgment of a w
 had saved cut the gap in two. The measure is now the time from any moment until a new write sent after it
 is acknowledged. Rows marked "gap" below were taken before that, and can flatter by up to about a second.
 
+**Lists.** A worklist spans claims, so its number is a digest of the listed claims and their versions. The checker
+works out that digest from the final log.
+
+## A review of the harness
+
+Three changes to the harness had been made by its author after failures. They were reviewed separately, by reading.
+
+| Change | As strict as before? |
+| --- | --- |
+| Waiting for a new node before `member replace` | Yes. Every exit still fails the run, and so does a node that never starts. It steps round a race that remains on one machine: the command starts a second process for a node that is only just starting |
+| Timing until a write sent after any moment is acknowledged | Yes: a new write cannot be acknowledged before the next acknowledgment, so it is never below the gap. It had two holes, now closed. A retry that only fetched its reply through another peer could end a stop, and a stop that only one peer saw was not listed. It still shows when writes resume, and not when the rate does |
+| A limit on the time for an HTTP reply's body | No. A live peer that hung in mid-reply used to fail the run, and now counted as silence. Each case is now logged, to be matched with a fault on that peer. No run since has had one |
+
+The review also added Datalog reads, each transaction's user to what is compared with the log, a thread dump for any call
+that waits a minute, and a lock that keeps the check from starting beside the load.
+
 ## The machines
 
 Virtual machines with at least 2 ms between them, whose traffic passes through tunnels that use their own
@@ -30,7 +46,7 @@ cores, and whose fsync takes under a millisecond. Processors vary by up to 2x. E
 
 | Set | Machines, with cores |
 | --- | --- |
-| Large | 3 log members that keep segments (3), 7 more keepers (2), 2 transactors (4), 2 indexers (3), 2 relays (1), 2 HTTP peers (2), clients (8) |
+| Large | 3 log members that keep segments (3), 4 more keepers (2), a spare (3), 2 transactors (4), 2 indexers (3), 2 relays (1), 2 HTTP peers (2), clients (8). The first hour had 7 keepers and no spare |
 | Small | 3 storage nodes (2), 2 transactors (4), an indexer (3), a relay with an HTTP peer (3), clients (8) |
 
 The load offered was 3,000 standard transactions, 100 swaps and about 1,250 reads a second, on 21,000
@@ -38,6 +54,37 @@ open claims, from an empty database with default settings. Clients hold at most 
 an outage lowers the total.
 
 ## The hour
+
+Large set, `6be4a6a`: 60 minutes of about 310 faults. They came from two seeded lists that ran side by side, one for
+processes, disks and clocks and one for the network and power. Each lasted up to 25 s, so many overlapped.
+
+| Fault | Times |
+| --- | --- |
+| Killed; paused. Every role had both | 59; 60 |
+| Partitions, of which one-way | 54, 14 |
+| Loss of up to 30%, delay of up to 400 ms, or reordering with duplicates | 24 |
+| Power lost on one storage node; on all of them; on every server | 31; 3; 3 |
+| A full disk; a slow one | 25; 15 |
+| A clock jump of a second to a year, either way | 26 |
+| A byte flipped in 8 segments; in the log | 6; 3 |
+| An empty disk; an old one | 3; 3 |
+| A log member restarted while the writer was paused, which then woke deposed | 4 |
+| A log member's machine destroyed, and replaced by the spare | 1 |
+
+**The check was clean.** The log ended with 10,224,018 transactions, an average of about 2,800 a second, and 4.3 million reads were
+answered, 326,000 of them Datalog. No promise was broken, no process exited, no call waited a minute, and every peer worked at the end.
+No operator acted but for `varve member replace`, which took 5 s.
+
+- Writes stopped for over 8 s 21 times. The longest was 40 s on the embedded peers and 55 s on an HTTP peer. In it every server lost
+  power, a partition followed, and then one log member was paused, one came back on an old disk and the third lost power again.
+- The writer was killed straight after the two empty disks and the three flips on log members. It was meant to be after the old
+  disks too, but each of those came with a second member paused, and no transactor was writing to be killed. A new one had to be elected all the same.
+- One flip in the log was reported, and mended in 0.1 s. The other two were in the newest file of a stopped member, which caught
+  up without a word, probably taking them for a torn tail.
+- One old disk was put back onto a full one, which left 43 empty segment files. The keeper reported them as damaged.
+- Disks were up to 7.3 of 8 GiB full at the end.
+
+## The first hour
 
 Large set, `8cf5bf9`: two minutes of shakedown and then 60 minutes of faults, mostly drawn at random about
 every 12 s and lasting up to 25 s, so that many overlapped. Two stretches of five minutes had partitions chosen beforehand.
@@ -73,8 +120,6 @@ log, which the member reported and mended in 0.3 s. The log ended with 2,417,147
 reads were answered. No promise was broken, no process exited, every call returned and every peer worked at the end.
 Under overlapping faults writes stopped for at most 14.6 s.
 
-All the runs on separate machines together took 98 core-hours.
-
 ## Failover
 
 Small set, full load. The writer was killed for 3 s, paused for 4 s or cut off for 5 s, every 12 to 15 s. So
@@ -88,17 +133,20 @@ Times are in seconds, on the slowest of three peers, as median / worst.
 | And a [bound on preparing](experiments/bounded-preparation/) | gap | 1.1 / **2.2**, 1 of 13 over 2 | | |
 | `034f485` | gap | 1.4 / 1.9 | 0.9 / 1.1 | 0.9 / 1.1 |
 | `6c01151` | sent after | 1.9 / **3.1**, 6 of 20 over 2 | | |
+| `68c8cdc`, with [a standby that rehearses](failover.md) | sent after | 1.4 / **2.1**, 1 of 20 over 2 | 0.9 / 1.3 | 0.9 / 1.1 |
 
-**So the 2 s target is missed for a killed writer, by the stricter measure.** Those kills came every 12 s, and
-the writer was often still a second behind from the one before. Pauses and cuts were not measured that way.
+A trial's time is the longest stop that ended between its fault and the next. The "sent after" rows' kills came every 12 s.
 
-The first and last rows' trials began on about 2 million transactions and the others on 0.5 million or
-fewer, so the rows are not a clean comparison. In all but the last row only writers were hurt, and no read
-failed, of 1.9 million at `8cf5bf9` and 1.1 million at `034f485`. At `034f485` the split gaps of the paused
-and cut-off trials add up to about 0.9 s each.
+**At `68c8cdc` one kill missed 2 s**, with 2,095 ms through the HTTP peer and 1,597 on the embedded ones. The epoch was won in 0.3 to
+0.5 s. But a successor whose JVM was 8 s old committed only 1,200 to 2,100 transactions a second for about 10 s, kept the rest
+waiting for over a second, and refused 114,000 attempts in all. That writer was still behind when its own kill came. No read
+of any kind failed, of 1.8 million, and there were exactly 60 failovers.
 
-Before its trials, `8cf5bf9` ran for 10 minutes 50 seconds at full load without faults. There was no
-failover, though the writer was saturated towards the end and once stopped for 1.1 s. That was not repeated on a later commit.
+The first row's and the "sent after" rows' trials began on about 2 million transactions and the others on 0.5 million or
+fewer, so the rows are not a clean comparison. No read failed at `8cf5bf9` or `034f485` either.
+
+Before its trials, `68c8cdc` held the full load for 10 minutes 40 seconds without faults. There was no failover, and no stop of
+400 ms. `8cf5bf9` had done so too, with a saturated writer that once stopped for 1.1 s.
 
 ## What was found
 
@@ -124,6 +172,6 @@ is unchanged.
 
 ## Not tried
 
-Five log members; more than one node losing data at once; `varve recover` (the simulation has it); Datalog
-reads; a large store; a wrong clock on most log members at once; an hour on a later commit. `bin/faults
+Five log members; more than one node losing data at once; `varve recover` (the simulation has it); schema
+changes; imports; a large store; a wrong clock on most log members at once. `bin/faults
 failover` ran only three trials of each kind, on an overloaded machine, so its times are not reported.
