@@ -11,16 +11,20 @@ varied by half from one minute to the next, so variants were timed in turn. [Per
 ## Where the time goes
 
 The first surprise was that the old code, run again with priority, already read 12,100 small and 3,900 large claims a CPU-second, against
-PostgreSQL's 13,200 and 4,000. The published 2,900 had been mostly noise. The worklist's 2,800 against 26,400 was real.
+PostgreSQL's 13,200 and 4,000. The worklist's 2,800 against 26,400 was real.
 
-A [round trip that does nothing](experiments/loopback-floor) costs both ends 19.5 µs, or 21.5 µs with a large reply, since each wakes an idle
-virtual processor. PostgreSQL needs 76 µs for a small claim and 38 µs for a worklist. So twice its rate leaves 18 µs for everything
+A [round trip that does nothing](experiments/loopback-floor) costs both ends 19.5 µs, or 21.5 µs with a large reply, on the busy
+machine. There PostgreSQL needs 76 µs for a small claim and 38 µs for a worklist. So twice its rate leaves 18 µs for everything
 but the kernel, and three times its worklists would take less than the empty round trip. After the changes below:
 
 | µs a read | Client | Peer | Of the peer's: system calls | Pull | JSON | Netty and the request |
 | --- | --- | --- | --- | --- | --- | --- |
 | Small claim, 1.8 KB | 22 | 38 | 43% | 14% | 7% | 32% |
 | Large claim, 22 KB | 73 | 125 | 24% | 33% | 24% | 17% |
+
+That was not the whole story. On an idle machine of the same kind, the empty round trip costs 86 to 95 µs, and about 100 with a large reply. The likely cause is that
+waking a halted virtual processor is dear, and a busy machine has few. Both databases pay it, so the lead of 1.4 to 1.7 times that one busy run showed
+shrank to nothing in the three quiet ones. The figures published before had probably met the same cost.
 
 ## What was tried
 

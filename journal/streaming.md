@@ -21,5 +21,5 @@ Answers are distinct and sorted, so no row can go before the last is found, and 
 simply run again. Each run keeps the rows after the last one sent, as many as fit in 24 MiB.
 
 At first those were objects, at 290 bytes for two short strings. `bin/bench wide` then took 0.16 s for 60,000 rows and 11 s for 600,000, in about ten runs.
-Rows are now sorted and packed as they gather, and merged at the end. The time is still quadratic, from about ten times as many rows.
+Rows are now sorted and packed as they gather, and merged at the end. The 600,000 rows then took 3 s, on a busier machine. The time is still quadratic, from about ten times as many rows.
 Not tried: pushing the last row's key into the plan as a range, which would make it linear whenever the first column is indexed.
