@@ -57,6 +57,33 @@ and 30 for the list.
 - **Testing 2,400 closed claims against compressed bitmaps** took 70 ns each and made a warm query 1.9 times slower at
   ten times the closed claims. A table of bits in front made it 1.3 for now. For past dates the table is smaller and not exact, and it stayed at 1.5 to 2.
 
+## Growth with closed claims
+
+The warm query's growth was first blamed on an overloaded machine, and then on testing each closed claim. It is real, and the tests are
+only part of it. The warm figure of `bin/bench datalog growth` varies up to 1.7 times between runs, which hides small gains. So a
+[harness](experiments/closed-claims/README.md) gave the two sizes 60 short turns each. Its times still vary twofold between processes, but its ratios
+mostly hold. It stays warmer than the benchmark, and shows less growth. Each cell is how many times slower the query is at ten times
+the closed claims: now, then in the past. The machine was shared.
+
+| Variant | Runs | The newest | With stragglers | Of any age |
+| --- | --- | --- | --- | --- |
+| As it is | 5 | 1.08 to 1.12; 1.26 to 1.29 | 1.13 to 1.20; 1.72 to 1.78 | 1.13 to 1.24; 1.63 to 1.86 |
+| The list runs against the table of bits in one tight loop | 3 | 1.0 to 1.1; 1.15 to 1.23 | 1.09 to 1.13; 1.63 to 1.74 | 1.00 to 1.16; 1.63 to 1.73 |
+| The loop, and a Bloom filter where the table is not exact | 2 | 1.03 to 1.05; 1.34 to 1.36 | 1.10 to 1.11; 1.81 to 1.83 | 1.16 to 1.20; 1.98 to 2.09 |
+| The loop, and 32 bits a holder in an era's table, not 6 | 2 | 1.0; 1.2 | 1.11 to 1.12; 1.54 to 1.57 | 1.32 to 1.48; 1.51 to 1.63 |
+| *Statuses read in the past, at each size* | | 65, 109 | 53, 82 | 22, 13 |
+
+None was kept. The loop gains under a tenth, and three runs of the benchmark itself, at a load average of up to 37, could not show it: they gave up
+to 1.45 now and 1.9 in the past. Larger tables take heap from the eras.
+
+As of now no status is read. In the past the sieve cannot vouch for a claim that changed in the era of the basis, and in two layouts the larger store has
+more of those. No faster intersection removes these reads. The third layout reads fewer and still slows. Its sieve takes 9,403 KiB against 266, so
+misses in the processor's cache are the likely cause, but no profile was taken.
+
+Two more remedies were reasoned and not built. Galloping skips nothing when open claims are of any age, since 20 of them lie between two
+claims of one adjuster. Remembering which places of a list passed helps only when the same adjuster is asked about the same era again, which
+the benchmark does far more than users would.
+
 ## Wrong guesses
 
 - Two runs were expected to settle a claim's three values. It takes 3.5, because the newest runs are small and a transaction revises few of them.
