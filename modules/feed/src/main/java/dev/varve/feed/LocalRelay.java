@@ -59,9 +59,14 @@ public final class LocalRelay implements StoredDatabase {
     this.nextProbeNs = new AtomicLong(host.nowNs());
   }
 
-  /** Returns storage as it is, if this machine has no relay. */
+  /** Returns storage as it is, if this machine has no relay, or has all of storage too. */
   public static StoredDatabase before(
       StoredDatabase stored, Host host, Cluster cluster, FeedConfig config) {
+    if (cluster.nodes(Role.STORAGE).stream()
+        .map(Cluster.Node::address)
+        .allMatch(host.network()::isLocal)) {
+      return stored;
+    }
     return cluster.nodes(Role.RELAY).stream()
         .map(Cluster.Node::address)
         .filter(host.network()::isLocal)

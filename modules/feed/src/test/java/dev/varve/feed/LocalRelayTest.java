@@ -22,9 +22,6 @@ import org.junit.jupiter.api.Test;
 
 class LocalRelayTest {
   private static final Address RELAY = new Address("r1", 1);
-  private static final Cluster CLUSTER =
-      new Cluster(
-          new UUID(1, 1), List.of(new Cluster.Node("r1", Role.RELAY, RELAY, RELAY, false, false)));
   private static final List<Datom> DATOMS =
       List.of(
           new Datom(9, 70, "open", 3, true),
@@ -35,6 +32,7 @@ class LocalRelayTest {
   private final Storage relays = new Storage();
   private final Storage own = new Storage();
   private Host host;
+  private Address keeper = new Address("s9", 1);
 
   LocalRelayTest() {
     Host relay = world.host("r1", Role.RELAY, RELAY);
@@ -61,6 +59,13 @@ class LocalRelayTest {
   @Test
   void aPeerElsewhereReadsStorage() {
     fetch(open("p2"));
+    assertThat(List.of(relays.reads, own.reads)).containsExactly(0, 1);
+  }
+
+  @Test
+  void aPeerOnTheSameMachineAsAllOfStorageReadsIt() {
+    keeper = new Address("s1", 1);
+    fetch(open("p1"));
     assertThat(List.of(relays.reads, own.reads)).containsExactly(0, 1);
   }
 
@@ -97,7 +102,13 @@ class LocalRelayTest {
 
   private Runs open(String peer) {
     host = world.host(peer, Role.PEER, new Address(peer, 1));
-    return LocalRelay.before(own, host, CLUSTER, FeedConfig.defaults()).newest().join().runs();
+    Cluster cluster =
+        new Cluster(
+            new UUID(1, 1),
+            List.of(
+                new Cluster.Node("r1", Role.RELAY, RELAY, RELAY, false, false),
+                new Cluster.Node("s", Role.STORAGE, keeper, keeper, true, true)));
+    return LocalRelay.before(own, host, cluster, FeedConfig.defaults()).newest().join().runs();
   }
 
   private List<Runs.Fetched> fetch(Runs runs) {
