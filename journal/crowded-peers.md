@@ -77,8 +77,27 @@ That last step is reasoned, not measured.
 Claims are busy for a while and then never again, which suits recency. The histories and the blocks now share one S3-FIFO, which
 still resists a scan. The next import, with 200,000 open claims and on other machines, had no such fall, though its cache may not have filled.
 
+## Losing and regaining the relay
+
+Peers that read through a relay never run their own reader, so it is not compiled and has no blocks. A relay that comes back is as cold, and gets
+a whole machine's reads at once. Each row is one run, in which one of two relays was killed and then restarted after 20 s.
+
+| Whole-claim p99 of each 10 s, ms | While it is down | Once it is back |
+| --- | --- | --- |
+| All reads return at once | 1,475, 32 | 1,270, 2,048, 856 |
+| [They return over 40 s](experiments/relay-return/) | 2,490, 109 | 95, 114, 26, 30, 20 |
+
+The gradual return should ship once it has been through the fault runs. The first window needs each peer to keep its own reader warm, with one read in fifty perhaps,
+which was not tried.
+
+Cold peers have the same trouble with their own code. Less inlining cut the compiler's share from 16% to 7% in a peer's third minute, on different hosts, and the quick compiler
+alone did not help. With warm relays, 12 peers a host worked off their backlog 40 s after the load began.
+
 ## Wrong guesses
 
+- That a relay on the same machine always helps. With all of storage there too it only adds a hop: a claim new to a peer took 1.5 ms at the median, against the baseline's 0.8.
+  Peers now read past it in that case.
+- That keeping the lists' values in the relay would lighten it much. No gain showed in one run, on hosts that were losing 5% to their neighbours.
 - That the quick compiler alone would suit a peer with a fifth of a core. It saved the compiling, and still collapsed at half the density.
 - That huge pages would help, as they do the writer. No gain could be seen.
 - The driver asked a dated value for its t before it pulled, which put the date's round trip in front of the claim's.
