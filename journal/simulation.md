@@ -85,7 +85,7 @@ A storm always ends, so a system that merely waits for the broken node would pas
 ## The sweep
 
 Seeds 1 to 10,000 at 169f7e1 broke no invariant. They took 974 s on 12 threads of a shared 32-core machine.
-The same seeds passed again at ec8a0e8, after the speed work and the reviews' fixes. The counts are from the first sweep.
+The same seeds passed again at ec8a0e8, after the speed work and the reviews' fixes, and at 0b2dfe4, with format 2 and reads through relays. The counts are from the first sweep.
 
 | | In all | Seeds |
 | --- | --- | --- |
