@@ -84,6 +84,15 @@ No operator acted but for `varve member replace`, which took 5 s.
 - One old disk was put back onto a full one, which left 43 empty segment files. The keeper reported them as damaged.
 - Disks were up to 7.3 of 8 GiB full at the end.
 
+## Twelve dense minutes on a later commit
+
+Small set, `0b2dfe4`, which has a shorter queue in the writer and ZGC. About 100 faults came in 12 minutes, one every 7 s, of
+every kind above but the lost machine. The empty disk fell due during a power loss, and was inflicted five minutes later.
+It, the old disk and the flipped log were each followed by a kill of the writer within 3 s.
+
+The check was clean, on 1,783,267 transactions and 832,000 reads. No process exited, no call hung and every peer worked at the end.
+Writes stopped for at most 27 s on the embedded peers, and 55 s on the HTTP peer, whose process was among those killed.
+
 ## The first hour
 
 Large set, `8cf5bf9`: two minutes of shakedown and then 60 minutes of faults, mostly drawn at random about
@@ -112,7 +121,7 @@ body, which a peer that dies can leave unfinished; it has one now. But a hang in
 out. The closing probe of every peer did not run either. Afterwards both HTTP peers took a write and a sync
 read, and a fresh peer repeated 5,000 old reads. Once, too, the saturated writer all but stopped for about 6 s with no fault in force.
 
-## Again, after the fixes
+## After the first hour's fixes
 
 Small set, `6c01151`: 12 minutes of faults about every 9 s, drawn at random for the first nine minutes, and then 20 kills
 of the writer. They included power loss on all storage, an empty disk, an old disk, and a flipped byte in the
@@ -134,6 +143,7 @@ Times are in seconds, on the slowest of three peers, as median / worst.
 | `034f485` | gap | 1.4 / 1.9 | 0.9 / 1.1 | 0.9 / 1.1 |
 | `6c01151` | sent after | 1.9 / **3.1**, 6 of 20 over 2 | | |
 | `68c8cdc`, with [a standby that rehearses](failover.md) | sent after | 1.4 / **2.1**, 1 of 20 over 2 | 0.9 / 1.3 | 0.9 / 1.1 |
+| `0b2dfe4`, with a shorter queue | sent after | 1.3 / 1.9 | | |
 
 A trial's time is the longest stop that ended between its fault and the next. The "sent after" rows' kills came every 12 s.
 
@@ -142,11 +152,15 @@ A trial's time is the longest stop that ended between its fault and the next. Th
 waiting for over a second, and refused 114,000 attempts in all. That writer was still behind when its own kill came. No read
 of any kind failed, of 1.8 million, and there were exactly 60 failovers.
 
+**At `0b2dfe4` all 20 kills met 2 s, the worst by 94 ms**, on an embedded peer. That is one run, and no wide margin. The young successor
+is no faster: the writer committed about 2,750 transactions a second during the kills, and refused 653,000 attempts as `overloaded`.
+No read failed, of 1.1 million, and there were exactly 20 failovers. Pauses and cuts were not repeated.
+
 The first row's and the "sent after" rows' trials began on about 2 million transactions and the others on 0.5 million or
 fewer, so the rows are not a clean comparison. No read failed at `8cf5bf9` or `034f485` either.
 
-Before its trials, `68c8cdc` held the full load for 10 minutes 40 seconds without faults. There was no failover, and no stop of
-400 ms. `8cf5bf9` had done so too, with a saturated writer that once stopped for 1.1 s.
+Before their trials, `68c8cdc` and `0b2dfe4` each held the full load for 10 minutes 40 seconds without faults. There was no failover, and no stop of
+400 ms but for one of 0.7 s as the second load began. `8cf5bf9` had done so too, with a saturated writer that once stopped for 1.1 s.
 
 ## What was found
 
@@ -169,6 +183,8 @@ Before its trials, `68c8cdc` held the full load for 10 minutes 40 seconds withou
 The harness had a bug of its own. On two cores `varve member replace` found the new node not yet running
 and started a second process, so the first exited. The harness now waits for the node; the check on exits
 is unchanged.
+
+The runs up to `6c01151` took 98 core-hours, and the later ones 83.
 
 ## Not tried
 
