@@ -153,7 +153,7 @@ waiting for over a second, and refused 114,000 attempts in all. That writer was 
 of any kind failed, of 1.8 million, and there were exactly 60 failovers.
 
 **At `0b2dfe4` all 20 kills met 2 s, the worst by 94 ms**, on an embedded peer. That is one run, and no wide margin. The young successor
-is no faster: the writer committed about 2,750 transactions a second during the kills, and refused 653,000 attempts as `overloaded`.
+is no faster: the writer committed about 2,800 transactions a second during the kills, and refused 653,000 attempts as `overloaded`.
 No read failed, of 1.1 million, and there were exactly 20 failovers. Pauses and cuts were not repeated.
 
 The first row's and the "sent after" rows' trials began on about 2 million transactions and the others on 0.5 million or
