@@ -2,6 +2,7 @@ package dev.varve.oracle.load;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A claim's identity.
@@ -28,7 +29,26 @@ public record Claim(int rank, int generation) {
 
   /** Returns the value of {@code claim/number}. */
   public String number() {
-    return "C" + ((rank * SCATTER) & (RANK_LIMIT - 1)) + "-" + generation;
+    return "C" + scattered(rank) + "-" + generation;
+  }
+
+  /** Sorts ranks as the numbers of their claims sort as text. */
+  public static IntStream inOrder(IntStream ranks) {
+    return ranks
+        .mapToLong(rank -> {
+          long padded = scattered(rank);
+          int digits = 8;
+          for (; digits > 1 && padded < 10_000_000; digits--) {
+            padded *= 10;
+          }
+          return (padded * 10 + digits) * RANK_LIMIT + rank;
+        })
+        .sorted()
+        .mapToInt(key -> (int) (key % RANK_LIMIT));
+  }
+
+  private static int scattered(int rank) {
+    return (rank * SCATTER) & (RANK_LIMIT - 1);
   }
 
   public List<Object> lookupRef() {

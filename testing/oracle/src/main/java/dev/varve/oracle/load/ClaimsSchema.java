@@ -108,11 +108,12 @@ public final class ClaimsSchema {
 
   /** Returns the attribute that tells a claim's components apart, or null if this holds none. */
   public static @Nullable String keyUnder(String link) {
-    return PARTS.stream()
-        .filter(part -> part.link().equals(link))
-        .map(Part::key)
-        .findFirst()
-        .orElse(null);
+    for (Part part : PARTS) {
+      if (part.link().equals(link)) {
+        return part.key();
+      }
+    }
+    return null;
   }
 
   static List<Object> definitions() {

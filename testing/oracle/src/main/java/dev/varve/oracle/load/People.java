@@ -12,6 +12,9 @@ public final class People {
   private static final int PARTIES_PER_OPEN_CLAIM = 4;
   private static final int MOST_PARTIES = 3;
 
+  /** Ranks that have had too many claims to search one generation at a time. */
+  private static final int HOT_RANKS = 2048;
+
   private final Scale scale;
   private final long scatter;
   private final long gather;
@@ -73,15 +76,34 @@ public final class People {
   List<Claim> claimsOf(int party, Schedule schedule, long ticks) {
     long place = party * gather % parties();
     List<Claim> claims = new ArrayList<>();
-    int generations = schedule.openedAtMost(0, ticks);
-    for (int generation = 0; generation < generations; generation++) {
-      for (int seat = 0; seat < MOST_PARTIES; seat++) {
-        int rank = Math.floorMod(place - shift(generation, seat), parties());
-        if (rank < scale.openClaims()
-            && generation < schedule.openedAtMost(rank, ticks)
-            && seat < seats(new Claim(rank, generation))
-            && generation < schedule.opened(rank, ticks)) {
-          claims.add(new Claim(rank, generation));
+    int parties = parties();
+    int hot = Math.min(HOT_RANKS, scale.openClaims());
+    int hotGenerations = schedule.openedAtMost(0, ticks);
+    for (int seat = 0; seat < MOST_PARTIES; seat++) {
+      List<Claim> seated = new ArrayList<>();
+      int start = Math.floorMod(place - shift(0, seat), parties);
+      // A hot rank's generations follow from the place, and a generation's colder rank does.
+      long first = start * gather % parties;
+      for (int rank = 0; rank < hot; rank++) {
+        for (long generation = first; generation < hotGenerations; generation += parties) {
+          seated.add(new Claim(rank, (int) generation));
+        }
+        first += first < gather ? parties - gather : -gather;
+      }
+      long rank = start;
+      int limit = scale.openClaims();
+      for (int generation = 0; limit > hot; generation++) {
+        if (rank >= hot && rank < limit) {
+          seated.add(new Claim((int) rank, generation));
+        }
+        rank += rank < scatter ? parties - scatter : -scatter;
+        if (generation >= schedule.openedAtMost(limit / 2, ticks)) {
+          limit /= 2;
+        }
+      }
+      for (Claim claim : seated) {
+        if (seat < seats(claim) && schedule.hasOpened(claim, ticks)) {
+          claims.add(claim);
         }
       }
     }

@@ -1,6 +1,7 @@
 package dev.varve.oracle.load;
 
 import dev.varve.oracle.Dice;
+import java.util.function.IntSupplier;
 
 /** Chooses the claims that are read, and the moments. Thread-safe. */
 public final class Readers {
@@ -18,10 +19,44 @@ public final class Readers {
   /** Picks a claim that was opened in the first ticks, of which there must be at least one. */
   public Claim claim(Dice dice, long ticks) {
     boolean uniform = dice.percent(UNIFORM_PERCENT);
+    // A rank's share of all claims is its share of the writes.
+    return claim(
+        dice,
+        ticks,
+        uniform,
+        () -> uniform ? schedule.rankAt(dice.below(ticks)) : zipf.rankAt(dice.index(Zipf.POINTS)));
+  }
+
+  /** Returns the reads of the ranks that leave a remainder. */
+  public Route route(int part, int parts) {
+    return new Route(zipf.slice(part, parts), schedule.slice(part, parts));
+  }
+
+  /** What one peer is asked when reads are routed by claim. */
+  public final class Route {
+    private final Zipf.Slice open;
+    private final Zipf.Slice all;
+
+    private Route(Zipf.Slice open, Zipf.Slice all) {
+      this.open = open;
+      this.all = all;
+    }
+
+    /** Returns its share of all reads. */
+    public double share() {
+      return (open.share() * (100 - UNIFORM_PERCENT) + all.share() * UNIFORM_PERCENT) / 100;
+    }
+
+    /** Picks as {@link Readers#claim} does, given that the claim is one of this route's. */
+    public Claim claim(Dice dice, long ticks) {
+      boolean uniform = dice.percent(UNIFORM_PERCENT * all.share() / share());
+      return Readers.this.claim(dice, ticks, uniform, () -> (uniform ? all : open).draw(dice));
+    }
+  }
+
+  private Claim claim(Dice dice, long ticks, boolean uniform, IntSupplier ranks) {
     while (true) {
-      // A rank's share of all claims is its share of the writes.
-      int rank =
-          uniform ? schedule.rankAt(dice.below(ticks)) : zipf.rankAt(dice.index(Zipf.POINTS));
+      int rank = ranks.getAsInt();
       int opened = schedule.opened(rank, ticks);
       if (opened > 0) {
         return new Claim(rank, uniform ? dice.index(opened) : opened - 1);

@@ -1,13 +1,13 @@
 package dev.varve.oracle.load;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 
 /**
  * The right answers to the standard load's Datalog reads. Those that span claims take the version
@@ -78,22 +78,23 @@ public final class Reports {
 
   /** Returns the first page of the numbers of an adjuster's open claims, in their order as text. */
   public List<String> worklist(int adjuster, Versions versions) {
-    return people
-        .ranksOf(adjuster)
-        .boxed()
-        .flatMap(rank ->
-            IntStream.range(
-                    Math.max(0, schedule.opened(rank, versions.allTicks()) - 1),
-                    schedule.opened(rank, versions.anyTicks()))
-                .mapToObj(generation -> new Claim(rank, generation)))
-        .filter(claim -> {
-          int version = versions.of().applyAsInt(claim);
-          return version > 0 && version < schedule.closingVersion(claim);
-        })
-        .map(Claim::number)
-        .sorted()
-        .limit(PAGE)
-        .toList();
+    List<String> page = new ArrayList<>();
+    int[] ranks = Claim.inOrder(people.ranksOf(adjuster)).toArray();
+    for (int i = 0; i < ranks.length && page.size() < PAGE; i++) {
+      int before = schedule.opened(ranks[i], versions.allTicks());
+      int after =
+          versions.anyTicks() == versions.allTicks()
+              ? before
+              : schedule.opened(ranks[i], versions.anyTicks());
+      for (int generation = Math.max(0, before - 1); generation < after; generation++) {
+        Claim claim = new Claim(ranks[i], generation);
+        int version = versions.of().applyAsInt(claim);
+        if (version > 0 && version < schedule.closingVersion(claim)) {
+          page.add(claim.number());
+        }
+      }
+    }
+    return page.stream().sorted().limit(PAGE).toList();
   }
 
   /** Returns the numbers of all claims that name a party, in their order as text. */

@@ -1,6 +1,7 @@
 package dev.varve.oracle.load;
 
 import dev.varve.oracle.Dice;
+import java.util.function.LongPredicate;
 
 /**
  * Which write each tick is, and the reverse, both in logarithmic time. Thread-safe.
@@ -43,6 +44,18 @@ public final class Schedule {
     return turns.rankAt(tick);
   }
 
+  /**
+   * Returns a test for the ticks whose rank leaves a remainder, far cheaper than {@link #rankAt}.
+   */
+  public LongPredicate ticksOf(int part, int parts) {
+    Zipf.Slice slice = slice(part, parts);
+    return tick -> slice.owns(Turns.pointAt(tick));
+  }
+
+  Zipf.Slice slice(int part, int parts) {
+    return turns.slice(part, parts);
+  }
+
   public long tickOf(Write write) {
     Line line = new Line(write.claim().rank());
     int generation = write.claim().generation();
@@ -78,6 +91,15 @@ public final class Schedule {
     return taken == 0 ? 0 : new Line(rank).generationAt(taken - 1) + 1;
   }
 
+  /** Tells whether a claim opens in the first ticks. Only a close call needs a count. */
+  boolean hasOpened(Claim claim, long ticks) {
+    long opening = new Line(claim.rank()).opening(claim.generation());
+    double margin = ticks * turns.share(claim.rank()) - (double) opening;
+    return Math.abs(margin) > Turns.MOST_STRAY
+        ? margin > 0
+        : opening < turns.count(claim.rank(), ticks);
+  }
+
   /** Returns roughly when a claim opens, more cheaply than {@link #tickOf}. */
   long roughOpeningTick(Claim claim) {
     return (long) (new Line(claim.rank()).opening(claim.generation()) / turns.share(claim.rank()));
@@ -85,7 +107,7 @@ public final class Schedule {
 
   /** Returns a cheap upper bound on {@link #opened}, for this rank and every colder one. */
   int openedAtMost(int rank, long ticks) {
-    return (int) (ticks * turns.share(rank) * 1.01 / 2) + 48;
+    return (int) (ticks * turns.share(rank) * 1.01 / 2) + Turns.MOST_STRAY;
   }
 
   /** One rank's turns, in order. */
