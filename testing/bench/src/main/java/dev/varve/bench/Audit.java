@@ -2,26 +2,23 @@ package dev.varve.bench;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.model.VarveException;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.StandardLoad;
-import dev.varve.oracle.load.Write;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /**
  * Proves, after a run, what its drivers could not. Throws a {@link WrongAnswer} at the first fault.
  */
 final class Audit {
+  private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
   private static final int THREADS = 64;
-  private static final Basis SYNCED = Basis.NEWEST.synced().within(Duration.ofSeconds(60));
 
   /**
    * What was found to be right.
@@ -58,64 +55,48 @@ final class Audit {
 
   private Audit() {}
 
+  /** Takes the last plan, and evidence of that run and any earlier ones. */
   static Result run(Connection connection, Plan plan, List<Path> evidence, Share share) {
+    if (share.part < 0 || share.part >= share.parts) {
+      throw VarveException.invalid("--part counts from 0, and is below --parts");
+    }
     StandardLoad load = StandardLoad.of(plan.scale());
-    long t = connection.db(SYNCED).t();
+    long t = connection.db(Patience.SYNCED).t();
     if (t < load.past().tOf(plan.firstTick() - 1)) {
       throw new WrongAnswer("the log ends at %d, before the run began", t);
     }
-    long firstT = load.past().lastT() + 1;
-    Ledger ledger = new Ledger(load, t < firstT ? List.of() : connection.log(firstT, t), t);
+    Ledger ledger = new Ledger(load, connection::log, t);
+    LOG.info("read {} transactions", ledger.size());
     LongAdder commits = new LongAdder();
     LongAdder answers = new LongAdder();
+    Parallel.each(
+        evidence.size(),
+        i ->
+            Evidence.read(
+                evidence.get(i),
+                statement -> {
+                  ledger.check(statement);
+                  (statement.committed() ? commits : answers).increment();
+                },
+                listing -> {
+                  ledger.check(listing);
+                  answers.increment();
+                }));
+    LOG.info("checked {} files of evidence", evidence.size());
     Target target = new EmbeddedTarget(connection);
     Checker checker = new Checker(load, ledger::check);
     Basis last = Basis.NEWEST.asOf(t);
     List<Claim> claims =
         ledger.claims().stream().filter(claim -> claim.rank() % share.parts == share.part).toList();
-    Runnable checks =
-        () -> {
-          evidence.parallelStream()
-              .forEach(file ->
-                  Evidence.read(
-                      file,
-                      statement -> {
-                        ledger.check(statement);
-                        (statement.committed() ? commits : answers).increment();
-                      },
-                      listing -> {
-                        ledger.check(listing);
-                        answers.increment();
-                      }));
-          claims.parallelStream()
-              .forEach(claim -> {
-                ledger.checkFacts(claim);
-                checker.checkClaim(claim, last, target.pull(claim, last));
-              });
-        };
-    long completed;
-    try (ForkJoinPool pool = new ForkJoinPool(THREADS)) {
-      pool.submit(checks).join();
-      completed = share.part > 0 ? 0 : pool.submit(() -> complete(load, ledger, target)).join();
-    }
+    Parallel.each(
+        claims.size(),
+        THREADS,
+        i -> {
+          Claim claim = claims.get(i);
+          ledger.checkFacts(claim);
+          checker.checkClaim(claim, last, Patience.get(() -> target.pull(claim, last)));
+        });
+    long completed = share.part > 0 ? 0 : Gaps.fill(connection, plan);
     return new Result(t, ledger.size(), commits.sum(), answers.sum(), claims.size(), completed);
-  }
-
-  /** Fills the gaps below the last tick in the log, so that another run can start from there. */
-  private static long complete(StandardLoad load, Ledger ledger, Target target) {
-    Map<Claim, List<Write>> missing = new HashMap<>();
-    long found = 0;
-    for (long tick = load.scale().pastTicks(); found < ledger.size(); tick++) {
-      Write write = load.schedule().at(tick);
-      if (ledger.versionAt(write.claim(), Long.MAX_VALUE) >= write.version()) {
-        found++;
-      } else {
-        missing.computeIfAbsent(write.claim(), _ -> new ArrayList<>()).add(write);
-      }
-    }
-    missing.values().parallelStream()
-        .forEach(
-            writes -> writes.forEach(write -> target.transact(load.stories().transaction(write))));
-    return missing.values().stream().mapToLong(List::size).sum();
   }
 }

@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       LocalRun.class,
+      Sweep.class,
       StormBench.class,
       DatalogBench.class,
       QuestionBench.class,
@@ -41,6 +42,15 @@ public final class Bench {
     RunFolder folder() {
       return new RunFolder(path);
     }
+  }
+
+  /** How finely tallies are merged. */
+  static final class Windows {
+    @Option(
+        names = "--window",
+        paramLabel = "SECONDS",
+        description = "The length of the windows that tallies are merged into.")
+    int seconds = Summary.WINDOW_SECONDS;
   }
 
   private Bench() {}
@@ -137,10 +147,43 @@ public final class Bench {
     }
   }
 
-  @Command(description = "Merge the drivers' tallies into report.json and a table.")
-  int report(@Mixin Out out) throws IOException {
-    Report report = out.folder().report();
-    System.out.println(report.table());
+  @Command(
+      description =
+          "Send the writes that the last run left missing, so that another can be planned.")
+  void complete(@Mixin Access access, @Mixin Out out) throws IOException {
+    try (Connection connection = access.connect()) {
+      System.out.println(Gaps.fill(connection, out.folder().lastPlan()) + " cut-off writes sent.");
+    }
+  }
+
+  @Command(description = "Merge this machine's tallies, so far, into one small file for `report`.")
+  void summarize(
+      @Mixin Out out,
+      @Mixin Windows windows,
+      @Option(
+              names = "--into",
+              required = true,
+              paramLabel = "FOLDER",
+              description = "Where the file goes.")
+          Path into)
+      throws IOException {
+    Summary summary = out.folder().summary(windows.seconds);
+    Files.createDirectories(into);
+    summary.save(into.resolve("drivers" + Summary.SUFFIX));
+  }
+
+  @Command(
+      description =
+          "Merge the drivers' tallies, or the machines' summaries, into a table, JSON and a plot.")
+  int report(
+      @Mixin Out out,
+      @Mixin Report.Range range,
+      @Mixin Windows windows,
+      @Option(names = "--each-window", description = "Also print a line for each window.")
+          boolean eachWindow)
+      throws IOException {
+    Report report = out.folder().report(range, windows.seconds);
+    System.out.println((eachWindow ? Tables.rows(report.windows()) : "") + Tables.of(report));
     return report.wrongAnswers() == 0 ? 0 : 1;
   }
 }

@@ -5,12 +5,17 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.PeerStatus;
+import dev.varve.model.Ids;
+import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.ClaimsSchema;
 import dev.varve.oracle.load.Tx;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +23,16 @@ import java.util.Optional;
 
 /** A peer in the driver's own process. */
 record EmbeddedTarget(Connection connection) implements Target {
+  private static final Basis AT_ONCE = Basis.NEWEST.within(Duration.ZERO);
+  private static final Keyword INSTANT = new Keyword("db/txInstant");
+
+  /** Returns the instant of a transaction. */
+  static long microsOf(Database db, long t) {
+    Map<Keyword, Object> found =
+        Objects.requireNonNull(db.pull(List.of(INSTANT.text()), Ids.transaction(t)));
+    return Instants.toMicros((Instant) Objects.requireNonNull(found.get(INSTANT)));
+  }
+
   static TxRequest request(Tx tx) {
     return new TxRequest(tx.data(), tx.key(), tx.user(), null);
   }
@@ -48,7 +63,12 @@ record EmbeddedTarget(Connection connection) implements Target {
 
   @Override
   public long knownT() {
-    return connection.status().position().t();
+    try {
+      return connection.db(AT_ONCE).t();
+    } catch (VarveException e) {
+      // The feed is behind an own write. The status costs more, but is never refused.
+      return connection.status().position().t();
+    }
   }
 
   @Override

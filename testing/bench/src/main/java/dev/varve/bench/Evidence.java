@@ -1,13 +1,7 @@
 package dev.varve.bench;
 
 import dev.varve.oracle.load.Claim;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
@@ -18,7 +12,10 @@ import java.util.function.Consumer;
 final class Evidence implements AutoCloseable {
   static final String SUFFIX = ".evidence";
   static final long NO_DATE = Long.MIN_VALUE;
-  private static final int LISTING = 2;
+  private static final int ANSWER = 1;
+  private static final int COMMIT = 2;
+  private static final int WORKLIST = 3;
+  private static final int PARTY = 4;
 
   /**
    * That a claim had a version at t.
@@ -31,62 +28,60 @@ final class Evidence implements AutoCloseable {
   /** That the claims listed for an adjuster or a party at t had a digest. */
   record Listing(Question question, int person, long t, long digest) {}
 
-  private final DataOutputStream out;
+  private final RecordFile file;
 
-  Evidence(Path file) throws IOException {
-    out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 16));
+  Evidence(Path path) throws IOException {
+    file = new RecordFile(path);
   }
 
-  synchronized void add(Statement statement) {
-    try {
-      out.writeBoolean(statement.committed());
-      out.writeInt(statement.claim().rank());
-      out.writeInt(statement.claim().generation());
-      out.writeInt(statement.version());
-      out.writeLong(statement.t());
-      out.writeLong(statement.micros());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  void add(Statement statement) {
+    file.add(
+        statement.committed() ? COMMIT : ANSWER,
+        out ->
+            out.putInt(statement.claim().rank())
+                .putInt(statement.claim().generation())
+                .putInt(statement.version())
+                .putLong(statement.t())
+                .putLong(statement.micros()));
   }
 
-  synchronized void add(Listing listing) {
-    try {
-      out.writeByte(LISTING);
-      out.writeUTF(listing.question().name());
-      out.writeInt(listing.person());
-      out.writeLong(listing.t());
-      out.writeLong(listing.digest());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  void add(Listing listing) {
+    file.add(
+        listing.question() == Question.WORKLIST ? WORKLIST : PARTY,
+        out -> out.putInt(listing.person()).putLong(listing.t()).putLong(listing.digest()));
   }
 
-  static void read(Path file, Consumer<Statement> reader, Consumer<Listing> listings) {
-    try (var in =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16))) {
-      for (int kind = in.read(); kind >= 0; kind = in.read()) {
-        if (kind == LISTING) {
-          listings.accept(
-              new Listing(
-                  Question.valueOf(in.readUTF()), in.readInt(), in.readLong(), in.readLong()));
-          continue;
-        }
-        reader.accept(
-            new Statement(
-                kind == 1,
-                new Claim(in.readInt(), in.readInt()),
-                in.readInt(),
-                in.readLong(),
-                in.readLong()));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  static void read(Path file, Consumer<Statement> statements, Consumer<Listing> listings) {
+    RecordFile.read(
+        file,
+        (kind, in) -> {
+          switch (kind) {
+            case ANSWER, COMMIT ->
+                statements.accept(
+                    new Statement(
+                        kind == COMMIT,
+                        new Claim(in.readInt(), in.readInt()),
+                        in.readInt(),
+                        in.readLong(),
+                        in.readLong()));
+            case WORKLIST, PARTY ->
+                listings.accept(
+                    new Listing(
+                        kind == WORKLIST ? Question.WORKLIST : Question.PARTY,
+                        in.readInt(),
+                        in.readLong(),
+                        in.readLong()));
+            default -> throw new IOException(file + " is damaged, or from another build");
+          }
+        });
+  }
+
+  void flush() {
+    file.flush();
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    out.close();
+  public void close() throws IOException {
+    file.close();
   }
 }

@@ -12,8 +12,7 @@ import dev.varve.oracle.load.Reports;
 import dev.varve.oracle.load.Row;
 import dev.varve.oracle.load.StandardLoad;
 import dev.varve.oracle.load.Write;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,14 @@ import org.jspecify.annotations.Nullable;
  * rise, and each claim's writes are there once and in order. Takes about 40 bytes a transaction.
  */
 final class Ledger {
+  /** How many transactions one thread reads in a row. */
+  private static final int STRETCH = 1 << 16;
+
+  /** Gives the transactions from one number to another, both included. */
+  interface Log {
+    Iterable<Transaction> read(long fromT, long toT);
+  }
+
   private final StandardLoad load;
   private final long firstT;
   private final long[] micros;
@@ -34,28 +41,63 @@ final class Ledger {
   private long lastOpeningTick;
 
   /** The transactions that made a claim's versions after the imported ones. */
-  private record Account(int importedVersion, List<Long> ts) {
+  private static final class Account {
+    final int importedVersion;
+
+    /** How far each is after the first transaction of the ledger. */
+    int[] places = new int[4];
+
+    int count;
+
+    Account(int importedVersion) {
+      this.importedVersion = importedVersion;
+    }
+
     int version() {
-      return importedVersion + ts.size();
+      return importedVersion + count;
+    }
+
+    void add(int place) {
+      places = count < places.length ? places : Arrays.copyOf(places, 2 * count);
+      places[count++] = place;
     }
   }
 
-  Ledger(StandardLoad load, Iterable<Transaction> log, long lastT) {
+  Ledger(StandardLoad load, Log log, long lastT) {
     this.load = load;
     firstT = load.past().lastT() + 1;
     micros = new long[Math.toIntExact(lastT - firstT + 1)];
     digests = new long[micros.length];
-    long t = firstT;
-    for (Transaction transaction : log) {
+    // A rank, a generation and a version for each transaction.
+    int[] writes = new int[Math.multiplyExact(3, micros.length)];
+    Parallel.each(
+        Math.ceilDiv(size(), STRETCH),
+        stretch -> {
+          long fromT = firstT + (long) stretch * STRETCH;
+          Patience.get(() -> read(log, fromT, Math.min(lastT, fromT + STRETCH - 1), writes));
+        });
+    for (int at = 0; at < size(); at++) {
+      enter(at, new Write(new Claim(writes[3 * at], writes[3 * at + 1]), writes[3 * at + 2]));
+    }
+  }
+
+  /** Returns the last transaction that it read. */
+  private long read(Log log, long fromT, long toT, int[] writes) {
+    long t = fromT;
+    for (Transaction transaction : log.read(fromT, toT)) {
       if (transaction.t() != t) {
         throw new WrongAnswer("the log has transaction %d in place of %d", transaction.t(), t);
       }
-      add(transaction);
-      t++;
+      int at = (int) (t++ - firstT);
+      Write write = note(at, transaction);
+      writes[3 * at] = write.claim().rank();
+      writes[3 * at + 1] = write.claim().generation();
+      writes[3 * at + 2] = write.version();
     }
-    if (t != lastT + 1) {
-      throw new WrongAnswer("the log ends at %d, not %d", t - 1, lastT);
+    if (t != toT + 1) {
+      throw new WrongAnswer("the log ends at %d, not %d", t - 1, toT);
     }
+    return toT;
   }
 
   int size() {
@@ -71,22 +113,23 @@ final class Ledger {
     if (account == null) {
       return importedVersion(claim);
     }
-    int found = Collections.binarySearch(account.ts(), t);
-    return account.importedVersion() + (found >= 0 ? found + 1 : -found - 1);
+    int found =
+        Arrays.binarySearch(account.places, 0, account.count, Math.clamp(t - firstT, -1, size()));
+    return account.importedVersion + (found >= 0 ? found + 1 : -found - 1);
   }
 
   /** Checks that the log's facts for a claim are those of its story. */
   void checkFacts(Claim claim) {
     Account account = Objects.requireNonNull(accounts.get(claim));
     List<List<Row>> story = load.stories().history(claim, account.version());
-    for (int i = 0; i < account.ts().size(); i++) {
+    for (int i = 0; i < account.count; i++) {
       long digest = 0;
-      for (Row row : story.get(account.importedVersion() + i)) {
+      for (Row row : story.get(account.importedVersion + i)) {
         digest += digest(row.attribute(), row.value(), row.added());
       }
-      if (digest != digests[(int) (account.ts().get(i) - firstT)]) {
+      if (digest != digests[account.places[i]]) {
         throw new WrongAnswer(
-            "transaction %d does not hold the facts of %s", account.ts().get(i), claim);
+            "transaction %d does not hold the facts of %s", firstT + account.places[i], claim);
       }
     }
   }
@@ -128,9 +171,9 @@ final class Ledger {
             claim -> versionAt(claim, listing.t())));
   }
 
-  private void add(Transaction transaction) {
-    long t = transaction.t();
-    int at = (int) (t - firstT);
+  /** Keeps a transaction's instant and digest, and returns the write that its key names. */
+  private Write note(int at, Transaction transaction) {
+    digests[at] = 0;
     String key = null;
     for (Fact fact : transaction.facts()) {
       if (!Ids.isTransaction(fact.e())) {
@@ -144,17 +187,23 @@ final class Ledger {
       }
     }
     micros[at] = Instants.toMicros(transaction.provenance().instant());
-    if (key == null || micros[at] <= microsOf(t - 1)) {
-      throw new WrongAnswer("transaction %d has no key, or is no later than the one before", t);
+    if (key == null) {
+      throw new WrongAnswer("transaction %d has no key", transaction.t());
     }
-    Write write = Write.parse(key);
+    return Write.parse(key);
+  }
+
+  private void enter(int at, Write write) {
+    long t = firstT + at;
+    if (micros[at] <= microsOf(t - 1)) {
+      throw new WrongAnswer("transaction %d is no later than the one before", t);
+    }
     Account account =
-        accounts.computeIfAbsent(
-            write.claim(), claim -> new Account(importedVersion(claim), new ArrayList<>()));
+        accounts.computeIfAbsent(write.claim(), claim -> new Account(importedVersion(claim)));
     if (write.version() != account.version() + 1) {
       throw new WrongAnswer("transaction %d is %s, after version %d", t, write, account.version());
     }
-    account.ts().add(t);
+    account.add(at);
     if (write.version() == 1) {
       lastOpeningTick = Math.max(lastOpeningTick, load.schedule().tickOf(write));
     }

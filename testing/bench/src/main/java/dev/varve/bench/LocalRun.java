@@ -68,7 +68,7 @@ final class LocalRun implements Callable<Integer> {
       plan(cluster, folder);
       Map<String, ProcessHandle> nodes = cluster.processes();
       drive(cluster, folder, nodes);
-      Report report = folder.report();
+      Report report = folder.report(new Report.Range(), Summary.WINDOW_SECONDS);
       try {
         if (kill || losses) {
           cluster.varve("up");
@@ -77,7 +77,7 @@ final class LocalRun implements Callable<Integer> {
           System.out.println(folder.audit(connection, new Audit.Share()));
         }
       } finally {
-        System.out.println((losses ? Losses.table(report) : "") + report.table());
+        System.out.println((losses ? Losses.table(report) : "") + Tables.of(report));
       }
       return report.wrongAnswers() == 0 ? 0 : 1;
     }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import tools.jackson.databind.JsonNode;
 
 /** Takes one node away in each window of a run, and reports the slowest calls of each window. */
@@ -28,7 +27,7 @@ final class Losses {
           new Loss("transactor", true),
           new Loss("relay", true));
 
-  static final int SECONDS = (LOSSES.size() + 1) * Tally.WINDOW_SECONDS;
+  static final int SECONDS = (LOSSES.size() + 1) * Summary.WINDOW_SECONDS;
 
   private Losses() {}
 
@@ -36,7 +35,7 @@ final class Losses {
       throws IOException, InterruptedException {
     long windowNs = plan.warmupSeconds() * Plan.SECOND_NS;
     for (Loss loss : LOSSES) {
-      windowNs += Tally.WINDOW_SECONDS * Plan.SECOND_NS;
+      windowNs += Summary.WINDOW_SECONDS * Plan.SECOND_NS;
       clock.sleepUntil(windowNs - Plan.SECOND_NS);
       long pid = victim(cluster, loss.role());
       clock.sleepUntil(windowNs + INTO_WINDOW_NS);
@@ -54,7 +53,7 @@ final class Losses {
     for (int i = 0; i <= LOSSES.size(); i++) {
       out.format("%-28s", i == 0 ? "nothing lost" : LOSSES.get(i - 1).label());
       for (Measure measure : List.of(Measure.CLAIM, Measure.COMMIT)) {
-        Report.Waits waits = Objects.requireNonNull(report.windows().get(i).get(measure));
+        Report.Waits waits = report.windows().get(i).of(measure);
         out.format("%10.1f%10.1f%7d", waits.p99Ms(), waits.maxMs(), waits.failed());
       }
       out.format("%n");

@@ -15,6 +15,9 @@ enum Measure {
   PARTY("  search by party"),
   HISTORY("history"),
   COMMIT("commit"),
+  /** See {@link Visibility}. */
+  VISIBLE_EVERYWHERE("commit to every peer"),
+  VISIBLE("  to any one peer"),
   /** How old the peer's settled date is, at random moments. Needs clocks that agree. */
   STALENESS("age of a peer's basis");
 
@@ -22,6 +25,19 @@ enum Measure {
 
   Measure(String label) {
     this.label = label;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Only the same build reads a tally.
+  int bit() {
+    return 1 << ordinal();
+  }
+
+  static int bits(Measure... measures) {
+    int bits = 0;
+    for (Measure measure : measures) {
+      bits |= measure.bit();
+    }
+    return bits;
   }
 
   String label() {

@@ -14,11 +14,12 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -36,13 +37,15 @@ import org.slf4j.LoggerFactory;
 final class Neighbours implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Neighbours.class);
 
-  private static final long PATIENCE_NS = 30 * Plan.SECOND_NS;
+  private static final long PATIENCE_NS = 20 * Plan.SECOND_NS;
   private static final Measure[] MEASURES = {Measure.CLAIM, Measure.OWN_WRITE};
 
   private final Seat seat;
   private final Reads reads;
   private final ServerSocket server;
-  private final List<Socket> links = new ArrayList<>();
+  private final List<Socket> links = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> linked = new CompletableFuture<>();
+  private volatile boolean closing;
   private final AtomicInteger clients = new AtomicInteger();
   private final AtomicLong ids = new AtomicLong();
   private final Map<Long, Long> askedNs = new ConcurrentHashMap<>();
@@ -51,7 +54,7 @@ final class Neighbours implements AutoCloseable {
     void hear(DataInputStream in) throws IOException;
   }
 
-  /** Listens, and waits until this driver's neighbours do. */
+  /** Listens, and calls this driver's neighbours as each begins to. */
   Neighbours(Seat seat, Reads reads) throws IOException {
     this.seat = seat;
     this.reads = reads;
@@ -59,15 +62,19 @@ final class Neighbours implements AutoCloseable {
     server.bind(address(seat.index()));
     Thread.ofPlatform().daemon().start(this::accept);
     for (int neighbour : seat.plan().neighboursOf(seat.index()).toArray()) {
-      Socket link = connect(address(neighbour));
-      links.add(link);
-      listen(link, in -> answered(in.readLong(), in.readBoolean()));
+      InetSocketAddress address = address(neighbour);
+      Thread.ofPlatform().daemon().start(() -> link(address));
     }
   }
 
+  /** Asks neighbours that are up. If none has been so far, it waits a while for one. */
   void ask(int times, Write write, long t, Dice dice) {
     long nowNs = seat.clock().nowNs();
-    int first = dice.index(links.size());
+    if (times > 0 && !linked.isDone()) {
+      linked.completeOnTimeout(null, PATIENCE_NS, TimeUnit.NANOSECONDS).join();
+    }
+    List<Socket> up = List.copyOf(links);
+    int first = dice.index(up.size());
     for (int i = 0; i < times; i++) {
       long id = ids.incrementAndGet();
       askedNs.put(id, nowNs);
@@ -77,7 +84,7 @@ final class Neighbours implements AutoCloseable {
           .putInt(write.claim().generation())
           .putInt(write.version())
           .putLong(t);
-      if (!send(links.get((first + i) % links.size()), request)) {
+      if (up.isEmpty() || !send(up.get((first + i) % up.size()), request)) {
         answered(id, false);
       }
     }
@@ -86,6 +93,7 @@ final class Neighbours implements AutoCloseable {
   /** Waits for the answers to this driver's questions, and then for its neighbours to hang up. */
   @Override
   public void close() throws IOException {
+    closing = true;
     await(askedNs::isEmpty);
     List.copyOf(askedNs.keySet()).forEach(id -> answered(id, false));
     for (Socket link : links) {
@@ -172,17 +180,21 @@ final class Neighbours implements AutoCloseable {
     }
   }
 
-  private Socket connect(InetSocketAddress address) throws IOException {
-    while (true) {
+  private void link(InetSocketAddress address) {
+    while (!closing) {
       try {
-        return new Socket(address.getAddress(), address.getPort());
+        Socket link = new Socket(address.getAddress(), address.getPort());
+        links.add(link);
+        listen(link, in -> answered(in.readLong(), in.readBoolean()))
+            .thenRun(() -> links.remove(link));
+        linked.complete(null);
+        return;
       } catch (IOException e) {
-        if (seat.clock().nowNs() > PATIENCE_NS) {
-          throw new IOException("no driver is listening at " + address, e);
-        }
-        pause();
+        LOG.debug("no driver is listening at {} yet", address, e);
+        seat.clock().sleepUntil(seat.clock().nowNs() + Plan.SECOND_NS / 2);
       }
     }
+    LOG.warn("no driver ever listened at {}", address);
   }
 
   private InetSocketAddress address(int driver) throws IOException {

@@ -1,6 +1,5 @@
 package dev.varve.bench;
 
-import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.Instants;
@@ -9,14 +8,16 @@ import dev.varve.oracle.load.Past;
 import dev.varve.oracle.load.Scale;
 import dev.varve.oracle.load.StandardLoad;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * What all drivers of one run must agree on. Their clocks should be within a few milliseconds.
  *
+ * @param stages the warm-up, and then the timed stages
  * @param writers how many drivers, the first ones, only write. With 0, all write and read
+ * @param workers how many reads a driver makes at once
  * @param drivers the {@code host:port} at which each driver takes own-write reads
  * @param tailSeconds how long untimed writes go on afterwards, so that a crash can catch some in
  *     flight
@@ -26,22 +27,26 @@ record Plan(
     Scale scale,
     long firstTick,
     long startMicros,
-    int warmupSeconds,
-    int seconds,
+    List<Stage> stages,
     int tailSeconds,
-    double writesPerSecond,
-    double readsPerSecond,
-    boolean routeByClaim,
     int rampSeconds,
     int retellOneIn,
     int writers,
+    int workers,
     List<String> drivers,
     List<Long> earlierMicros) {
   static final long SECOND_NS = 1_000_000_000;
   private static final int EARLIER_MARKS = 256;
-  private static final int MOST_NEIGHBOURS = 4;
+  private static final int MOST_NEIGHBOURS = 8;
 
-  /** Plans a run that carries on from whatever the store holds. */
+  Plan {
+    if (retellOneIn < 1 || workers < 1 || writers < 0 || writers >= drivers.size()) {
+      throw VarveException.invalid(
+          "--retell and --workers are at least 1, and --writers leaves a driver to read");
+    }
+  }
+
+  /** Plans a run that carries on from whatever the store holds a second before its start. */
   static Plan next(
       Connection connection,
       Scale scale,
@@ -49,39 +54,101 @@ record Plan(
       List<String> drivers,
       Instant start,
       int tailSeconds) {
-    Past past = StandardLoad.of(scale).past();
-    Database db = connection.db(Basis.NEWEST.synced());
-    Preload.requireSameStore(db, past);
-    if (db.t() < past.lastT() || !connection.status().position().live()) {
+    StandardLoad load = StandardLoad.of(scale);
+    Past past = load.past();
+    Database newest = connection.db(Patience.SYNCED);
+    Preload.requireSameStore(newest, past);
+    if (newest.t() < past.lastT() || !connection.status().position().live()) {
       throw VarveException.invalid(
           "the store is not ready: run bench preload to its end, then varve import --finish");
     }
-    long earlier = db.t() - past.lastT();
-    List<Long> marks = new ArrayList<>();
-    for (int mark = 1; earlier > 0 && mark <= EARLIER_MARKS; mark++) {
-      long t = past.lastT() + Math.ceilDiv(earlier * mark, EARLIER_MARKS);
-      marks.add(Instants.toMicros(connection.log(t, t).iterator().next().provenance().instant()));
+    // A machine that plans late must not count what the others' drivers have written since.
+    Instant before = start.minusSeconds(1);
+    Database db =
+        EmbeddedTarget.microsOf(newest, newest.t()) > Instants.toMicros(before)
+            ? newest.asOf(before)
+            : newest;
+    if (new Gaps(load, db).nearTheEnd()) {
+      throw VarveException.invalid("the last run was cut off: run bench complete on its folder");
     }
+    long earlier = db.t() - past.lastT();
+    long[] marks = new long[earlier > 0 ? EARLIER_MARKS + 1 : 0];
+    Parallel.each(
+        marks.length,
+        mark -> {
+          long t = past.lastT() + Math.max(1, Math.ceilDiv(earlier * mark, EARLIER_MARKS));
+          marks[mark] = Patience.get(() -> EmbeddedTarget.microsOf(db, t));
+        });
     return new Plan(
         scale,
         past.ticksAt(db.t()),
         Instants.toMicros(start),
-        pace.warmupSeconds,
-        pace.seconds,
+        pace.stages(),
         tailSeconds,
-        pace.writesPerSecond,
-        pace.readsPerSecond,
-        pace.routeByClaim,
         Math.min(pace.rampSeconds, pace.warmupSeconds),
         pace.retellOneIn,
         pace.writers,
+        pace.workers,
         drivers,
-        marks);
+        LongStream.of(marks).boxed().toList());
+  }
+
+  int warmupSeconds() {
+    return stages.getFirst().seconds();
+  }
+
+  /** Returns how many seconds are timed. */
+  int seconds() {
+    return (int) (endNs() / SECOND_NS) - warmupSeconds();
   }
 
   /** Returns when timing ends, counted from the start. */
   long endNs() {
-    return (warmupSeconds + seconds) * SECOND_NS;
+    return endNs(stages.size() - 1);
+  }
+
+  long endNs(int stage) {
+    long seconds = 0;
+    for (int i = 0; i <= stage; i++) {
+      seconds += stages.get(i).seconds();
+    }
+    return seconds * SECOND_NS;
+  }
+
+  /** The last stage also holds for any time after it. */
+  Stage stageAt(long ns) {
+    long left = ns;
+    for (Stage stage : stages) {
+      left -= stage.seconds() * SECOND_NS;
+      if (left < 0) {
+        return stage;
+      }
+    }
+    return stages.getLast();
+  }
+
+  /** Returns when so many of this run's writes are due. */
+  long nsOf(double writes) {
+    double left = writes;
+    long ns = 0;
+    int i = 0;
+    for (;
+        i < stages.size() - 1 && left >= stages.get(i).seconds() * stages.get(i).writesPerSecond();
+        i++) {
+      left -= stages.get(i).seconds() * stages.get(i).writesPerSecond();
+      ns += stages.get(i).seconds() * SECOND_NS;
+    }
+    return ns + (long) (left * SECOND_NS / stages.get(i).writesPerSecond());
+  }
+
+  /** Returns a tick that no driver has reached by some moment. */
+  long tickBeyond(long ns) {
+    long limitNs = Math.min(ns, endNs() + tailSeconds * SECOND_NS);
+    long writes = 0;
+    while (nsOf((double) writes) < limitNs) {
+      writes += Writes.TICKS_PER_BLOCK;
+    }
+    return firstTick + writes;
   }
 
   /** Returns the share of the reads that are sent at some moment. */
@@ -89,35 +156,37 @@ record Plan(
     return ns >= rampSeconds * SECOND_NS ? 1 : (double) ns / (rampSeconds * SECOND_NS);
   }
 
-  /** Returns the one driver that writes to a rank's claims. */
-  int ownerOf(int rank) {
-    return rank % (writers > 0 ? writers : drivers.size());
+  /** Returns how many drivers write. The one that writes a rank's claims is its remainder. */
+  int owners() {
+    return writers > 0 ? writers : drivers.size();
   }
 
   int readers() {
     return drivers.size() - writers;
   }
 
-  /** Returns the driver that reads a rank's claims, when they are routed. */
-  int readerOf(int rank) {
-    return writers + rank % readers();
-  }
-
-  /** Returns the drivers that read what one has written. */
+  /**
+   * Returns the drivers that read what one has written. They are spread evenly over the list, and
+   * so over the machines.
+   */
   IntStream neighboursOf(int driver) {
     if (writers > 0) {
       return IntStream.range(writers, driver < writers ? drivers.size() : writers);
     }
-    return IntStream.rangeClosed(1, Math.clamp(drivers.size() - 1L, 1, MOST_NEIGHBOURS))
-        .map(step -> (driver + step) % drivers.size());
+    int count = Math.clamp(drivers.size() - 1L, 1, MOST_NEIGHBOURS);
+    return IntStream.rangeClosed(1, count)
+        .map(step -> (driver + step * drivers.size() / (count + 1)) % drivers.size());
   }
 
   /** Returns about when a tick after the imported past was written. */
   Instant dateOf(long tick) {
     if (tick >= firstTick) {
-      return Instants.ofMicros(startMicros + (long) ((tick - firstTick) * 1e6 / writesPerSecond));
+      return Instants.ofMicros(startMicros + nsOf((double) (tick - firstTick)) / 1000);
     }
-    long mark = (tick - scale.pastTicks()) * earlierMicros.size() / (firstTick - scale.pastTicks());
-    return Instants.ofMicros(earlierMicros.get((int) mark));
+    double place =
+        (tick - scale.pastTicks()) * (earlierMicros.size() - 1.0) / (firstTick - scale.pastTicks());
+    long from = earlierMicros.get((int) place);
+    return Instants.ofMicros(
+        from + (long) (place % 1 * (earlierMicros.get((int) place + 1) - from)));
   }
 }

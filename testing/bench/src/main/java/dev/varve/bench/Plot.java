@@ -3,7 +3,6 @@ package dev.varve.bench;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -27,9 +26,9 @@ final class Plot {
         LEFT + WIDTH + 20, 3 * PANEL + 20);
     for (Measure measure : List.of(Measure.CLAIM, Measure.COMMIT)) {
       plot.panel(
-          measure.label() + ", p99 of each " + Tally.WINDOW_SECONDS + " s, ms",
+          measure.label() + ", p99 of each " + report.windowSeconds() + " s, ms",
           report.windows().size(),
-          window -> Objects.requireNonNull(report.windows().get(window).get(measure)).p99Ms());
+          window -> report.windows().get(window).of(measure).p99Ms());
     }
     plot.panel(
         "unindexed facts, most on any peer",
@@ -37,8 +36,8 @@ final class Plot {
         second -> (double) report.unindexedFacts()[second]);
     int y = plot.top - PANEL + HEIGHT + 18;
     plot.out.format(
-        "<text x='%d' y='%d'>0</text><text x='%d' y='%d' text-anchor='end'>%,d s</text>%n</svg>%n",
-        LEFT, y, LEFT + WIDTH, y, report.plan().seconds());
+        "<text x='%d' y='%d'>%,d</text><text x='%d' y='%d' text-anchor='end'>%,d s</text>%n</svg>%n",
+        LEFT, y, report.whole().from(), LEFT + WIDTH, y, report.whole().to());
     return plot.out.toString();
   }
 

@@ -1,13 +1,18 @@
 package dev.varve.bench;
 
 import dev.varve.api.Basis;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.oracle.Dice;
 import dev.varve.oracle.load.Claim;
 import dev.varve.oracle.load.Past;
+import dev.varve.oracle.load.Readers;
 import dev.varve.oracle.load.Write;
+import java.lang.management.ManagementFactory;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,14 +30,22 @@ final class Reads {
   /** Two claims that share a bit make the second count as read before. */
   private static final int SEEN_BITS = 1 << 24;
 
-  /** As in an application server, so many reads run at once. The wait for a turn counts. */
-  private static final int WORKERS = 32;
+  private static final int OWN_WRITE_THREADS = 8;
+  private static final List<Question> QUESTIONS = List.of(Question.values());
 
   private final Seat seat;
   private final Plan plan;
   private final Checker checker;
   private final QueryChecker queryChecker;
-  private final Calls calls = new Calls(WORKERS);
+  private final Readers.Route route;
+  private final Arrivals arrivals;
+  private final Calls ownWrites =
+      new Calls(
+          Executors.newFixedThreadPool(OWN_WRITE_THREADS, Thread.ofPlatform().daemon().factory()));
+
+  /** As in an application server, only so many reads run at once. The wait for a turn counts. */
+  private final Semaphore turns;
+
   private final BitSet seen = new BitSet(SEEN_BITS);
 
   Reads(Seat seat) {
@@ -40,31 +53,34 @@ final class Reads {
     plan = seat.plan();
     checker = new Checker(seat.load(), seat.evidence()::add, plan.retellOneIn());
     queryChecker = new QueryChecker(seat.load(), checker, seat.evidence()::add);
+    route = seat.load().readers().route(Math.max(0, seat.index() - plan.writers()), plan.readers());
+    arrivals = new Arrivals(plan, seat.index(), route.share());
+    turns = new Semaphore(plan.workers(), true);
+  }
+
+  /** Reads one whole claim at once, whenever the plan starts, to time this process's start. */
+  void first() {
+    Claim claim =
+        seat.load().readers().claim(new Dice(plan.startMicros(), seat.index()), plan.firstTick());
+    try {
+      Target.Pulled answer = Patience.get(() -> seat.target().pull(claim, Basis.NEWEST));
+      seat.tally().firstAnswer(ManagementFactory.getRuntimeMXBean().getUptime());
+      markSeen(claim);
+      checker.checkClaim(claim, Basis.NEWEST, answer);
+    } catch (RuntimeException e) {
+      seat.tally().failed(-1, e, Measure.CLAIM);
+    }
   }
 
   void run() {
-    if (seat.index() < plan.writers()) {
-      return;
-    }
-    Dice dice = new Dice(plan.scale().seed(), plan.startMicros(), seat.index());
-    // To route by claim, each driver draws the whole load and keeps what is its own.
-    int sharers = plan.routeByClaim() ? 1 : plan.readers();
-    double gapNs = Plan.SECOND_NS * sharers / (plan.readsPerSecond() * (1 - OWN_WRITE_SHARE));
-    for (double at = gapNs * dice.exponential();
-        at < (double) plan.endNs();
-        at += gapNs * dice.exponential()) {
-      long ticks = ticks();
-      Claim claim = seat.load().readers().claim(dice, ticks);
-      if (dice.fraction() < plan.readShare((long) at)
-          && (!plan.routeByClaim() || plan.readerOf(claim.rank()) == seat.index())) {
-        send((long) at, claim, ticks, dice);
-      }
+    if (seat.index() >= plan.writers()) {
+      new Crew(seat.clock(), arrivals, this::draw).run(plan.workers());
     }
   }
 
-  /** Waits for the reads in flight. */
+  /** Waits for the own-write reads in flight. */
   void drain() throws InterruptedException {
-    calls.drain();
+    ownWrites.drain();
   }
 
   /**
@@ -73,10 +89,11 @@ final class Reads {
    * @param done told whether there was an answer, before that is checked
    */
   void ownWrite(Write write, long t, Consumer<Boolean> done) {
-    calls.startEventually(() -> {
+    ownWrites.start(() -> {
       Basis basis = Basis.NEWEST.atLeast(t);
       markSeen(write.claim());
       Target.Pulled answer = null;
+      turns.acquireUninterruptibly();
       try {
         answer = seat.target().pull(write.claim(), basis);
         done.accept(true);
@@ -88,18 +105,25 @@ final class Reads {
         if (answer == null) {
           done.accept(false);
         }
+      } finally {
+        turns.release();
       }
     });
   }
 
   /** Returns how many ticks this peer can be expected to hold. */
-  private long ticks() {
-    long reordered = Writes.TICKS_PER_BLOCK + (long) (plan.writesPerSecond() * REORDERING_SECONDS);
+  private long ticks(Stage stage) {
+    long reordered = Writes.TICKS_PER_BLOCK + (long) (stage.writesPerSecond() * REORDERING_SECONDS);
     return Math.max(
         plan.firstTick(), seat.load().past().ticksAt(seat.target().knownT()) - reordered);
   }
 
-  private void send(long intendedNs, Claim claim, long ticks, Dice dice) {
+  private Runnable draw(long intendedNs) {
+    Stage stage = plan.stageAt(intendedNs);
+    Dice dice = new Dice(plan.startMicros(), seat.index(), intendedNs);
+    long ticks = ticks(stage);
+    Claim claim =
+        stage.routed() ? route.claim(dice, ticks) : seat.load().readers().claim(dice, ticks);
     double kind = dice.fraction() * (1 - OWN_WRITE_SHARE);
     Measure moment =
         dice.fraction() * (1 - OWN_WRITE_SHARE) >= PAST_SHARE
@@ -111,49 +135,36 @@ final class Reads {
             : past(seat.load().readers().tickInLife(dice, claim, ticks), moment, dice);
     Target target = seat.target();
     if (kind < DATALOG_SHARE) {
-      Question question = dice.pick(List.of(Question.values()));
+      Question question = dice.pick(QUESTIONS);
       String argument = question.argument(seat.load().people(), claim);
-      start(
-          intendedNs,
-          basis,
-          () -> target.query(question.edn, argument, basis),
-          (owed, answer) -> queryChecker.check(question, claim, owed, answer),
-          Measure.DATALOG,
-          question.measure);
-      return;
+      return () ->
+          read(
+              intendedNs,
+              basis,
+              () -> target.query(question.edn, argument, basis),
+              (owed, answer) -> queryChecker.check(question, claim, owed, answer),
+              Measure.DATALOG,
+              question.measure);
     }
     Measure novelty = markSeen(claim) ? Measure.READ_BEFORE : Measure.FIRST_READ;
     if (kind < DATALOG_SHARE + HISTORY_SHARE) {
-      start(
-          intendedNs,
-          basis,
-          () -> target.history(claim, basis),
-          (owed, answer) -> checker.checkHistory(claim, owed, answer),
-          Measure.HISTORY);
-    } else {
-      start(
-          intendedNs,
-          basis,
-          () -> target.pull(claim, basis),
-          (owed, answer) -> checker.checkClaim(claim, owed, answer),
-          Measure.CLAIM,
-          moment,
-          novelty);
+      return () ->
+          read(
+              intendedNs,
+              basis,
+              () -> target.history(claim, basis),
+              (owed, answer) -> checker.checkHistory(claim, owed, answer),
+              Measure.HISTORY);
     }
-  }
-
-  private <T> void start(
-      long intendedNs,
-      Basis basis,
-      Supplier<T> call,
-      BiConsumer<Basis, T> check,
-      Measure... measures) {
-    seat.clock().sleepUntil(intendedNs);
-    try {
-      calls.start(() -> read(intendedNs, basis, call, check, measures));
-    } catch (VarveException e) {
-      seat.tally().failed(intendedNs, e, measures);
-    }
+    return () ->
+        read(
+            intendedNs,
+            basis,
+            () -> target.pull(claim, basis),
+            (owed, answer) -> checker.checkClaim(claim, owed, answer),
+            Measure.CLAIM,
+            moment,
+            novelty);
   }
 
   private Basis past(long tick, Measure moment, Dice dice) {
@@ -172,8 +183,17 @@ final class Reads {
       Basis basis,
       Supplier<T> call,
       BiConsumer<Basis, T> check,
-      Measure[] measures) {
+      Measure... measures) {
+    turns.acquireUninterruptibly();
     try {
+      double behind =
+          arrivals.perSecond(plan.stageAt(intendedNs))
+              * (seat.clock().nowNs() - intendedNs)
+              / Plan.SECOND_NS;
+      if (behind > Calls.MOST_IN_FLIGHT) {
+        throw new VarveException(
+            ErrorCode.OVERLOADED, "the driver is " + Calls.MOST_IN_FLIGHT + " reads behind");
+      }
       // The newest basis never goes back, so it must cover what the peer has shown already.
       Basis owed = basis.equals(Basis.NEWEST) ? basis.atLeast(seat.target().knownT()) : basis;
       T answer = call.get();
@@ -182,6 +202,8 @@ final class Reads {
       seat.tally().waited(intendedNs, doneNs, measures);
     } catch (RuntimeException e) {
       seat.tally().failed(intendedNs, e, measures);
+    } finally {
+      turns.release();
     }
   }
 

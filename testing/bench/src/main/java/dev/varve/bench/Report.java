@@ -1,35 +1,45 @@
 package dev.varve.bench;
 
 import dev.varve.model.VarveException;
-import dev.varve.oracle.load.Scale;
-import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumMap;
-import java.util.Formatter;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /**
- * The tallies of all drivers, merged. A failed call counts as a wait of 60,000 ms.
+ * The summaries of all machines, merged over a range of seconds. A failed call counts as a wait of
+ * 60,000 ms.
  *
- * @param unindexedFacts the most that any peer held, for each timed second
- * @param driverCores the processor time of all drivers, checks included, over the timed seconds
+ * @param drivers how many left a tally, of which some have {@code ended} with every call counted
+ * @param stages the parts of the plan's stages that are in the range
+ * @param unindexedFacts the most that any peer held, for each second
+ * @param problems those of the range, and of the warm-up if it starts at 0
+ * @param wrongAnswers those of the whole run
+ * @param firstAnswerMillis from each JVM's start, in rising order
  */
 record Report(
     Plan plan,
-    Map<Measure, Waits> waits,
-    List<Map<Measure, Waits>> windows,
+    int drivers,
+    int ended,
+    int windowSeconds,
+    Stretch whole,
+    List<Stretch> stages,
+    List<Stretch> windows,
     long[] unindexedFacts,
     Map<String, Long> problems,
     long wrongAnswers,
-    double driverCores,
+    long[] firstAnswerMillis,
     long peakResidentMiB) {
   record Waits(long count, long failed, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
     static Waits of(Histogram micros) {
@@ -47,82 +57,135 @@ record Report(
     }
   }
 
-  static Report merge(Plan plan, List<Path> files) {
-    if (files.size() != plan.drivers().size()) {
-      throw VarveException.invalid(
-          "found " + files.size() + " tallies for " + plan.drivers().size() + " drivers");
+  /**
+   * The calls that were due from one second up to another.
+   *
+   * @param readsPerSecond those answered meanwhile, whenever they were due. Likewise for commits
+   * @param driverCores the processor time of all drivers, checks included
+   */
+  record Stretch(
+      int from,
+      int to,
+      Map<Measure, Waits> waits,
+      double readsPerSecond,
+      double commitsPerSecond,
+      double driverCores) {
+    Waits of(Measure measure) {
+      return Objects.requireNonNull(waits.get(measure));
     }
-    List<Tally.Saved> tallies =
-        files.stream().map(file -> Json.MAPPER.readValue(file, Tally.Saved.class)).toList();
-    long[] unindexed = new long[plan.seconds()];
-    Map<String, Long> problems = new TreeMap<>();
-    for (Tally.Saved tally : tallies) {
-      Arrays.setAll(
-          unindexed, second -> Math.max(unindexed[second], tally.unindexedFacts()[second]));
-      tally.problems().forEach((kind, count) -> problems.merge(kind, count, Long::sum));
+  }
+
+  /** The flags that narrow a report. */
+  static final class Range {
+    @Option(
+        names = "--from",
+        paramLabel = "SECOND",
+        description = "Start here, counted from the end of the warm-up, which is negative.")
+    int from;
+
+    @Option(
+        names = "--to",
+        paramLabel = "SECOND",
+        description = "Stop before this second. Both are widened to whole windows.")
+    @Nullable Integer to;
+  }
+
+  static Report merge(List<Summary> parts, Range range) {
+    Plan plan = parts.getFirst().plan();
+    int window = parts.getFirst().windowSeconds();
+    Set<Integer> drivers = new HashSet<>();
+    TreeMap<Integer, Long> unindexed = new TreeMap<>();
+    Map<Long, Summary.Sighting> sightings = new HashMap<>();
+    for (Summary part : parts) {
+      if (!part.plan().equals(plan)
+          || part.windowSeconds() != window
+          || !Collections.disjoint(drivers, part.drivers())) {
+        throw VarveException.invalid(
+            "the summaries differ in their plan or window, or repeat a driver");
+      }
+      drivers.addAll(part.drivers());
+      part.unindexedFacts().forEach((second, facts) -> unindexed.merge(second, facts, Math::max));
+      part.sightings()
+          .forEach((t, sighting) -> sightings.merge(t, sighting, Summary.Sighting::slower));
+    }
+    int reached = unindexed.isEmpty() ? -plan.warmupSeconds() : unindexed.lastKey() + 1;
+    int from = Math.max(-plan.warmupSeconds(), Math.floorDiv(range.from, window) * window);
+    int to =
+        range.to == null
+            ? reached
+            : (int) Math.min(reached, Math.ceilDiv((long) range.to, window) * window);
+    if (from >= to) {
+      throw VarveException.invalid(
+          "the range is empty: the run has reached second "
+              + reached
+              + ", and --from may be negative");
+    }
+    Merger merger = new Merger(parts, sightings.values(), window);
+    List<Stretch> stages = new ArrayList<>();
+    for (int i = 0; i < plan.stages().size(); i++) {
+      int end = (int) (plan.endNs(i) / Plan.SECOND_NS) - plan.warmupSeconds();
+      // A window that two stages share counts in neither.
+      int first =
+          Math.max(from, Math.ceilDiv(end - plan.stages().get(i).seconds(), window) * window);
+      int last = end >= to ? to : Math.floorDiv(end, window) * window;
+      if (first < last) {
+        stages.add(merger.stretch(first, last));
+      }
     }
     return new Report(
         plan,
-        merge(tallies.stream().map(Tally.Saved::waits)),
-        IntStream.range(0, tallies.getFirst().windows().size())
-            .mapToObj(window -> merge(tallies.stream().map(tally -> tally.windows().get(window))))
+        drivers.size(),
+        parts.stream().mapToInt(Summary::ended).sum(),
+        window,
+        merger.stretch(from, to),
+        stages,
+        IntStream.iterate(Math.floorDiv(from, window) * window, at -> at < to, at -> at + window)
+            .mapToObj(at -> merger.stretch(Math.max(from, at), Math.min(to, at + window)))
             .toList(),
-        unindexed,
-        problems,
-        tallies.stream().mapToLong(Tally.Saved::wrongAnswers).sum(),
-        tallies.stream().mapToDouble(Tally.Saved::cpuSeconds).sum() / plan.seconds(),
-        tallies.stream().mapToLong(Tally.Saved::peakResidentMiB).max().orElseThrow());
+        IntStream.range(from, to).mapToLong(second -> unindexed.getOrDefault(second, 0L)).toArray(),
+        merger.sum(from == 0 ? -plan.warmupSeconds() - 1 : from, to).problems,
+        parts.stream().mapToLong(Summary::wrongAnswers).sum(),
+        parts.stream()
+            .flatMap(part -> part.firstAnswerMillis().stream())
+            .mapToLong(Long::longValue)
+            .sorted()
+            .toArray(),
+        parts.stream().mapToLong(Summary::peakResidentMiB).max().orElseThrow());
   }
 
-  private static Map<Measure, Waits> merge(Stream<Map<Measure, byte[]>> parts) {
-    Map<Measure, Histogram> sums = new EnumMap<>(Measure.class);
-    parts.forEach(part ->
-        part.forEach((measure, bytes) ->
-            sums.computeIfAbsent(measure, _ -> Tally.histogram()).add(Tally.decode(bytes))));
-    Map<Measure, Waits> merged = new EnumMap<>(Measure.class);
-    sums.forEach((measure, sum) -> merged.put(measure, Waits.of(sum)));
-    return merged;
-  }
+  private record Merger(List<Summary> parts, Collection<Summary.Sighting> sightings, int window) {
+    Window sum(int from, int to) {
+      Window sum = new Window();
+      for (Summary part : parts) {
+        part.windows()
+            .forEach((first, saved) -> {
+              if (first + window > from && first < to) {
+                sum.add(saved);
+              }
+            });
+      }
+      return sum;
+    }
 
-  /** Returns a short table, with the number that matters most on its last line. */
-  String table() {
-    Formatter out = new Formatter(Locale.ROOT);
-    out.format(
-        "%,d facts, %,d open claims, %d peers, %,.0f tx/s and %,.0f reads/s for %d s%n",
-        plan.firstTick() * Scale.MEAN_FACTS_PER_WRITE,
-        plan.scale().openClaims(),
-        plan.drivers().size(),
-        plan.writesPerSecond(),
-        plan.readsPerSecond(),
-        plan.seconds());
-    out.format("%-28s%11s%8s%9s%9s%9s%9s%n", "ms", "count", "failed", "p50", "p99", "p99.9", "max");
-    waits.forEach((measure, w) ->
-        out.format(
-            "%-28s%,11d%,8d %8.2f %8.2f %8.2f %8.2f%n",
-            measure.label(), w.count(), w.failed(), w.p50Ms(), w.p99Ms(), w.p999Ms(), w.maxMs()));
-    out.format(
-        "Worst %d s window, p99: whole claim %.2f ms, commit %.2f ms%n",
-        Tally.WINDOW_SECONDS, worst(Measure.CLAIM), worst(Measure.COMMIT));
-    out.format(
-        "Most unindexed facts: %,d. Drivers: %.1f cores in all, at most %d MiB resident each%n",
-        LongStream.of(unindexedFacts).max().orElse(0), driverCores, peakResidentMiB);
-    problems.forEach((kind, count) -> out.format("%,d of %s%n", count, kind));
-    out.format(
-        "Wrong answers: %,d%s%n",
-        wrongAnswers,
-        plan.retellOneIn() == 1
-            ? ""
-            : ", with every value checked in one answer of " + plan.retellOneIn());
-    out.format(
-        "Whole-claim read p99: %.2f ms%n",
-        Objects.requireNonNull(waits.get(Measure.CLAIM)).p99Ms());
-    return out.toString().strip();
-  }
-
-  private double worst(Measure measure) {
-    return windows.stream()
-        .mapToDouble(window -> Objects.requireNonNull(window.get(measure)).p99Ms())
-        .max()
-        .orElse(0);
+    Stretch stretch(int from, int to) {
+      Window sum = sum(from, to);
+      for (Summary.Sighting sighting : sightings) {
+        if (sighting.second() >= from && sighting.second() < to) {
+          sum.waits(Measure.VISIBLE_EVERYWHERE).recordValue(sighting.micros());
+        }
+      }
+      Map<Measure, Waits> waits = new EnumMap<>(Measure.class);
+      for (Measure measure : Measure.values()) {
+        waits.put(measure, Waits.of(sum.waits(measure)));
+      }
+      double seconds = to - from;
+      return new Stretch(
+          from,
+          to,
+          waits,
+          sum.reads / seconds,
+          sum.commits / seconds,
+          sum.cpuMillis / 1000.0 / seconds);
+    }
   }
 }

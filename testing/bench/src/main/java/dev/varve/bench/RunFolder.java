@@ -5,23 +5,39 @@ import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The folder that holds one run's plan, tallies, evidence and report. */
+/** The folder that holds one run's plan, tallies, evidence and report, or several such folders. */
 record RunFolder(Path path) {
+  private static final String PLAN = "plan.json";
+
+  /** Replaces the run in this folder. Those in subfolders stay. */
   void save(Plan plan) throws IOException {
     Files.createDirectories(path);
-    for (String suffix : List.of(Tally.SUFFIX, Evidence.SUFFIX)) {
-      for (Path stale : files(suffix)) {
+    for (String suffix : List.of(Tally.SUFFIX, Evidence.SUFFIX, Summary.SUFFIX)) {
+      for (Path stale : files(suffix, 1)) {
         Files.delete(stale);
       }
     }
-    Json.save(path.resolve("plan.json"), plan);
+    Json.save(path.resolve(PLAN), plan);
   }
 
   Plan plan() {
-    return Json.MAPPER.readValue(path.resolve("plan.json"), Plan.class);
+    return Json.MAPPER.readValue(path.resolve(PLAN), Plan.class);
+  }
+
+  /** Returns the plan that starts last, of this folder and its subfolders. */
+  Plan lastPlan() throws IOException {
+    List<Plan> plans =
+        files(PLAN).stream().map(file -> Json.MAPPER.readValue(file, Plan.class)).toList();
+    if (plans.stream().map(Plan::scale).distinct().count() != 1) {
+      throw VarveException.invalid(path + " must hold plans, all for one store");
+    }
+    return Collections.max(
+        plans, Comparator.comparingLong(Plan::firstTick).thenComparingLong(Plan::startMicros));
   }
 
   Audit.Result audit(Connection connection, Audit.Share share) throws IOException {
@@ -29,20 +45,45 @@ record RunFolder(Path path) {
     if (evidence.isEmpty()) {
       throw VarveException.invalid(path + " holds no driver's evidence");
     }
-    return Audit.run(connection, plan(), evidence, share);
+    return Audit.run(connection, lastPlan(), evidence, share);
   }
 
-  /** Merges the tallies into {@code report.json}, and plots them in {@code report.svg}. */
-  Report report() throws IOException {
-    Report report = Report.merge(plan(), files(Tally.SUFFIX));
-    Json.save(path.resolve("report.json"), report);
-    Files.writeString(path.resolve("report.svg"), Plot.of(report));
+  Summary summary(int windowSeconds) throws IOException {
+    List<Path> tallies = files(Tally.SUFFIX);
+    if (tallies.isEmpty()) {
+      throw VarveException.invalid(path + " holds no driver's tally");
+    }
+    return Summary.of(plan(), tallies, windowSeconds);
+  }
+
+  /**
+   * Merges the summaries, or the tallies if there are any, into {@code report.json}, and plots them
+   * in {@code report.svg}.
+   */
+  Report report(Report.Range range, int windowSeconds) throws IOException {
+    List<Path> summaries = files(Summary.SUFFIX);
+    Report report =
+        Report.merge(
+            summaries.isEmpty() || !files(Tally.SUFFIX).isEmpty()
+                ? List.of(summary(windowSeconds))
+                : summaries.stream().map(Summary::load).toList(),
+            range);
+    String name =
+        range.from == 0 && range.to == null
+            ? "report"
+            : "report_" + report.whole().from() + "_" + report.whole().to();
+    Json.save(path.resolve(name + ".json"), report);
+    Files.writeString(path.resolve(name + ".svg"), Plot.of(report));
     return report;
   }
 
-  /** Looks in subfolders too, where each machine's files may have been copied. */
+  /** Looks in subfolders too, where each machine's or each run's files may be. */
   private List<Path> files(String suffix) throws IOException {
-    try (Stream<Path> all = Files.walk(path)) {
+    return files(suffix, Integer.MAX_VALUE);
+  }
+
+  private List<Path> files(String suffix, int depth) throws IOException {
+    try (Stream<Path> all = Files.walk(path, depth)) {
       return all.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
     }
   }

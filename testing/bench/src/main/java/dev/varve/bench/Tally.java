@@ -1,113 +1,154 @@
 package dev.varve.bench;
 
 import dev.varve.model.VarveException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.List;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import org.HdrHistogram.AtomicHistogram;
-import org.HdrHistogram.Histogram;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One driver's waits and failures. Thread-safe. */
-final class Tally {
-  static final String SUFFIX = ".tally.json";
-  static final int WINDOW_SECONDS = 10;
+/**
+ * One driver's waits and failures, as a file with a record for each. That costs the driver less
+ * than histograms would, and can be read while it runs. Times in it count from the end of the
+ * warm-up. Thread-safe.
+ */
+final class Tally implements AutoCloseable {
+  static final String SUFFIX = ".tally";
 
   /** The wait that a refusal or a time-out counts as. */
-  static final long FAILED_MICROS = 60_000_000;
+  static final int FAILED_MICROS = 60_000_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Tally.class);
   private static final int LOGGED_OF_A_KIND = 2;
 
-  /**
-   * A tally on disk, with compressed histograms of microseconds.
-   *
-   * @param unindexedFacts one sample for each timed second
-   * @param problems counts by kind, warm-up included
-   */
-  record Saved(
-      Map<Measure, byte[]> waits,
-      List<Map<Measure, byte[]>> windows,
-      long[] unindexedFacts,
-      Map<String, Long> problems,
-      long wrongAnswers,
-      double cpuSeconds,
-      long peakResidentMiB) {}
+  private static final int BEGAN = 1;
+  private static final int WAITED = 2;
+  private static final int FAILED = 3;
+  private static final int SAMPLED = 4;
+  private static final int SAW = 5;
+  private static final int ANSWERED = 6;
+  private static final int ENDED = 7;
 
-  private final Plan plan;
-  private final Map<Measure, Histogram> waits = histograms(Measure.values());
-  private final List<Map<Measure, Histogram>> windows = new ArrayList<>();
+  /** Is told what a tally holds. */
+  interface Listener {
+    void began(long startMicros, int driver);
+
+    /** Takes the {@link Measure#bit} of each measure. */
+    void waited(int atMillis, int measures, int micros);
+
+    void failed(int atMillis, boolean wrong, String problem);
+
+    void sampled(int atMillis, long unindexedFacts, int cpuMillis, int peakResidentMiB);
+
+    void saw(long t, int atMillis, int micros);
+
+    void firstAnswer(long millis);
+
+    void ended();
+  }
+
+  private final long timedFromNs;
+  private final long endNs;
+  private final RecordFile file;
   private final Map<String, Long> problems = new ConcurrentHashMap<>();
-  private final AtomicLong wrongAnswers = new AtomicLong();
 
-  Tally(Plan plan) {
-    this.plan = plan;
-    while (windows.size() * WINDOW_SECONDS < plan.seconds()) {
-      windows.add(histograms(Measure.CLAIM, Measure.COMMIT));
-    }
+  Tally(Plan plan, int driver, Path path) throws IOException {
+    timedFromNs = plan.warmupSeconds() * Plan.SECOND_NS;
+    endNs = plan.endNs();
+    file = new RecordFile(path);
+    file.add(BEGAN, out -> out.putLong(plan.startMicros()).putInt(driver));
   }
 
-  static Histogram histogram() {
-    return new AtomicHistogram(FAILED_MICROS, 2);
+  static void read(Path path, Listener listener) {
+    RecordFile.read(
+        path,
+        (kind, in) -> {
+          switch (kind) {
+            case BEGAN -> listener.began(in.readLong(), in.readInt());
+            case WAITED -> listener.waited(in.readInt(), in.readInt(), in.readInt());
+            case FAILED -> listener.failed(in.readInt(), in.readBoolean(), in.readUTF());
+            case SAMPLED ->
+                listener.sampled(in.readInt(), in.readLong(), in.readInt(), in.readInt());
+            case SAW -> listener.saw(in.readLong(), in.readInt(), in.readInt());
+            case ANSWERED -> listener.firstAnswer(in.readLong());
+            case ENDED -> listener.ended();
+            default -> throw new IOException(path + " is damaged, or from another build");
+          }
+        });
   }
 
-  static Histogram decode(byte[] bytes) {
-    try {
-      return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0);
-    } catch (java.util.zip.DataFormatException e) {
-      throw new IllegalArgumentException("a tally holds a damaged histogram", e);
-    }
-  }
-
-  /** Counts a wait, if it began in the timed part of the run. */
+  /** Counts a wait, unless it began after the timed part of the run. */
   void waited(long intendedNs, long doneNs, Measure... measures) {
-    long timedNs = intendedNs - plan.warmupSeconds() * Plan.SECOND_NS;
-    if (timedNs < 0 || intendedNs >= plan.endNs()) {
-      return;
-    }
-    long micros = Math.clamp((doneNs - intendedNs) / 1000, 0, FAILED_MICROS);
-    Map<Measure, Histogram> window = windows.get((int) (timedNs / Plan.SECOND_NS / WINDOW_SECONDS));
-    for (Measure measure : measures) {
-      Objects.requireNonNull(waits.get(measure)).recordValue(micros);
-      Histogram windowed = window.get(measure);
-      if (windowed != null) {
-        windowed.recordValue(micros);
-      }
+    if (intendedNs < endNs && measures.length > 0) {
+      file.add(
+          WAITED,
+          out ->
+              out.putInt(millis(intendedNs))
+                  .putInt(Measure.bits(measures))
+                  .putInt(micros(doneNs - intendedNs)));
     }
   }
 
   /** Counts a call as over every limit. Anything but a passing refusal is a wrong answer too. */
   void failed(long intendedNs, RuntimeException cause, Measure... measures) {
-    waited(intendedNs, intendedNs + FAILED_MICROS * 1000, measures);
+    waited(intendedNs, intendedNs + FAILED_MICROS * 1000L, measures);
     boolean passing = isPassing(cause);
-    if (passing && intendedNs >= plan.endNs()) {
+    if (passing && intendedNs >= endNs) {
       return;
     }
-    wrongAnswers.addAndGet(passing ? 0 : 1);
     String kind =
         cause instanceof VarveException known
             ? known.code().label()
             : cause.getClass().getSimpleName();
     String call = measures.length == 0 ? "read for a neighbour" : measures[0].label();
-    String problem =
-        (intendedNs < plan.warmupSeconds() * Plan.SECOND_NS ? "warm-up, " : "")
-            + call
-            + ": "
-            + kind;
+    String problem = (intendedNs < timedFromNs ? "warm-up, " : "") + call + ": " + kind;
+    byte[] text = problem.getBytes(StandardCharsets.US_ASCII);
+    file.add(
+        FAILED,
+        out ->
+            out.putInt(millis(Math.min(intendedNs, endNs - 1)))
+                .put((byte) (passing ? 0 : 1))
+                .putShort((short) text.length)
+                .put(text));
+    if (!passing) {
+      file.flush();
+    }
     if (problems.merge(problem, 1L, Long::sum) <= LOGGED_OF_A_KIND) {
       LOG.atWarn()
           .setCause(passing ? null : cause)
           .log("{} at {} ms: {}", problem, intendedNs / 1_000_000, cause.getMessage());
     }
+  }
+
+  /** Takes the processor time since the last sample. */
+  void sampled(long ns, long unindexedFacts, int cpuMillis, int peakResidentMiB) {
+    file.add(
+        SAMPLED,
+        out ->
+            out.putInt(millis(ns))
+                .putLong(unindexedFacts)
+                .putInt(cpuMillis)
+                .putInt(peakResidentMiB));
+  }
+
+  /** Notes when a transaction that every driver waits for became visible here. */
+  void visible(long t, long datedNs, long seenNs) {
+    if (datedNs < endNs) {
+      file.add(SAW, out -> out.putLong(t).putInt(millis(datedNs)).putInt(micros(seenNs - datedNs)));
+    }
+  }
+
+  /** Takes the time since this JVM started. */
+  void firstAnswer(long millis) {
+    file.add(ANSWERED, out -> out.putLong(millis));
+    file.flush();
+  }
+
+  /** Notes that every call has been counted. */
+  void ended() {
+    file.add(ENDED, _ -> {});
   }
 
   /** Tells whether a healthy database may fail so under load or faults. */
@@ -119,30 +160,20 @@ final class Tally {
         };
   }
 
-  Saved saved(long[] unindexedFacts, double cpuSeconds, long peakResidentMiB) {
-    return new Saved(
-        encoded(waits),
-        windows.stream().map(Tally::encoded).toList(),
-        unindexedFacts,
-        new TreeMap<>(problems),
-        wrongAnswers.get(),
-        cpuSeconds,
-        peakResidentMiB);
+  void flush() {
+    file.flush();
   }
 
-  private static Map<Measure, Histogram> histograms(Measure... measures) {
-    Map<Measure, Histogram> histograms = new EnumMap<>(Measure.class);
-    Stream.of(measures).forEach(measure -> histograms.put(measure, histogram()));
-    return histograms;
+  @Override
+  public void close() throws IOException {
+    file.close();
   }
 
-  private static Map<Measure, byte[]> encoded(Map<Measure, Histogram> histograms) {
-    Map<Measure, byte[]> encoded = new EnumMap<>(Measure.class);
-    histograms.forEach((measure, histogram) -> {
-      ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-      int length = histogram.encodeIntoCompressedByteBuffer(buffer);
-      encoded.put(measure, Arrays.copyOf(buffer.array(), length));
-    });
-    return encoded;
+  private int millis(long ns) {
+    return (int) Math.floorDiv(ns - timedFromNs, 1_000_000);
+  }
+
+  private static int micros(long ns) {
+    return Math.clamp(ns / 1000, 0, FAILED_MICROS);
   }
 }

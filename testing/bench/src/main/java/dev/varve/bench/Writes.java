@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 
 /**
  * One driver's transactions: the ticks of the ranks that it owns. A claim's writes go one after
@@ -28,33 +29,46 @@ final class Writes {
   private final Seat seat;
   private final Plan plan;
   private final Neighbours neighbours;
-  private final Calls calls = new Calls(Calls.MOST_IN_FLIGHT);
+  private final Calls calls = new Calls(Thread::startVirtualThread);
+  private final Visibility visibility;
 
   /** Whether the last write sent to each claim was saved, while that is not known to be so. */
   private final Map<Claim, CompletableFuture<Boolean>> unfinished = new ConcurrentHashMap<>();
 
-  Writes(Seat seat, Neighbours neighbours) {
+  Writes(Seat seat, Neighbours neighbours, Visibility visibility) {
+    this.visibility = visibility;
     this.seat = seat;
     this.neighbours = neighbours;
     plan = seat.plan();
   }
 
   void run() {
+    if (seat.index() >= plan.owners()) {
+      return;
+    }
     Schedule schedule = seat.load().schedule();
-    double blockNs = TICKS_PER_BLOCK * Plan.SECOND_NS / plan.writesPerSecond();
-    double[] moments = new double[TICKS_PER_BLOCK];
-    for (long block = 0; block * blockNs < (double) stopNs(); block++) {
-      Dice dice = new Dice(plan.scale().seed(), block);
-      Arrays.setAll(moments, _ -> dice.fraction());
-      Arrays.sort(moments);
+    LongPredicate isOwn = schedule.ticksOf(seat.index(), plan.owners());
+    for (long first = 0; plan.nsOf((double) first) < stopNs(); first += TICKS_PER_BLOCK) {
+      double[] moments = null;
       for (int i = 0; i < TICKS_PER_BLOCK; i++) {
-        long tick = plan.firstTick() + block * TICKS_PER_BLOCK + i;
-        long intendedNs = (long) ((block + moments[i]) * blockNs);
-        if (intendedNs < stopNs() && plan.ownerOf(schedule.rankAt(tick)) == seat.index()) {
-          send(intendedNs, schedule.at(tick));
+        long tick = plan.firstTick() + first + i;
+        if (isOwn.test(tick)) {
+          moments = moments == null ? moments(first / TICKS_PER_BLOCK) : moments;
+          long intendedNs = plan.nsOf(first + moments[i] * TICKS_PER_BLOCK);
+          if (intendedNs >= stopNs() || !send(intendedNs, schedule.at(tick))) {
+            return;
+          }
         }
       }
     }
+  }
+
+  private double[] moments(long block) {
+    Dice dice = new Dice(plan.scale().seed(), block);
+    double[] moments = new double[TICKS_PER_BLOCK];
+    Arrays.setAll(moments, _ -> dice.fraction());
+    Arrays.sort(moments);
+    return moments;
   }
 
   /** Waits for the writes in flight. */
@@ -63,15 +77,18 @@ final class Writes {
   }
 
   private long stopNs() {
-    return plan.endNs() + plan.tailSeconds() * Plan.SECOND_NS;
+    return seat.clock().atMost(plan.endNs() + plan.tailSeconds() * Plan.SECOND_NS);
   }
 
-  private void send(long intendedNs, Write write) {
+  /** Returns false if the run was stopped first. */
+  private boolean send(long intendedNs, Write write) {
     Tx tx = seat.load().stories().transaction(write);
+    if (!seat.clock().reach(intendedNs)) {
+      return false;
+    }
     CompletableFuture<Boolean> saved = new CompletableFuture<>();
     CompletableFuture<Boolean> before = unfinished.put(write.claim(), saved);
-    seat.clock().sleepUntil(intendedNs);
-    calls.startEventually(() -> {
+    calls.start(() -> {
       if (before == null || before.join()) {
         saved.complete(commit(intendedNs, write, tx));
       } else {
@@ -82,6 +99,7 @@ final class Writes {
         unfinished.remove(write.claim(), saved);
       }
     });
+    return true;
   }
 
   /** A refused write counts as failed, and is sent again so that the claim's story can go on. */
@@ -90,12 +108,14 @@ final class Writes {
     long restNs = RETRY_NS;
     while (seat.clock().nowNs() < stopNs() + PATIENCE_NS) {
       try {
+        long sentNs = seat.clock().nowNs();
         TxResult result = seat.target().transact(tx);
         if (!refused) {
           seat.tally().waited(intendedNs, seat.clock().nowNs(), Measure.COMMIT);
+          visibility.committed(sentNs, result.instantMicros());
         }
         if (intendedNs < plan.endNs()) {
-          readElsewhere(write, result.t());
+          readElsewhere(write, result.t(), plan.stageAt(intendedNs));
         }
         seat.evidence()
             .add(
@@ -128,13 +148,13 @@ final class Writes {
             Measure.COMMIT);
   }
 
-  private void readElsewhere(Write write, long t) {
+  private void readElsewhere(Write write, long t, Stage stage) {
     Dice dice = new Dice(t);
     double each =
         Reads.OWN_WRITE_SHARE
-            * plan.readsPerSecond()
+            * stage.readsPerSecond()
             * plan.readShare(seat.clock().nowNs())
-            / plan.writesPerSecond();
+            / stage.writesPerSecond();
     neighbours.ask((int) (each + dice.fraction()), write, t, dice);
   }
 }

@@ -37,9 +37,9 @@ class LedgerTest {
 
   @Test
   void aGapOrAShortLogIsCaught() {
-    assertThatThrownBy(() -> new Ledger(LOAD, List.of(transaction(1, 1)), FIRST_T + 1))
+    assertThatThrownBy(() -> new Ledger(LOAD, (_, _) -> List.of(transaction(1, 1)), FIRST_T + 1))
         .isInstanceOf(WrongAnswer.class);
-    assertThatThrownBy(() -> new Ledger(LOAD, List.of(transaction(0, 1)), FIRST_T + 1))
+    assertThatThrownBy(() -> new Ledger(LOAD, (_, _) -> List.of(transaction(0, 1)), FIRST_T + 1))
         .isInstanceOf(WrongAnswer.class);
   }
 
@@ -50,7 +50,7 @@ class LedgerTest {
     Transaction cut =
         new Transaction(
             whole.t(), whole.provenance(), whole.facts().subList(1, whole.facts().size()));
-    assertThatThrownBy(() -> new Ledger(LOAD, List.of(cut), FIRST_T).checkFacts(CLAIM))
+    assertThatThrownBy(() -> new Ledger(LOAD, (_, _) -> List.of(cut), FIRST_T).checkFacts(CLAIM))
         .isInstanceOf(WrongAnswer.class);
   }
 
@@ -74,7 +74,8 @@ class LedgerTest {
   private static Ledger ledger(int... versions) {
     return new Ledger(
         LOAD,
-        IntStream.range(0, versions.length).mapToObj(i -> transaction(i, versions[i])).toList(),
+        (_, _) ->
+            IntStream.range(0, versions.length).mapToObj(i -> transaction(i, versions[i])).toList(),
         FIRST_T + versions.length - 1);
   }
 

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.oracle.load.Scale;
+import dev.varve.oracle.load.Claim;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,44 +17,71 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReportTest {
   private static final Plan PLAN =
-      new Plan(
-          new Scale(1, 10, 1000),
-          1000,
-          0,
-          5,
-          20,
-          0,
-          1,
-          1,
-          false,
-          0,
-          1,
-          0,
-          List.of("a:1", "b:1"),
-          List.of());
+      PlanTest.plan(2, new Stage(5, 1, 1, false), new Stage(20, 1, 1, false));
+  private static final long EARLY = 6 * Plan.SECOND_NS;
+  private static final long LATE = 16 * Plan.SECOND_NS;
+
+  @TempDir Path dir;
 
   @Test
-  void talliesMergeAndARefusalIsOverEveryLimit(@TempDir Path dir) throws IOException {
-    RunFolder folder = new RunFolder(dir);
-    folder.save(PLAN);
-    long early = 6 * Plan.SECOND_NS;
-    long late = 16 * Plan.SECOND_NS;
-    Tally fast = new Tally(PLAN);
-    fast.waited(0, Plan.SECOND_NS, Measure.CLAIM);
-    IntStream.range(0, 98).forEach(_ -> fast.waited(early, early + 100_000, Measure.CLAIM));
-    Tally failing = new Tally(PLAN);
-    failing.failed(late, new VarveException(ErrorCode.OVERLOADED, "busy"), Measure.CLAIM);
-    failing.failed(late, new WrongAnswer("planted"), Measure.CLAIM);
-    Json.save(dir.resolve("0" + Tally.SUFFIX), fast.saved(new long[20], 0, 0));
-    Json.save(dir.resolve("1" + Tally.SUFFIX), failing.saved(new long[20], 0, 0));
+  void talliesMergeAndARefusalIsOverEveryLimit() throws IOException {
+    Report report = summaries().report(new Report.Range(), Summary.WINDOW_SECONDS);
 
-    Report report = folder.report();
-
-    assertThat(report.waits().get(Measure.CLAIM))
+    assertThat(report.whole().of(Measure.CLAIM))
         .isEqualTo(new Report.Waits(100, 2, 0.1, 60_000, 60_000, 60_000));
     assertThat(report.windows())
-        .extracting(window -> window.get(Measure.CLAIM).p99Ms())
+        .extracting(window -> window.of(Measure.CLAIM).p99Ms())
         .containsExactly(0.1, 60_000.0);
-    assertThat(report.table()).endsWith("Wrong answers: 1\nWhole-claim read p99: 60000.00 ms");
+    assertThat(Tables.of(report))
+        .contains("INCOMPLETE")
+        .endsWith("Wrong answers: 1\nWhole-claim read p99: 60000.00 ms");
+  }
+
+  @Test
+  void aRangeHasItsOwnWaitsButEveryWrongAnswer() throws IOException {
+    Report.Range range = new Report.Range();
+    range.to = 10;
+    Report report = summaries().report(range, Summary.WINDOW_SECONDS);
+
+    assertThat(report.whole().of(Measure.CLAIM))
+        .isEqualTo(new Report.Waits(98, 0, 0.1, 0.1, 0.1, 0.1));
+    assertThat(report.whole().of(Measure.VISIBLE_EVERYWHERE))
+        .isEqualTo(new Report.Waits(1, 0, 0.2, 0.2, 0.2, 0.2));
+    assertThat(report.wrongAnswers()).isEqualTo(1);
+  }
+
+  @Test
+  void evidenceThatWasCutShortIsReadToItsLastWholeRecord() throws IOException {
+    Path file = dir.resolve("cut");
+    Evidence.Statement statement = new Evidence.Statement(true, new Claim(1, 2), 3, 4, 5);
+    try (Evidence evidence = new Evidence(file)) {
+      evidence.add(statement);
+      evidence.add(new Evidence.Listing(Question.PARTY, 1, 2, 3));
+    }
+    byte[] whole = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(whole, whole.length - 1));
+    List<Object> read = new ArrayList<>();
+    Evidence.read(file, read::add, read::add);
+    assertThat(read).containsExactly(statement);
+  }
+
+  /** Returns a folder with the summaries of two machines. */
+  private RunFolder summaries() throws IOException {
+    Path folder = Files.createDirectory(dir.resolve("summaries"));
+    try (Tally fast = new Tally(PLAN, 0, dir.resolve("0"));
+        Tally failing = new Tally(PLAN, 1, dir.resolve("1"))) {
+      fast.waited(0, Plan.SECOND_NS, Measure.CLAIM);
+      IntStream.range(0, 98).forEach(_ -> fast.waited(EARLY, EARLY + 100_000, Measure.CLAIM));
+      fast.visible(7, EARLY, EARLY + 100_000);
+      fast.sampled(PLAN.endNs() - 1, 0, 0, 0);
+      failing.visible(7, EARLY, EARLY + 200_000);
+      failing.failed(LATE, new VarveException(ErrorCode.OVERLOADED, "busy"), Measure.CLAIM);
+      failing.failed(LATE, new WrongAnswer("planted"), Measure.CLAIM);
+    }
+    for (String name : List.of("0", "1")) {
+      Summary.of(PLAN, List.of(dir.resolve(name)), Summary.WINDOW_SECONDS)
+          .save(folder.resolve(name + Summary.SUFFIX));
+    }
+    return new RunFolder(folder);
   }
 }

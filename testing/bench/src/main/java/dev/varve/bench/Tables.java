@@ -1,0 +1,129 @@
+package dev.varve.bench;
+
+import dev.varve.oracle.load.Scale;
+import java.util.Formatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** A {@link Report} as text. */
+final class Tables {
+  private Tables() {}
+
+  /** Returns a short table, with the number that matters most on its last line. */
+  static String of(Report report) {
+    Plan plan = report.plan();
+    Report.Stretch whole = report.whole();
+    Formatter out = new Formatter(Locale.ROOT);
+    out.format(
+        "%,d facts, %,d open claims, %d peers%n",
+        plan.firstTick() * Scale.MEAN_FACTS_PER_WRITE,
+        plan.scale().openClaims(),
+        plan.drivers().size());
+    if (report.ended() < plan.drivers().size()) {
+      out.format(
+          "INCOMPLETE: %d drivers left a tally, and %d have ended%n",
+          report.drivers(), report.ended());
+    }
+    for (Report.Stretch stage : report.stages()) {
+      out.format(
+          "Seconds %d to %d: %s%n",
+          stage.from(),
+          stage.to(),
+          plan.stageAt((plan.warmupSeconds() + stage.from()) * Plan.SECOND_NS));
+    }
+    if (report.stages().size() > 1) {
+      out.format("%s", rows(report.stages()));
+    }
+    out.format(
+        "%-28s%12s%10s%9s%9s%9s%9s%n",
+        "ms, seconds " + whole.from() + " to " + whole.to(),
+        "count",
+        "failed",
+        "p50",
+        "p99",
+        "p99.9",
+        "max");
+    whole
+        .waits()
+        .forEach((measure, w) ->
+            out.format(
+                "%-28s%,12d%,10d %8.2f %8.2f %8.2f %8.2f%n",
+                measure.label(),
+                w.count(),
+                w.failed(),
+                w.p50Ms(),
+                w.p99Ms(),
+                w.p999Ms(),
+                w.maxMs()));
+    out.format(
+        "Done a second: %,.0f reads, %,.0f commits%n",
+        whole.readsPerSecond(), whole.commitsPerSecond());
+    out.format(
+        "Worst %d s window, p99: whole claim %.2f ms, commit %.2f ms%n",
+        report.windowSeconds(), worst(report, Measure.CLAIM), worst(report, Measure.COMMIT));
+    out.format(
+        "Most unindexed facts: %,d. Drivers: %.2f cores in all, at most %d MiB resident each%n",
+        LongStream.of(report.unindexedFacts()).max().orElse(0),
+        whole.driverCores(),
+        report.peakResidentMiB());
+    long[] first = report.firstAnswerMillis();
+    if (first.length > 0) {
+      out.format(
+          "First answer after a JVM's start, of %d: median %.1f s, slowest %.1f s%n",
+          first.length, first[first.length / 2] / 1000.0, first[first.length - 1] / 1000.0);
+    }
+    report.problems().forEach((kind, count) -> out.format("%,d of %s%n", count, kind));
+    out.format(
+        "Wrong answers: %,d%s%n",
+        report.wrongAnswers(),
+        plan.retellOneIn() == 1
+            ? ""
+            : ", with every value checked in one answer of " + plan.retellOneIn());
+    out.format("Whole-claim read p99: %.2f ms", whole.of(Measure.CLAIM).p99Ms());
+    return out.toString();
+  }
+
+  /** Returns a line for each stretch. */
+  static String rows(List<Report.Stretch> stretches) {
+    Formatter out = new Formatter(Locale.ROOT);
+    out.format(
+        "%6s%12s%9s%9s%8s%12s%9s%9s%8s%9s%9s%9s%7s%n",
+        "second",
+        "claim: p50",
+        "p99",
+        "max",
+        "failed",
+        "commit: p50",
+        "p99",
+        "max",
+        "failed",
+        "all fail",
+        "reads/s",
+        "tx/s",
+        "cores");
+    for (Report.Stretch stretch : stretches) {
+      out.format("%6d", stretch.from());
+      for (Measure measure : List.of(Measure.CLAIM, Measure.COMMIT)) {
+        Report.Waits w = stretch.of(measure);
+        out.format("%12.2f %8.2f %8.1f%8d", w.p50Ms(), w.p99Ms(), w.maxMs(), w.failed());
+      }
+      long failed =
+          Stream.of(Measure.CLAIM, Measure.DATALOG, Measure.HISTORY, Measure.COMMIT)
+              .mapToLong(measure -> stretch.of(measure).failed())
+              .sum();
+      out.format(
+          "%9d%9.0f%9.0f%7.1f%n",
+          failed, stretch.readsPerSecond(), stretch.commitsPerSecond(), stretch.driverCores());
+    }
+    return out.toString();
+  }
+
+  private static double worst(Report report, Measure measure) {
+    return report.windows().stream()
+        .mapToDouble(window -> window.of(measure).p99Ms())
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.varve.bench;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.varve.api.PeerStatus;
+import dev.varve.model.Instants;
+import dev.varve.oracle.Dice;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+
+/** Samples a driver and its peer at a random moment of each second, and saves its files. */
+final class Watch {
+  private static final int SAVE_SECONDS = 5;
+
+  private Watch() {}
+
+  /** Returns when the run ends. */
+  static void run(Seat seat) throws IOException {
+    Dice dice = new Dice(seat.index());
+    long cpuMillis = cpuMillis();
+    int residentMiB = peakResidentMiB();
+    for (long second = 0; second < seat.plan().endNs() / Plan.SECOND_NS; second++) {
+      long atNs = second * Plan.SECOND_NS + dice.below(Plan.SECOND_NS);
+      if (!seat.clock().reach(atNs)) {
+        return;
+      }
+      PeerStatus status = seat.target().status().orElse(null);
+      if (status != null) {
+        long ageMicros = Instants.toMicros(Instant.now()) - status.position().settledMicros();
+        seat.tally()
+            .waited(
+                atNs, atNs + Math.min(ageMicros, Tally.FAILED_MICROS) * 1000, Measure.STALENESS);
+      }
+      long before = cpuMillis;
+      cpuMillis = cpuMillis();
+      seat.tally()
+          .sampled(
+              atNs,
+              status == null ? 0 : status.unindexedFacts(),
+              (int) (cpuMillis - before),
+              residentMiB);
+      if ((second + seat.index()) % SAVE_SECONDS == 0) {
+        residentMiB = peakResidentMiB();
+        seat.tally().flush();
+        seat.evidence().flush();
+      }
+    }
+    seat.tally().sampled(seat.plan().endNs() - 1, 0, 0, peakResidentMiB());
+  }
+
+  private static long cpuMillis() {
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getProcessCpuTime()
+        / 1_000_000;
+  }
+
+  /** Returns 0 on systems other than Linux. */
+  private static int peakResidentMiB() throws IOException {
+    Path path = Path.of("/proc/self/status");
+    String status = Files.exists(path) ? Files.readString(path, StandardCharsets.ISO_8859_1) : "";
+    int at = status.indexOf("VmHWM:");
+    return at < 0
+        ? 0
+        : Integer.parseInt(status.substring(at + 6, status.indexOf("kB", at)).strip()) / 1024;
+  }
+}
