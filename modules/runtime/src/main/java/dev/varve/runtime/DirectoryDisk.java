@@ -39,6 +39,7 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
   private final Path root;
   private final boolean writable;
   private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
+  private final Set<NativeFile> lookupFiles = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Makes the directory if need be, and locks it. */
@@ -88,6 +89,13 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public LookupFile openForLookups(String path) throws IOException {
+    NativeFile file = new NativeFile(resolve(path), lookupFiles::remove);
+    lookupFiles.add(file);
+    return file;
+  }
+
+  @Override
   public OpenFile create(String path) throws IOException {
     Path file = toChange(path);
     makeDirectories(Objects.requireNonNull(file.getParent()));
@@ -127,6 +135,7 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
   public void close() {
     if (closed.compareAndSet(false, true)) {
       channels.forEach(this::release);
+      lookupFiles.forEach(NativeFile::close);
       LOCKED_HERE.remove(root);
     }
   }

@@ -2,9 +2,10 @@ package dev.varve.runtime;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A directory tree, with paths such as {@code log/0001}. Every call may block.
+ * A directory tree, with paths such as {@code log/0001}. A call may block unless it says otherwise.
  *
  * <p>After a power loss a file holds what was synced and any part of what was not. Creating,
  * renaming and deleting last only once the directory is synced.
@@ -28,8 +29,31 @@ public interface Disk {
     void close();
   }
 
+  /**
+   * A file for small reads at random, of which the system reads no more than is asked for. Several
+   * threads may use it at once.
+   */
+  interface LookupFile extends AutoCloseable {
+    long size() throws IOException;
+
+    /** Reads exactly so many bytes, or throws {@link java.io.EOFException}. */
+    byte[] read(long position, int length) throws IOException;
+
+    /** Returns exactly so many bytes if all are in memory, and otherwise null. Does not block. */
+    byte @Nullable [] readIfCached(long position, int length) throws IOException;
+
+    /** Starts bringing bytes into memory, so that the waits of several reads overlap. */
+    void prefetch(long position, int length);
+
+    @Override
+    void close();
+  }
+
   /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
   OpenFile open(String path) throws IOException;
+
+  /** Opens a file that no longer changes, or throws {@link java.nio.file.NoSuchFileException}. */
+  LookupFile openForLookups(String path) throws IOException;
 
   /** Creates an empty file, replacing any of that name. Missing directories are made durably. */
   OpenFile create(String path) throws IOException;

@@ -2,14 +2,12 @@ package dev.varve.segments;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
+import dev.varve.segments.OpenSegments.Segment;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import dev.varve.storage.segment.BlockDirectory.Extent;
-import dev.varve.storage.segment.SegmentFile;
-import dev.varve.storage.segment.SegmentFile.Head;
 import dev.varve.storage.segment.SegmentProtocol;
 import dev.varve.storage.segment.SegmentProtocol.Answer;
 import dev.varve.storage.segment.SegmentProtocol.Outcome;
@@ -17,66 +15,55 @@ import dev.varve.storage.segment.SegmentProtocol.Range;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves reads: for each range, a search of the cached directory and one read of the file.
  *
- * <p>While reads come from the page cache, one thread serves a whole message, which is cheapest.
- * Once they wait for the disk, each range of a short read gets a thread, so that the waits overlap.
+ * <p>What a short read finds in the page cache is answered on the thread that received it. One
+ * worker takes the rest of the message, and asks the disk for all of it before it waits for any.
  */
 final class BlockServer implements AutoCloseable {
-  private static final long SLOW_RANGE_NS = 100_000;
   private static final byte[] NONE = new byte[0];
+  private static final Extent NO_BLOCKS = new Extent(0, 0, 0, 0, false);
 
   private final Host host;
-  private final UUID database;
   private final SegmentConfig config;
   private final Shelf shelf;
   private final BiConsumer<SegmentId, String> onDamage;
   private final Workers workers;
-  private final HeadCache heads;
   private final HotShards hotShards;
-  private final AtomicLong meanRangeNs = new AtomicLong();
   private final LongAdder messageCount;
   private final LongAdder rangeCount;
   private final LongAdder byteCount;
   private final LongAdder shedCount;
-  private final LongAdder headLoads;
+  private final LongAdder waitCount;
   private final LongConsumer serviceTimes;
 
   BlockServer(
-      Host host,
-      UUID database,
-      SegmentConfig config,
-      Shelf shelf,
-      BiConsumer<SegmentId, String> onDamage) {
+      Host host, SegmentConfig config, Shelf shelf, BiConsumer<SegmentId, String> onDamage) {
     this.host = host;
-    this.database = database;
     this.config = config;
     this.shelf = shelf;
     this.onDamage = onDamage;
     this.workers = new Workers(host, "segment-read", config.readThreads());
-    this.heads = new HeadCache(config.directoryCacheBytes());
     this.hotShards = new HotShards(config.hotShardRate(), host.nowNs());
     Metrics metrics = host.metrics();
     messageCount = metrics.counter("segment_read_requests", "Read messages served");
     rangeCount = metrics.counter("segment_read_ranges", "Ranges of blocks served");
     byteCount = metrics.counter("segment_read_bytes", "Bytes of blocks served");
     shedCount = metrics.counter("segment_reads_shed", "Read messages refused as overload");
-    headLoads = metrics.counter("segment_directory_loads", "Block directories read from disk");
+    waitCount = metrics.counter("segment_read_misses", "Ranges of short reads not found in memory");
     serviceTimes = metrics.timer("segment_read", "Time to serve a short read, with its queueing");
-    metrics.gauge("segment_directory_cache_bytes", "Memory of cached directories", heads::bytes);
   }
 
   CompletableFuture<List<Answer>> read(List<Range> ranges, SegmentReader.Priority priority) {
@@ -95,29 +82,7 @@ final class BlockServer implements AutoCloseable {
     }
     messageCount.increment();
     rangeCount.add(ranges.size());
-    Message message = new Message(ranges, urgent);
-    boolean overlap = urgent && meanRangeNs.get() > SLOW_RANGE_NS;
-    for (int i = overlap ? Math.min(ranges.size(), config.readThreads()) : 1; i > 0; i--) {
-      workers.submit(urgent, message::work);
-    }
-    return message.done;
-  }
-
-  /** Returns a stored segment's head. */
-  Head head(SegmentId id) throws IOException {
-    try (Disk.OpenFile file = host.disk().open(Shelf.path(id))) {
-      return head(id, new SegmentFile(database, id), file);
-    }
-  }
-
-  private Head head(SegmentId id, SegmentFile format, Disk.OpenFile file) throws IOException {
-    Head head = heads.get(id);
-    if (head == null) {
-      headLoads.increment();
-      head = format.<IOException>readHead(file::read, file.size());
-      heads.put(id, head);
-    }
-    return head;
+    return new Message(ranges, urgent).start();
   }
 
   @Override
@@ -125,15 +90,15 @@ final class BlockServer implements AutoCloseable {
     workers.close();
   }
 
+  /** Belongs to the thread that received it, and then to at most one worker. */
   private final class Message {
-    final CompletableFuture<List<Answer>> done = new CompletableFuture<>();
+    private final CompletableFuture<List<Answer>> done = new CompletableFuture<>();
     private final List<Range> ranges;
     private final boolean urgent;
     private final long arrivedNs = host.nowNs();
     private final Map<Long, Boolean> hot = new HashMap<>();
     private final Answer[] answers;
-    private final AtomicInteger next = new AtomicInteger();
-    private final AtomicInteger finished = new AtomicInteger();
+    private int finished;
     private int budgetBytes;
 
     Message(List<Range> ranges, boolean urgent) {
@@ -147,35 +112,113 @@ final class BlockServer implements AutoCloseable {
       }
     }
 
-    void work() {
-      for (int i = next.getAndIncrement(); i < answers.length; i = next.getAndIncrement()) {
-        long startNs = host.nowNs();
-        answers[i] = serve(ranges.get(i));
-        long endNs = host.nowNs();
-        if (urgent) {
-          // Capped, or one pause of a busy processor would pass for a slow disk.
-          long tookNs = Math.min(endNs - startNs, 3 * SLOW_RANGE_NS);
-          meanRangeNs.updateAndGet(mean -> mean + (tookNs - mean) / 64);
-        }
-        if (finished.incrementAndGet() == answers.length) {
-          if (urgent) {
-            serviceTimes.accept(endNs - arrivedNs);
-          }
-          done.complete(Arrays.asList(answers));
+    CompletableFuture<List<Answer>> start() {
+      List<Lookup> waiting = new ArrayList<>();
+      for (int i = 0; i < answers.length; i++) {
+        Lookup lookup = new Lookup(i);
+        if (!urgent || !lookup.serveFromMemory()) {
+          waiting.add(lookup);
         }
       }
+      if (!waiting.isEmpty()) {
+        waitCount.add(urgent ? waiting.size() : 0);
+        workers.submit(urgent, () -> serveFromDisk(waiting));
+      }
+      return done;
     }
 
-    private Answer serve(Range range) {
-      SegmentId id = range.segment();
-      if (!shelf.has(id)) {
-        return absent(id);
+    private void serveFromDisk(List<Lookup> waiting) {
+      waiting.subList(1, waiting.size()).forEach(Lookup::prefetch);
+      waiting.forEach(Lookup::serveFromDisk);
+    }
+
+    /** One range, which holds its segment from when it is located until it is answered. */
+    private final class Lookup {
+      private final int index;
+      private final Range range;
+      private final SegmentId id;
+      private @Nullable Located located;
+
+      Lookup(int index) {
+        this.index = index;
+        this.range = ranges.get(index);
+        this.id = range.segment();
       }
-      try (Disk.OpenFile file = host.disk().open(Shelf.path(id))) {
-        return serve(range, file);
-      } catch (IOException | VarveException e) {
+
+      boolean serveFromMemory() {
+        try {
+          Segment segment = shelf.open.ifOpen(id);
+          if (segment == null) {
+            return false;
+          }
+          Located at = locate(segment);
+          byte[] blocks =
+              at.bytes() == 0 ? NONE : segment.file.readIfCached(at.position(), at.bytes());
+          if (blocks == null) {
+            return false;
+          }
+          finish(checked(at, blocks));
+        } catch (IOException | VarveException e) {
+          finish(failed(e));
+        }
+        return true;
+      }
+
+      void prefetch() {
+        if (located != null) {
+          located.segment().file.prefetch(located.position(), located.bytes());
+        }
+      }
+
+      void serveFromDisk() {
         if (!shelf.has(id)) {
-          return absent(id);
+          finish(absent());
+          return;
+        }
+        try {
+          Located at = located != null ? located : locate(shelf.open.open(id));
+          finish(
+              checked(
+                  at, at.bytes() == 0 ? NONE : at.segment().file.read(at.position(), at.bytes())));
+        } catch (IOException | VarveException e) {
+          finish(failed(e));
+        }
+      }
+
+      private Located locate(Segment segment) {
+        // Held before the search, which may throw.
+        located = new Located(segment, NO_BLOCKS, Outcome.CUT);
+        int limit = Math.min(range.maxBytes(), budgetBytes);
+        Extent extent =
+            segment
+                .head
+                .directory()
+                .select(range.fromKey(), range.toKey(), range.firstBlock(), limit);
+        if (budgetBytes > 0 || extent.blocks() == 0) {
+          budgetBytes -= extent.bytes();
+          Outcome partial = limit < range.maxBytes() ? Outcome.CUT : Outcome.LIMITED;
+          located = new Located(segment, extent, extent.more() ? partial : Outcome.COMPLETE);
+        }
+        return located;
+      }
+
+      private Answer checked(Located at, byte[] read) {
+        int firstBlock = at.extent().firstBlock();
+        byte[] blocks = read;
+        Outcome outcome = at.outcome();
+        int sound = at.segment().format.soundBytes(firstBlock, blocks, 0);
+        if (sound < blocks.length) {
+          onDamage.accept(id, "a block fails its checksum");
+          blocks = Arrays.copyOf(blocks, sound);
+          outcome = sound == 0 ? Outcome.DAMAGED : Outcome.CUT;
+        }
+        byteCount.add(blocks.length);
+        return new Answer(outcome, hot.getOrDefault(id.shard(), false), firstBlock, blocks);
+      }
+
+      private Answer failed(Exception e) {
+        if (!shelf.has(id)) {
+          return absent();
         }
         onDamage.accept(id, e.toString());
         boolean lasting =
@@ -184,41 +227,35 @@ final class BlockServer implements AutoCloseable {
                 || e instanceof NoSuchFileException;
         return new Answer(lasting ? Outcome.DAMAGED : Outcome.UNREADABLE, false, 0, NONE);
       }
-    }
 
-    private Answer serve(Range range, Disk.OpenFile file) throws IOException {
-      SegmentId id = range.segment();
-      SegmentFile format = new SegmentFile(database, id);
-      Head head = head(id, format, file);
-      Extent extent;
-      Outcome outcome;
-      synchronized (this) {
-        int limit = Math.min(range.maxBytes(), budgetBytes);
-        extent = head.directory().select(range.fromKey(), range.toKey(), range.firstBlock(), limit);
-        if (budgetBytes <= 0 && extent.blocks() > 0) {
-          return new Answer(Outcome.CUT, false, 0, NONE);
+      private Answer absent() {
+        boolean deleted = shelf.holding(id) == SegmentProtocol.Holding.DELETED;
+        return new Answer(deleted ? Outcome.DELETED : Outcome.MISSING, false, 0, NONE);
+      }
+
+      private void finish(Answer answer) {
+        if (located != null) {
+          located.segment().close();
         }
-        budgetBytes -= extent.bytes();
-        Outcome partial = limit < range.maxBytes() ? Outcome.CUT : Outcome.LIMITED;
-        outcome = extent.more() ? partial : Outcome.COMPLETE;
+        answers[index] = answer;
+        if (++finished == answers.length) {
+          if (urgent) {
+            serviceTimes.accept(host.nowNs() - arrivedNs);
+          }
+          done.complete(Arrays.asList(answers));
+        }
       }
-      byte[] blocks =
-          extent.blocks() == 0
-              ? NONE
-              : file.read((long) head.bytes() + extent.offset(), extent.bytes());
-      int sound = format.soundBytes(extent.firstBlock(), blocks, 0);
-      if (sound < blocks.length) {
-        onDamage.accept(id, "a block fails its checksum");
-        blocks = Arrays.copyOf(blocks, sound);
-        outcome = sound == 0 ? Outcome.DAMAGED : Outcome.CUT;
-      }
-      byteCount.add(blocks.length);
-      return new Answer(outcome, hot.getOrDefault(id.shard(), false), extent.firstBlock(), blocks);
+    }
+  }
+
+  /** The blocks that answer a range, and its outcome if they are sound. */
+  private record Located(Segment segment, Extent extent, Outcome outcome) {
+    long position() {
+      return (long) segment.head.bytes() + extent.offset();
     }
 
-    private Answer absent(SegmentId id) {
-      boolean deleted = shelf.holding(id) == SegmentProtocol.Holding.DELETED;
-      return new Answer(deleted ? Outcome.DELETED : Outcome.MISSING, false, 0, NONE);
+    int bytes() {
+      return extent.bytes();
     }
   }
 }

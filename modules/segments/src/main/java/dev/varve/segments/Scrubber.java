@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Reads every stored byte from the disk now and then, at a bounded rate, and reports damage. */
 final class Scrubber implements AutoCloseable {
-  private static final int PIECE_BYTES = 256 << 10;
+  private static final int PIECE_BYTES = 64 << 10;
   private static final int LEAST_COST_BYTES = 16 << 10;
 
   private final Host host;
@@ -55,7 +55,7 @@ final class Scrubber implements AutoCloseable {
     }
     SegmentId id = rest.next();
     long bytes = LEAST_COST_BYTES;
-    try (Disk.OpenFile file = host.disk().open(Shelf.path(id))) {
+    try (Disk.LookupFile file = host.disk().openForLookups(Shelf.path(id))) {
       bytes = Math.max(bytes, file.size());
       check(new SegmentFile(database, id), file);
     } catch (IOException | VarveException e) {
@@ -65,7 +65,7 @@ final class Scrubber implements AutoCloseable {
     loop.schedule(Duration.ofNanos(pauseNs), () -> step(rest));
   }
 
-  private void check(SegmentFile format, Disk.OpenFile file) throws IOException {
+  private void check(SegmentFile format, Disk.LookupFile file) throws IOException {
     SegmentFile.Head head = format.<IOException>readHead(file::read, file.size());
     BlockDirectory.Extent piece;
     int next = 0;

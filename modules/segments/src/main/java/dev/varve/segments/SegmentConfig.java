@@ -1,12 +1,15 @@
 package dev.varve.segments;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
  * A segment node's limits and paces.
  *
  * @param directoryCacheBytes memory for block directories
- * @param readThreads how many reads may wait for the disk at once. Each has one file open
+ * @param openFiles how many segments are kept open
+ * @param readThreads how many reads may wait for the disk at once
  * @param queuedReads how many short reads may wait for a thread before more are refused
  * @param replyBytes a soft limit on one reply. A scan's is a quarter of it
  * @param hotShardRate messages a second for one shard above which readers are told to spread them
@@ -19,6 +22,7 @@ import java.time.Duration;
  */
 public record SegmentConfig(
     long directoryCacheBytes,
+    int openFiles,
     int readThreads,
     int queuedReads,
     int replyBytes,
@@ -31,8 +35,10 @@ public record SegmentConfig(
     Duration scrubPause,
     long scrubBytesPerSecond) {
   public static SegmentConfig defaults() {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     return new SegmentConfig(
-        Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4),
+        Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 4),
+        (int) Math.min(1 << 16, system.getMaxFileDescriptorCount() / 2),
         16,
         2048,
         1 << 20,
@@ -49,6 +55,7 @@ public record SegmentConfig(
   public SegmentConfig withReads(long cacheBytes, int threads, int queued, int maxReplyBytes) {
     return new SegmentConfig(
         cacheBytes,
+        openFiles,
         threads,
         queued,
         maxReplyBytes,
@@ -65,6 +72,7 @@ public record SegmentConfig(
   public SegmentConfig withUpkeep(Duration repairEvery, Duration standIn, Duration scrubEvery) {
     return new SegmentConfig(
         directoryCacheBytes,
+        openFiles,
         readThreads,
         queuedReads,
         replyBytes,

@@ -3,6 +3,7 @@ package dev.varve.segments;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Rpc;
@@ -71,9 +72,9 @@ public final class SegmentNode implements AutoCloseable {
     this.config = config;
     UUID database = cluster.database();
     SegmentClient client = new SegmentClient(host, cluster, refs);
-    shelf = new Shelf(host, database);
+    shelf = new Shelf(host, database, config);
     mender = new Mender(host, database, config, shelf, client);
-    server = new BlockServer(host, database, config, shelf, mender::damaged);
+    server = new BlockServer(host, config, shelf, mender::damaged);
     balancer = new Balancer(host, config, refs, shelf, mender, client);
     scrubber = new Scrubber(host, database, config, shelf, mender);
     loop = host.newLoop("segment-node");
@@ -227,13 +228,14 @@ public final class SegmentNode implements AutoCloseable {
   /** Checks a received file, and tells whether this node lacks it. */
   private boolean isNews(Put put) {
     SegmentId id = put.id();
-    SegmentFile.Head head = new SegmentFile(cluster.database(), id).verify(put.file());
+    SegmentFile format = new SegmentFile(cluster.database(), id);
+    SegmentFile.Head head = format.verify(put.file());
     if (shelf.holding(id) != Holding.SOUND) {
       return true;
     }
     SegmentFile.Head stored;
-    try {
-      stored = server.head(id);
+    try (Disk.OpenFile file = host.disk().open(Shelf.path(id))) {
+      stored = format.<IOException>readHead(file::read, file.size());
     } catch (IOException | VarveException damage) {
       return true;
     }

@@ -57,6 +57,7 @@ final class Shelf implements AutoCloseable {
 
   private record Staged(SegmentId id, String path, CompletableFuture<Unit> done) {}
 
+  final OpenSegments open;
   private final Host host;
   private final Disk disk;
   private final Loop loop;
@@ -69,12 +70,13 @@ final class Shelf implements AutoCloseable {
   private final LongAdder directorySyncs;
   private volatile @Nullable Keepers keepers;
 
-  Shelf(Host host, UUID database) {
+  Shelf(Host host, UUID database, SegmentConfig config) {
     this.host = host;
     this.disk = host.disk();
     this.loop = host.newLoop("segment-shelf");
     this.writers = new Workers(host, "segment-write", WRITE_THREADS);
     this.deleted = new DeletedJobs(disk, database);
+    this.open = new OpenSegments(host, database, config, listed::contains);
     Metrics metrics = host.metrics();
     directorySyncs = metrics.counter("segment_directory_syncs", "Syncs that listed new segments");
     metrics.gauge("segments_held", "Segments on this node", listed::size);
@@ -96,7 +98,7 @@ final class Shelf implements AutoCloseable {
         + ".seg";
   }
 
-  /** Lists what is on the disk, without opening any segment. */
+  /** Lists what is on the disk. The segments are opened afterwards, in the background. */
   CompletableFuture<Unit> load() {
     return onLoop(() -> {
       deleted.load();
@@ -112,8 +114,27 @@ final class Shelf implements AutoCloseable {
           unlink(DIRECTORY + "/" + name);
         }
       }
+      openAhead(List.copyOf(listed));
       return Unit.UNIT;
     });
+  }
+
+  /** Spares the first read of each segment its waits for the file and the head. */
+  private void openAhead(List<SegmentId> ids) {
+    writers.submit(
+        false,
+        () -> {
+          for (SegmentId id : ids) {
+            try {
+              if (!open.hasRoom()) {
+                return;
+              }
+              open.open(id).close();
+            } catch (IOException | VarveException e) {
+              LOG.debug("{} is left for a read or the scrub to judge: {}", id, e.toString());
+            }
+          }
+        });
   }
 
   static @Nullable SegmentId parse(String name) {
@@ -173,6 +194,7 @@ final class Shelf implements AutoCloseable {
 
   /** Stops counting a copy as sound. It stays, since its other blocks may be the only good ones. */
   boolean markDamaged(SegmentId id) {
+    open.forget(id);
     boolean fresh = damaged.add(id);
     if (!listed.contains(id)) {
       damaged.remove(id);
@@ -227,6 +249,7 @@ final class Shelf implements AutoCloseable {
           throw new VarveException(ErrorCode.UNAVAILABLE, "it does not take segments now");
         }
         disk.rename(next.path, path(next.id));
+        open.forget(next.id);
         renamed.add(next);
       } catch (IOException | VarveException e) {
         refuse(next, e);
@@ -249,6 +272,7 @@ final class Shelf implements AutoCloseable {
       damaged.remove(next.id);
       next.done.complete(Unit.UNIT);
     }
+    openAhead(renamed.stream().map(Staged::id).toList());
   }
 
   private void refuse(Staged file, Exception cause) {
@@ -315,6 +339,7 @@ final class Shelf implements AutoCloseable {
 
   private void unlist(SegmentId id) {
     listed.remove(id);
+    open.forget(id);
     damaged.remove(id);
   }
 
@@ -342,5 +367,6 @@ final class Shelf implements AutoCloseable {
   public void close() {
     writers.close();
     loop.close();
+    open.close();
   }
 }

@@ -86,6 +86,23 @@ class ReadTest {
   }
 
   @Test
+  void segmentsAreOpenBeforeTheirFirstReadAndUntilTheyAreDeleted() {
+    SegmentWorld w = new SegmentWorld(3, 1);
+    List<SegmentId> ids = w.fill(40);
+    assertThat(w.total("segments_open")).isEqualTo(40);
+    w.start("s0");
+    w.world.runFor(Duration.ofSeconds(2));
+    assertThat(w.total("segments_open")).isEqualTo(40);
+
+    w.check(w.client, ids.stream().map(SegmentWorld::whole).toList(), SHORT);
+    assertThat(w.total("segment_directory_loads")).isEqualTo(40);
+    assertThat(w.total("segment_read_misses")).isBetween(1.0, 39.0);
+    w.world.await(w.client.delete(List.of(ids.getFirst().job())));
+    assertThat(w.total("segments_open")).isEqualTo(39);
+    assertThat(w.failure(w.client, ids.getFirst())).isEqualTo(ErrorCode.GONE);
+  }
+
+  @Test
   void aShardStaysOnOneOwnerUnlessItIsNewOrHot() {
     SegmentWorld w = new SegmentWorld(4, 5);
     SegmentId id = w.fill(1).getFirst();

@@ -53,6 +53,12 @@ public final class SimDisk {
     }
 
     @Override
+    public LookupFile openForLookups(String path) throws IOException {
+      take(CALL_NS);
+      return new Handle(this, find(path));
+    }
+
+    @Override
     public OpenFile create(String path) throws IOException {
       take(CALL_NS);
       SimFile file = new SimFile();
@@ -98,7 +104,7 @@ public final class SimDisk {
     }
   }
 
-  private final class Handle implements Disk.OpenFile {
+  private final class Handle implements Disk.OpenFile, Disk.LookupFile {
     private final Mount mount;
     private final SimFile file;
     private boolean closed;
@@ -129,6 +135,20 @@ public final class SimDisk {
       }
       return file.read((int) position, length);
     }
+
+    /** Half of all reads find their bytes in memory, and none while the disk is slow. */
+    @Override
+    public byte @Nullable [] readIfCached(long position, int length) throws IOException {
+      if (closed) {
+        throw new java.nio.channels.ClosedChannelException();
+      }
+      return slowness == 1 && position + length <= file.size() && scheduler.random.nextBoolean()
+          ? file.read((int) position, length)
+          : null;
+    }
+
+    @Override
+    public void prefetch(long position, int length) {}
 
     @Override
     public void write(long position, byte[] bytes, int offset, int length) throws IOException {
