@@ -29,6 +29,8 @@ final class BlockCache {
   /** Each segment's slabs, in order. An array is replaced, under the lock of {@link #slabs}. */
   private final Map<SegmentId, Slab[]> bySegment = new ConcurrentHashMap<>();
 
+  private volatile long lentBytes;
+
   BlockCache(long limitBytes) {
     this.limitBytes = limitBytes;
     this.slabs = new FifoCache<>(limitBytes, Slab::heapBytes, (name, _) -> unlist(name));
@@ -38,9 +40,15 @@ final class BlockCache {
     return slabs.bytes();
   }
 
+  /** Leaves so much of its limit to blocks that are kept elsewhere. */
+  void lend(long bytes) {
+    lentBytes = bytes;
+    slabs.resize(limitBytes - bytes);
+  }
+
   /** Tells whether blocks can be put in on a guess, without pushing any out. */
   boolean hasRoom() {
-    return bytes() < limitBytes - limitBytes / 8;
+    return bytes() + lentBytes < limitBytes - limitBytes / 8;
   }
 
   /** Tells whether it can hold much more than the blocks of look-ups, as a relay's does. */

@@ -13,6 +13,10 @@ final class BlockFetcher {
   final Host host;
   final SegmentReader reader;
   final BlockCache cache;
+
+  /** Takes its memory from the cache of blocks. */
+  final Residents wholes;
+
   private final LongAdder requests;
   private final LongAdder blocks;
   private final LongAdder bytes;
@@ -21,6 +25,7 @@ final class BlockFetcher {
     this.host = host;
     this.reader = reader;
     this.cache = new BlockCache(cacheBytes);
+    this.wholes = new Residents(host, cacheBytes / 3, WholeExtents.BYTES_PER_MISS, cache::lend);
     this.requests = host.metrics().counter("run_fetches", "Batches of block requests sent");
     this.blocks = host.metrics().counter("run_fetched_blocks", "Blocks fetched from storage");
     this.bytes = host.metrics().counter("run_fetched_bytes", "Bytes of the blocks fetched");

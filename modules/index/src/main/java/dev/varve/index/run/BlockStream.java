@@ -1,6 +1,7 @@
 package dev.varve.index.run;
 
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
@@ -11,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,7 @@ final class BlockStream {
   private int nextBlock = UNKNOWN;
   private int readBytes = FIRST_READ_BYTES;
   private int readAheadAt;
-  private boolean readsAround;
+  private @Nullable Lookup lookup;
   private @Nullable CompletableFuture<BlockRequest.Reply> pending;
 
   /** Takes stored keys, and the extents that overlap them. */
@@ -51,30 +53,59 @@ final class BlockStream {
     this.to = to;
   }
 
-  /** Takes what the cache has for each stream, and asks for the rest together. Does not block. */
-  static void start(List<BlockStream> streams, int firstReadBytes) {
-    List<BlockStream> asking = new ArrayList<>();
+  /**
+   * Takes what memory has for each stream, and asks for the rest together. Does not block.
+   *
+   * @return a future that is done once those requests have been answered, or have failed
+   */
+  static CompletableFuture<?> start(List<BlockStream> streams, int firstReadBytes) {
+    List<CompletableFuture<BlockRequest.Reply>> waits = new ArrayList<>();
     List<BlockRequest> requests = new ArrayList<>();
     for (BlockStream stream : streams) {
       stream.readBytes = firstReadBytes;
       if (stream.takeCached() < firstReadBytes && !stream.isFetched()) {
-        asking.add(stream);
+        stream.pending = new CompletableFuture<>();
+        waits.add(stream.pending);
         requests.add(stream.firstRequest());
       }
     }
-    if (!asking.isEmpty()) {
-      CompletableFuture<List<BlockRequest.Reply>> replies =
-          asking.getFirst().fetcher.read(requests, SegmentReader.Priority.SHORT);
-      for (int i = 0; i < asking.size(); i++) {
-        int index = i;
-        asking.get(i).pending = replies.thenApply(all -> all.get(index));
-      }
+    if (waits.isEmpty()) {
+      return Unit.done();
     }
+    return streams
+        .getFirst()
+        .fetcher
+        .read(requests, SegmentReader.Priority.SHORT)
+        .handle((replies, failure) -> {
+          for (int i = 0; i < waits.size(); i++) {
+            if (failure == null) {
+              waits.get(i).complete(replies.get(i));
+            } else {
+              waits.get(i).completeExceptionally(failure);
+            }
+          }
+          return Unit.UNIT;
+        });
   }
 
-  /** Makes a miss bring the next few blocks of its extent into the cache too. */
-  void readAround() {
-    readsAround = true;
+  /** Lets a short read use what is kept for those like it, and add to that. */
+  BlockStream as(Lookup shortRead) {
+    lookup = shortRead;
+    return this;
+  }
+
+  /** Takes in a reply that has arrived, and returns the bytes that are ready to be read. */
+  int readyBytes() {
+    if (pending != null && pending.state() == Future.State.SUCCESS) {
+      BlockRequest.Reply reply = pending.resultNow();
+      pending = null;
+      accept(reply);
+    }
+    int bytes = 0;
+    for (Block block : ready) {
+      bytes += block.payload().length;
+    }
+    return bytes;
   }
 
   /** Starts a stream that will be read to its end. */
@@ -169,7 +200,7 @@ final class BlockStream {
 
   private BlockRequest firstRequest() {
     BlockRequest exact = request();
-    return readsAround
+    return lookup != null && lookup.missed(extents.get(current))
         ? new BlockRequest(
             exact.segment(),
             exact.fromKey(),
@@ -192,13 +223,7 @@ final class BlockStream {
   private int takeCached() {
     int bytes = 0;
     while (!isFetched() && bytes < readBytes) {
-      Extent extent = extents.get(current);
-      SegmentId segment = extent.segment(job);
-      int number = expectedBlock();
-      Block block =
-          number == UNKNOWN
-              ? fetcher.cache.find(segment, from)
-              : fetcher.cache.get(segment, number);
+      Block block = cached(extents.get(current), expectedBlock());
       if (block == null) {
         break;
       }
@@ -206,6 +231,18 @@ final class BlockStream {
       bytes += block.payload().length;
     }
     return bytes;
+  }
+
+  private @Nullable Block cached(Extent extent, int number) {
+    Slab whole = lookup == null ? null : lookup.whole(extent);
+    if (number == UNKNOWN) {
+      return whole != null && whole.startsBelow(from)
+          ? whole.reaching(from)
+          : fetcher.cache.find(extent.segment(job), from);
+    }
+    return whole != null && whole.holds(number)
+        ? whole.block(number)
+        : fetcher.cache.get(extent.segment(job), number);
   }
 
   /** Returns the number of the block that comes next, unless only storage can tell. */

@@ -3,7 +3,6 @@ package dev.varve.index.run;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
-import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Search;
 import dev.varve.model.Values;
@@ -17,8 +16,6 @@ import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /** One run, with its manifest in memory. Thread-safe. */
 final class OpenRun implements Source {
-  private static final int SMALL_FAMILY_DATOMS = 8;
-
   final RunRef ref;
   final long firstInstantMicros;
   final long lastInstantMicros;
@@ -27,6 +24,7 @@ final class OpenRun implements Source {
   final RoaringBitmap families;
   final List<Zone> zones;
   final List<CommonValue> commonValues;
+  final WholeExtents wholes;
   private final BlockFetcher fetcher;
   private final List<AttributeStats> attributes;
   private final IntObjectHashMap<AttributeStats> attributesById = new IntObjectHashMap<>();
@@ -36,6 +34,7 @@ final class OpenRun implements Source {
   OpenRun(BlockFetcher fetcher, RunRef ref, Manifest manifest) {
     this.fetcher = fetcher;
     this.ref = ref;
+    this.wholes = new WholeExtents(this, fetcher);
     this.firstInstantMicros = manifest.firstInstantMicros();
     this.lastInstantMicros = manifest.lastInstantMicros();
     this.schemaDatoms = manifest.schemaDatoms();
@@ -113,34 +112,9 @@ final class OpenRun implements Source {
         : families.intersects(first, Ids.family(lastE) + 1);
   }
 
-  /**
-   * Tells whether a scan is for one of many small things that readers ask for at random, a unique
-   * value or a small family, while the cache has room for its neighbours. Fetching those with it
-   * spares a cold peer most of its messages for them, and wastes at most one cacheful. A large
-   * cache also takes the neighbours of any one entity, such as a transaction's.
-   */
-  boolean isWorthReadingAround(Scan scan) {
-    if (!fetcher.cache.hasRoom()) {
-      return false;
-    }
-    if (fetcher.cache.isLarge() && scan.firstE() == scan.lastE()) {
-      return true;
-    }
-    return scan.index() == Index.EAVT
-        ? scan.firstE() < scan.lastE()
-            && Ids.family(scan.firstE()) == Ids.family(scan.lastE())
-            && isAmongSmall(scan.lastE())
-        : scan.index() == Index.AVET && scan.soleValue() != null && filter(scan.a()) != null;
-  }
-
-  private boolean isAmongSmall(long e) {
-    Extent extent = floor(Key.stored(Order.EAVT.live(), new Key().number(e).end()));
-    if (extent == null || Ids.isTransaction(e)) {
-      return false;
-    }
-    long first = Ids.family(Key.firstNumber(Key.withoutSection(extent.firstKey())));
-    long last = Ids.family(Key.firstNumber(Key.withoutSection(extent.lastKey())));
-    return extent.rows() <= SMALL_FAMILY_DATOMS * families.rangeCardinality(first, last + 1);
+  /** Returns the blocks of a short read, which may bring others into memory. */
+  BlockStream lookUp(Scan scan, int section, KeyRange keys) {
+    return blocks(section, keys.from(), keys.to()).as(new Lookup(this, fetcher.cache, scan));
   }
 
   /** Guesses whether an entity lies within a block of an earlier one in EAVT. */
@@ -173,18 +147,16 @@ final class OpenRun implements Source {
    * Returns the block with the last row whose key lies in [from, to), or a block without any such
    * row, or nothing. However many rows lie in between, that is one seek.
    */
-  BlockStream lastBlock(int section, byte[] from, byte[] to) {
+  BlockStream lastBlock(Scan scan, byte[] from, byte[] to) {
+    int section = Order.of(scan.index()).live();
     byte[] key = Key.stored(section, to);
     Extent extent = floor(key);
     if (extent == null || Key.compare(extent.lastKey(), Key.stored(section, from)) < 0) {
       return new BlockStream(fetcher, ref.job(), List.of(), key, key);
     }
     byte[] last = Key.min(key, extent.lastKey());
-    BlockStream seek = new BlockStream(fetcher, ref.job(), List.of(extent), last, last);
-    if (fetcher.cache.isLarge() && fetcher.cache.hasRoom()) {
-      seek.readAround();
-    }
-    return seek;
+    return new BlockStream(fetcher, ref.job(), List.of(extent), last, last)
+        .as(new Lookup(this, fetcher.cache, scan));
   }
 
   private @Nullable Extent floor(byte[] key) {

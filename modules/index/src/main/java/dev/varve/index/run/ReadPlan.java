@@ -6,6 +6,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +35,14 @@ final class ReadPlan {
     return cursor;
   }
 
-  /** Sends the first requests, and tells whether the cursors can be drained without blocking. */
-  boolean start(int firstReadBytes) {
-    BlockStream.start(streams, firstReadBytes);
-    return !fetchesLater && streams.stream().allMatch(BlockStream::isFetched);
+  /** Sends the first requests. The future is done once they have been answered, or have failed. */
+  CompletableFuture<?> start(int firstReadBytes) {
+    return BlockStream.start(streams, firstReadBytes);
+  }
+
+  /** Tells whether the cursors may fetch more than the planned streams. */
+  boolean fetchesLater() {
+    return fetchesLater;
   }
 
   /** Returns the streams that have been planned, in order. */
@@ -74,15 +79,11 @@ final class ReadPlan {
       AttributeStats stats = run.stats(scan.a());
       long retired = stats == null ? 0 : stats.retired()[order.code];
       if (stats == null || (stats.isIn(order) && retired < stats.datoms())) {
-        BlockStream live = run.blocks(order.live(), keys.from(), keys.to());
-        if (run.isWorthReadingAround(scan)) {
-          live.readAround();
-        }
-        cursors.add(open(live, order, read));
+        cursors.add(open(run.lookUp(scan, order.live(), keys), order, read));
       }
       if ((stats == null ? order != Order.EAVT : retired > 0)
           && !(read.netOnly() && run.within(read.afterT(), read.upToT()))) {
-        cursors.add(open(run.blocks(order.retired(), keys.from(), keys.to()), order, read));
+        cursors.add(open(run.lookUp(scan, order.retired(), keys), order, read));
       }
     }
     return Cursor.merge(order, cursors);

@@ -40,6 +40,8 @@ public final class RunOpener {
     host.metrics()
         .gauge("run_block_cache_bytes", "Memory that cached blocks take", fetcher.cache::bytes);
     host.metrics()
+        .gauge("run_whole_extent_bytes", "Memory of extents kept whole", fetcher.wholes::bytes);
+    host.metrics()
         .gauge("run_filter_bytes", "Memory that filters of unique values take", filters::bytes);
   }
 
@@ -115,6 +117,7 @@ public final class RunOpener {
       if (lists - next.list() >= LISTS_KEPT) {
         all.remove();
         next.run().thenAccept(filters::release);
+        next.run().thenAccept(fetcher.wholes::release);
       }
     }
     return opening;

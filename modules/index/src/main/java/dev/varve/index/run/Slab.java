@@ -48,6 +48,10 @@ final class Slab {
     return new Block(number, part(first), part(first + 1), part(first + 2));
   }
 
+  boolean holds(int number) {
+    return firstNumber <= number && number < endNumber();
+  }
+
   boolean startsBelow(byte[] key) {
     return compare(0, key) < 0;
   }

@@ -6,6 +6,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Instants;
+import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Search;
 import dev.varve.model.VarveException;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads open runs as one. A fetch that memory can answer is complete when it returns. Any other
- * sends its requests at once, and decodes the replies in a task of its own.
+ * sends its requests at once. Short replies are decoded on the thread that receives them, and the
+ * rest in a task of their own.
  */
 final class TiledRuns implements Runs {
   /** More than a datom takes in EAVT on average, so that a short scan needs one request. */
@@ -41,6 +43,12 @@ final class TiledRuns implements Runs {
 
   private static final long HEAVY_SCAN_DATOMS = 1 << 17;
   private static final long ALWAYS_FETCHED_BYTES = 4 << 20;
+
+  /** Decoding this much holds up a network thread for well under a millisecond. */
+  private static final int QUICK_BYTES = 32 << 10;
+
+  private static final Scan DATES =
+      new Scan(Index.AVET, BuiltIns.TX_INSTANT, 0, Long.MAX_VALUE, null, null);
 
   private final Host host;
   private final List<OpenRun> runs;
@@ -180,7 +188,9 @@ final class TiledRuns implements Runs {
             maxDatoms * REQUEST_BYTES_PER_DATOM,
             BlockStream.FIRST_READ_BYTES,
             BlockStream.LARGEST_READ_BYTES);
-    return finish(plan.start(firstReadBytes), () -> drains.stream().map(Supplier::get).toList());
+    Supplier<List<Fetched>> work = () -> drains.stream().map(Supplier::get).toList();
+    CompletableFuture<?> answered = plan.start(firstReadBytes);
+    return plan.fetchesLater() ? host.spawn(work::get) : finish(answered, plan.streams(), work);
   }
 
   private static Fetched drain(Cursor cursor, int maxDatoms) {
@@ -238,10 +248,11 @@ final class TiledRuns implements Runs {
     Key key = new Key().number(e).number(a);
     byte[] from = key.start();
     byte[] to = key.number(upToT).end();
+    Scan scan = new Scan(Index.EAVT, a, e, e, null, null);
     List<BlockStream> seeks = new ArrayList<>();
     for (OpenRun run : runs.reversed()) {
       if (run.overlaps(0, upToT) && run.mayHold(e, e, a)) {
-        seeks.add(run.lastBlock(Order.EAVT.live(), from, to));
+        seeks.add(run.lastBlock(scan, from, to));
       }
     }
     return lastOf(seeks, (rows, i) -> rows.e[i] == e && rows.a[i] == a && rows.t(i) <= upToT);
@@ -259,8 +270,7 @@ final class TiledRuns implements Runs {
     }
     Key key = new Key().number(BuiltIns.TX_INSTANT);
     BlockStream seek =
-        run.lastBlock(
-            Order.AVET.live(), key.start(), key.value(Instants.ofMicros(instantMicros)).end());
+        run.lastBlock(DATES, key.start(), key.value(Instants.ofMicros(instantMicros)).end());
     return lastOf(
             List.of(seek),
             (rows, i) ->
@@ -275,9 +285,9 @@ final class TiledRuns implements Runs {
 
   /** Returns the last row that passes a test, in the first stream that has one. */
   private CompletableFuture<List<Datom>> lastOf(List<BlockStream> seeks, Cursor.Test test) {
-    BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES);
     return finish(
-        seeks.stream().allMatch(BlockStream::isFetched),
+        BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES),
+        seeks,
         () -> {
           List<Datom> last = List.of();
           for (Iterator<BlockStream> left = seeks.iterator(); left.hasNext() && last.isEmpty(); ) {
@@ -307,7 +317,18 @@ final class TiledRuns implements Runs {
     return new ReadPlan(runs, schema, filters, config.sortBytes());
   }
 
-  private <T> CompletableFuture<T> finish(boolean inMemory, Supplier<T> work) {
-    return inMemory ? Unit.done().thenApply(_ -> work.get()) : host.spawn(work::get);
+  /** Does work that reads some streams, once their first requests have been answered. */
+  private <T> CompletableFuture<T> finish(
+      CompletableFuture<?> answered, List<BlockStream> streams, Supplier<T> work) {
+    boolean inMemory = streams.stream().allMatch(BlockStream::isFetched);
+    return answered.thenCompose(_ ->
+        inMemory || isQuick(streams)
+            ? Unit.done().thenApply(_ -> work.get())
+            : host.spawn(work::get));
+  }
+
+  private static boolean isQuick(List<BlockStream> streams) {
+    return streams.stream().mapToLong(BlockStream::readyBytes).sum() <= QUICK_BYTES
+        && streams.stream().allMatch(BlockStream::isFetched);
   }
 }

@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,35 @@ final class ReadCostTest {
       Runs full = shelf.open(SMALL.withCaches(0, 0));
       assertThat(cost(() -> shelf.fetch(full, read.apply(500)))).isEqualTo(new Cost(1, 1));
     }
+  }
+
+  @Test
+  void aLargeCacheKeepsWholeTheExtentsThatLookUpsMissUntilTheirRunIsReplaced() {
+    addClaims(4000);
+    shelf.flush(history);
+    addClaims(10);
+    shelf.flush(history);
+    RunOpener opener = shelf.opener(SMALL.withCaches(1L << 30, 1 << 20));
+    Runs runs = shelf.host.await(opener.open(shelf.runs));
+    IntConsumer read =
+        i ->
+            Stream.of(Scan.value(number, "C-" + i), Scan.family(i))
+                .map(this::all)
+                .forEach(one ->
+                    assertThat(shelf.fetch(runs, one))
+                        .isNotEmpty()
+                        .isEqualTo(history.answer(one, history.schema)));
+    // Reading around goes forwards, so only a whole extent brings what lies before.
+    IntStream.of(999, 1023, 2047, 3071, 4000, 4010).forEach(read);
+    shelf.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(cost(() -> IntStream.iterate(1, i -> i < 4010, i -> i + 37).forEach(read)))
+        .isEqualTo(new Cost(0, 0));
+    assertThat(shelf.host.metrics().values().get("run_whole_extent_bytes")).isPositive();
+    shelf.merge(0, 2, history.schema);
+    shelf.host.await(opener.open(shelf.runs));
+    shelf.host.await(opener.open(shelf.runs));
+    assertThat(shelf.host.metrics().values()).containsEntry("run_whole_extent_bytes", 0.0);
   }
 
   @Test

@@ -60,6 +60,9 @@ final class RunsModelTest {
       assertThat(run.digest()).isEqualTo(inRun.stream().mapToLong(DatomDigest::of).sum());
       check(history, shelf, shelf.host.await(opener.open(shelf.runs)), random);
     }
+    Runs relay = shelf.open(config.withCaches(1L << 30, 1 << 20));
+    check(history, shelf, relay, random);
+    check(history, shelf, relay, random);
   }
 
   private static void check(History history, Shelf shelf, Runs runs, RandomGenerator random) {
