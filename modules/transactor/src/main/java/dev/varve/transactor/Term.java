@@ -100,6 +100,11 @@ final class Term {
     return epoch;
   }
 
+  /** Tells whether requests are waiting to be prepared. */
+  boolean isBehind() {
+    return turnstile.hasQueue();
+  }
+
   CompletableFuture<TxResult> transact(EncodedRequest request, String author) {
     long arrivedNs = host.nowNs();
     String key = request.key();

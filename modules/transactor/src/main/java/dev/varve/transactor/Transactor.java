@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * One transactor process. It goes round these steps until it is closed, and no fault makes it exit.
  *
  * <ol>
- *   <li>Open the newest root, and follow the feed into a fresh database.
+ *   <li>Open the newest root, and follow the feed into a fresh database, which starts to {@link
+ *       WarmUp warm up}.
  *   <li>Stand by: try to acquire the log until storage lets it.
  *   <li>Catch up to where the log ended, keeping the lease meanwhile, and stop following.
  *   <li>Write, until storage ends the epoch. Then drop the database, which may be ahead of the log.
@@ -219,14 +220,15 @@ public final class Transactor implements AutoCloseable {
             opened.runs(),
             () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
             config.db());
-    Present live = new Present(tiered, opened.runs(), config.presentBytes(), host.metrics());
+    Present live = new Present(tiered, opened.runs(), config.presentBytes(), host);
     TxRules rules = new TxRules(live);
     current = live;
-    Follower follower =
-        Follower.start(
-            host, cluster, stored, opened, new Understudy(host, live, rules), config.feed());
+    Understudy understudy = new Understudy(host, live, rules);
+    Follower follower = Follower.start(host, cluster, stored, opened, understudy, config.feed());
     committed = follower::position;
-    try (LogWriter writer = acquire(notBeforeNs, follower)) {
+    try (WarmUp _ =
+            new WarmUp(host, stored, live, understudy, () -> committed.get(), this::isBehind);
+        LogWriter writer = acquire(notBeforeNs, follower)) {
       Position start = writer.start().max(opened.root().indexed());
       CompletableFuture<VarveException> ended = writer.ended().copy();
       Consumer<Throwable> fail = failure -> ended.complete(VarveException.from(failure));
@@ -246,6 +248,11 @@ public final class Transactor implements AutoCloseable {
     } finally {
       follower.stop();
     }
+  }
+
+  private boolean isBehind() {
+    Term writing = term;
+    return writing != null && writing.isBehind();
   }
 
   private LogWriter acquire(long notBeforeNs, Follower follower) {

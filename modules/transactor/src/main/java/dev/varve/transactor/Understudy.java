@@ -12,7 +12,6 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Unit;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.Plan;
 import dev.varve.tx.RecentChanges;
@@ -63,13 +62,25 @@ final class Understudy implements LiveDb {
   public void append(Frame frame) {
     long firstNew = Ids.of(live.latest().nextFamily(), 0);
     live.append(frame);
-    if (frame.datomCount() <= MOST_DATOMS && playing.get() < MOST_AT_ONCE) {
+    if (isWorthPlaying(frame) && playing.get() < MOST_AT_ONCE) {
       playing.incrementAndGet();
-      host.spawn(() -> play(frame, firstNew)).whenComplete((_, _) -> playing.decrementAndGet());
+      host.spawn(() -> play(frame, firstNew))
+          .thenAccept(applied -> played.add(applied ? 1 : 0))
+          .whenComplete((_, _) -> playing.decrementAndGet());
     }
   }
 
-  private Unit play(Frame frame, long firstNew) {
+  static boolean isWorthPlaying(Frame frame) {
+    return frame.datomCount() <= MOST_DATOMS;
+  }
+
+  /**
+   * Plays a transaction that has been applied. Blocks, and throws if the rules refuse.
+   *
+   * @param firstNew no entity from here on existed before it
+   * @return whether it got as far as being applied
+   */
+  boolean play(Frame frame, long firstNew) {
     Attempt attempt = new Attempt(0, EncodedRequest.of(requestFor(frame, firstNew)), "understudy");
     Db db = live.latest();
     RecentChanges recent = new RecentChanges(0);
@@ -80,9 +91,9 @@ final class Understudy implements LiveDb {
     if (plan != null && attempt.refusal == null) {
       Position after = new Position(db.t(), frame.instantMicros() - 1, true);
       rules.apply(db, plan, new Stamp(attempt.author, after, frame.instantMicros()), recent);
-      played.increment();
+      return true;
     }
-    return Unit.UNIT;
+    return false;
   }
 
   /**

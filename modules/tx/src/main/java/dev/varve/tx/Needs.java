@@ -11,10 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out what has to be fetched for a plan: what it will read, less what is known already. */
 final class Needs {
+  private static final int MOST_SEARCHED = 4;
+
   private final Plan plan;
   private final Reads reads;
   private final @Nullable Present present;
   private final List<Scan> scans = new ArrayList<>(0);
+
+  /** The first few families that the plan is known to change. */
+  private final List<Long> changed = new ArrayList<>(MOST_SEARCHED);
 
   Needs(Db db, Plan plan, @Nullable Present present) {
     this.plan = plan;
@@ -24,21 +29,28 @@ final class Needs {
 
   /** Returns the unique values, and the entities that are given by id. */
   List<Scan> first() {
+    List<Ref.Lookup> unknown = new ArrayList<>(0);
     for (Ref ref : plan.refs) {
       if (ref instanceof Ref.Lookup lookup && Ref.within(lookup.value()).isEmpty()) {
-        value(lookup.attribute().id(), lookup.value(), true);
+        long e = reads.recall(lookup.attribute().id(), lookup.value(), true);
+        if (e == Present.UNKNOWN) {
+          unknown.add(lookup);
+        }
+        named(ref, e);
       } else if (ref instanceof Ref.Id id
           && (Ids.member(id.e()) != 0 || plan.subjects.get(id.slot()))) {
         entity(id.e(), Scan.ANY);
+        named(ref, id.e());
       }
     }
+    unknown.forEach(lookup -> heldValue(lookup.attribute().id(), lookup.value()));
     for (Plan.Assert unique : plan.uniques) {
       if (unique.plain()) {
-        value(unique.attribute().id(), unique.value(), false);
+        newValue(unique.attribute().id(), unique.value());
       }
     }
     if (plan.key != null) {
-      value(BuiltIns.TX_KEY, plan.key, false);
+      newValue(BuiltIns.TX_KEY, plan.key);
     }
     return scans;
   }
@@ -78,27 +90,42 @@ final class Needs {
     return scans;
   }
 
-  private void value(int a, Object v, boolean expected) {
-    if (!reads.recall(a, v, expected)) {
-      long suspect = present == null || !expected ? Ids.NONE : present.suspect(a, v);
-      scans.add(suspect == Ids.NONE ? Scan.value(a, v) : Scan.entity(suspect, Scan.ANY));
+  private void named(Ref ref, long e) {
+    if (Present.isKeepable(e)
+        && plan.subjects.get(ref.slot())
+        && changed.size() < MOST_SEARCHED
+        && !changed.contains(Ids.family(e))) {
+      changed.add(Ids.family(e));
+    }
+  }
+
+  /** A component is mostly changed together with its owner, and outlives the hint of its key. */
+  private void heldValue(int a, Object v) {
+    for (long family : changed) {
+      if (reads.recallIn(family, a, v) != Present.UNKNOWN) {
+        return;
+      }
+    }
+    long suspect = present == null ? Ids.NONE : present.suspect(a, v);
+    scans.add(suspect == Ids.NONE ? Scan.value(a, v) : Scan.entity(suspect, Scan.ANY));
+  }
+
+  private void newValue(int a, Object v) {
+    if (reads.recall(a, v, false) == Present.UNKNOWN) {
+      scans.add(Scan.value(a, v));
     }
   }
 
   private void entity(long e, int a) {
-    if (isOrdinary(e) && (present == null || !present.knows(e, a))) {
+    if (Present.isKeepable(e) && (present == null || !present.knows(e, a))) {
       scans.add(Scan.entity(e, a));
     }
   }
 
   /** These operations read the database itself. */
   private void whole(long e) {
-    if (isOrdinary(e)) {
+    if (Present.isKeepable(e)) {
       scans.add(Scan.entity(e, Scan.ANY));
     }
-  }
-
-  private static boolean isOrdinary(long e) {
-    return e > 0 && Ids.family(e) != Ids.SCHEMA_FAMILY && !Ids.isTransaction(e);
   }
 }

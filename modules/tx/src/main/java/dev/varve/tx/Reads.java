@@ -76,16 +76,25 @@ final class Reads {
   }
 
   /**
-   * Notes who holds a value if that takes no reading, and tells whether it did.
+   * Returns and notes who holds a value if that takes no reading, or returns {@link
+   * Present#UNKNOWN}.
    *
    * @param expected whether somebody probably does
    */
-  boolean recall(int a, Object v, boolean expected) {
-    long holder = present == null ? Present.UNKNOWN : present.holder(a, v, expected);
+  long recall(int a, Object v, boolean expected) {
+    return noted(a, v, present == null ? Present.UNKNOWN : present.holder(a, v, expected));
+  }
+
+  /** As {@link #recall}, by searching one family. */
+  long recallIn(long family, int a, Object v) {
+    return noted(a, v, present == null ? Present.UNKNOWN : present.holderIn(family, a, v));
+  }
+
+  private long noted(int a, Object v, long holder) {
     if (holder != Present.UNKNOWN) {
       notes.holders.put(new UniqueValue(a, v), holder);
     }
-    return holder != Present.UNKNOWN;
+    return holder;
   }
 
   long holder(int a, Object v) {

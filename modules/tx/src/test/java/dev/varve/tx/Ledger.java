@@ -60,7 +60,7 @@ final class Ledger {
   /** Takes the memory for its summary of the present, or 0 to read only the database. */
   Ledger(boolean isLive, long presentBytes) {
     TieredDb tiered = TieredDb.empty(host, DbConfig.defaults());
-    Present present = new Present(tiered, new NoRuns(), presentBytes, host.metrics());
+    Present present = new Present(tiered, new NoRuns(), presentBytes, host);
     live = presentBytes == 0 ? tiered : present;
     rules = new TxRules(presentBytes == 0 ? null : present);
     position = Position.start(isLive);

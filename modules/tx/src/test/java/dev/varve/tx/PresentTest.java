@@ -8,11 +8,13 @@ import dev.varve.db.NoRuns;
 import dev.varve.db.TieredDb;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
 import dev.varve.tx.present.Present;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -105,7 +107,7 @@ class PresentTest {
         (LiveDb)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {LiveDb.class}, overtaken);
-    Present summary = new Present(live, new NoRuns(), 1 << 20, source.host.metrics());
+    Present summary = new Present(live, new NoRuns(), 1 << 20, source.host);
     Consumer<String> commit = data -> summary.append(source.commit(Ledger.request(data)));
     commit.accept(Ledger.CLAIMS);
     commit.accept("{:claim/number \"A\" :claim/amount 1M}");
@@ -119,6 +121,25 @@ class PresentTest {
     summary.load(claim, id("claim/amount"));
     assertThat(ledger.show(summary.facts(claim, id("claim/amount"))))
         .containsExactly("+1.0 claim/amount 2");
+  }
+
+  @Test
+  void aComponentWhoseHintIsLostIsFoundInTheFamilyThatIsChangedWithIt() {
+    ledger.tx("{:claim/number \"A\" :claim/notes [{:claim/alias \"x\"} {:claim/alias \"y\"}]}");
+    ledger.tx("{:claim/number \"B\"}");
+    present.hint(id("claim/alias"), "y", Ids.of(2, 0));
+    String both =
+        "[:db/add [:claim/number \"%s\"] :claim/code 1] [:db/add [:claim/alias \"y\"] :claim/code 2]";
+
+    assertThat(firstReads(both.formatted("B"))).containsExactly(Scan.value(id("claim/alias"), "y"));
+    assertThat(firstReads(both.formatted("A"))).isEmpty();
+    assertThat(ledger.tx(both.formatted("A")))
+        .containsExactly("+1.0 claim/code 1", "+1.2 claim/code 2");
+  }
+
+  private List<Scan> firstReads(String operations) {
+    Plan plan = ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(operations)));
+    return ledger.rules.firstReads(ledger.db(), plan);
   }
 
   private static String tag(int number) {

@@ -115,7 +115,7 @@ class ThreadedWriterTest {
       DbConfig small = DbConfig.defaults().withCacheBytes(32 << 10);
       TieredDb tiered =
           new TieredDb(host, first, () -> CompletableFuture.completedFuture(first), small);
-      live = new Present(tiered, first, presentBytes, host.metrics());
+      live = new Present(tiered, first, presentBytes, host);
       rules = new TxRules(live);
       unindexed.forEach(live::append);
     }

@@ -51,6 +51,11 @@ final class Families {
     return bytes;
   }
 
+  /** Tells whether more can be kept on a guess, and still leave room for those in use. */
+  boolean hasRoom() {
+    return bytes < limitBytes - limitBytes / 8;
+  }
+
   int size() {
     return all.size();
   }

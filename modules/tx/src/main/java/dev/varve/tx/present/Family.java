@@ -102,6 +102,23 @@ final class Family {
     return facts;
   }
 
+  /** Returns a member that is known to have an encoded value, or {@link Ids#NONE}. */
+  synchronized long holder(int a, ByteWriter value) {
+    for (int member = 0; kept.get(a) && member < members; member++) {
+      ByteReader in = new ByteReader(bytes, start(member), ends[member]);
+      while (in.remaining() > 0) {
+        boolean sameAttribute = in.readVarInt() == a;
+        int from = in.position();
+        ValueCodec.skip(in);
+        if (sameAttribute
+            && Arrays.equals(bytes, from, in.position(), value.buffer(), 0, value.size())) {
+          return Ids.of(id, member);
+        }
+      }
+    }
+    return Ids.NONE;
+  }
+
   /** Notes that a member has had a fact, and with it all below. */
   synchronized void reach(int member) {
     if (member >= MOST_MEMBERS) {

@@ -1,6 +1,7 @@
 package dev.varve.tx.present;
 
 import dev.varve.model.Ids;
+import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 
 /**
@@ -18,9 +19,14 @@ final class HolderHints {
   private final LongPredicate isKept;
 
   /** Takes a test of whether a family is probably kept. */
-  HolderHints(long bytes, LongPredicate isKept) {
-    this.tables = new Tables(bytes);
+  HolderHints(long bytes, Executor background, LongPredicate isKept) {
+    this.tables = new Tables(bytes, background);
     this.isKept = isKept;
+  }
+
+  /** Returns about how many it can hold. */
+  long capacity() {
+    return tables.mostCells();
   }
 
   /** Returns {@link Ids#NONE} if there is no guess. */

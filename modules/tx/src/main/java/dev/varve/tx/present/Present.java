@@ -16,13 +16,17 @@ import dev.varve.model.Schema;
 import dev.varve.model.Values;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,7 @@ public final class Present implements LiveDb {
 
   private final LiveDb live;
   private final long limitBytes;
+  private final Executor background;
   private final LongAdder loads;
   private final Family.Editor editor = new Family.Editor();
 
@@ -60,6 +65,7 @@ public final class Present implements LiveDb {
 
   private volatile Runs runs;
   private volatile Summary summary;
+  private volatile long startT;
 
   /** About the newest t, for readers to mark what they use. */
   private long usedT;
@@ -76,11 +82,20 @@ public final class Present implements LiveDb {
   }
 
   /** Takes a database that stands at the end of these runs, and alone appends to it from now on. */
-  public Present(LiveDb live, Runs runs, long limitBytes, Metrics metrics) {
+  public Present(LiveDb live, Runs runs, long limitBytes, Host host) {
     this.live = live;
     this.limitBytes = limitBytes;
     this.runs = runs;
+    this.background =
+        task ->
+            host.spawnHeavy(
+                "present-grow",
+                () -> {
+                  task.run();
+                  return Unit.UNIT;
+                });
     this.summary = start();
+    Metrics metrics = host.metrics();
     loads = metrics.counter("present_loads", "Families whose current values had to be read");
     metrics.gauge(
         "present_bytes", "Heap taken by current values", () -> (double) summary.families.bytes());
@@ -145,6 +160,36 @@ public final class Present implements LiveDb {
     return expected && isAbsent(a, v, hash, now) ? Ids.NONE : UNKNOWN;
   }
 
+  /**
+   * Returns who holds a unique value, if that is a member of a family that is kept, or else {@link
+   * #UNKNOWN}. It walks the whole family, and needs no hint.
+   */
+  public long holderIn(long id, int a, Object v) {
+    Family family = summary.families.get(id);
+    if (family == null) {
+      return UNKNOWN;
+    }
+    ByteWriter value = new ByteWriter();
+    ValueCodec.write(value, v);
+    long holder = family.holder(a, value);
+    return holder == Ids.NONE ? UNKNOWN : holder;
+  }
+
+  /** Returns the t at which the summary last started empty, which it does again at each jump. */
+  public long startT() {
+    return startT;
+  }
+
+  /** Tells whether families can be loaded on a guess, without pushing any out. */
+  public boolean hasRoom() {
+    return summary.families.hasRoom();
+  }
+
+  /** Returns about how many hints it can hold. */
+  public long hintCapacity() {
+    return summary.hints.capacity();
+  }
+
   /** Returns an entity whose family is not kept and that may hold a value, or {@link Ids#NONE}. */
   public long suspect(int a, Object v) {
     Summary now = summary;
@@ -164,6 +209,11 @@ public final class Present implements LiveDb {
    * If the family changes meanwhile, it is left for another time.
    */
   public void load(long e, int a) {
+    load(e, a, _ -> {});
+  }
+
+  /** As above, and tells of each entity in another family that the facts read refer to. */
+  public void load(long e, int a, LongConsumer referred) {
     Family known = summary.families.get(Ids.family(e));
     if (!isKeepable(e) || (known != null && (a == Scan.ANY || known.wasOffered(a)))) {
       return;
@@ -172,7 +222,7 @@ public final class Present implements LiveDb {
     Db db = live.latest();
     Family family = new Family(Ids.family(e), wanted);
     List<Datom> uniques = new ArrayList<>();
-    fill(family, db, uniques);
+    fill(family, db, uniques, referred);
     long[] hinted = uniques.stream().mapToLong(fact -> ValueHash.of(fact.a(), fact.v())).toArray();
     synchronized (this) {
       // A family that does not exist yet is made when it does.
@@ -186,7 +236,7 @@ public final class Present implements LiveDb {
     }
   }
 
-  private static void fill(Family family, Db db, List<Datom> uniques) {
+  private static void fill(Family family, Db db, List<Datom> uniques, LongConsumer referred) {
     Family.Editor editor = new Family.Editor();
     ByteWriter value = new ByteWriter();
     Iterator<Datom> facts =
@@ -198,11 +248,15 @@ public final class Present implements LiveDb {
         return;
       }
       Datom fact = facts.next();
+      Attribute attribute = db.schema().attributeOf(fact.a());
+      if (attribute.isRef() && Ids.family((Long) fact.v()) != family.id) {
+        referred.accept((Long) fact.v());
+      }
       if (family.keeps(fact.a())) {
         value.truncate(0);
         ValueCodec.write(value, fact.v());
         editor.change(family, fact.e(), fact.a(), true, value.buffer(), 0, value.size());
-        if (db.schema().attributeOf(fact.a()).isUnique()) {
+        if (attribute.isUnique()) {
           uniques.add(fact);
         }
       }
@@ -320,10 +374,11 @@ public final class Present implements LiveDb {
     Summary empty =
         new Summary(
             families,
-            new HolderHints(limitBytes * 3 / 16, families::probablyHas),
-            new SeenValues(limitBytes * 3 / 16),
+            new HolderHints(limitBytes * 3 / 16, background, families::probablyHas),
+            new SeenValues(limitBytes * 3 / 16, background),
             new long[0]);
     usedT = db.t();
+    startT = db.t();
     return under(db.schema(), db.schema(), empty, db.t());
   }
 
@@ -353,7 +408,8 @@ public final class Present implements LiveDb {
     }
   }
 
-  private static boolean isKeepable(long e) {
+  /** Tells whether an entity is neither in the schema's family nor a transaction. */
+  public static boolean isKeepable(long e) {
     return Ids.family(e) > Ids.SCHEMA_FAMILY && !Ids.isTransaction(e) && e > 0;
   }
 

@@ -1,5 +1,7 @@
 package dev.varve.tx.present;
 
+import java.util.concurrent.Executor;
+
 /**
  * A Bloom filter of hashes, with each one's bits in a single word. One thread adds to it.
  *
@@ -14,8 +16,8 @@ final class SeenValues {
 
   private final Tables tables;
 
-  SeenValues(long bytes) {
-    tables = new Tables(bytes);
+  SeenValues(long bytes, Executor background) {
+    tables = new Tables(bytes, background);
   }
 
   void add(long hash) {

@@ -1,0 +1,273 @@
+package dev.varve.transactor;
+
+import com.carrotsearch.hppc.LongHashSet;
+import dev.varve.db.Db;
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Position;
+import dev.varve.model.Scan;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.present.Present;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills an empty {@link Present} before requests ask for it, on the guess that the next writes will
+ * be like the last. It runs once the database is live, and again after each jump. It changes no
+ * answer, and rests while a writer has requests waiting.
+ *
+ * <ol>
+ *   <li>Play the last few transactions, which shows what attributes the rules read.
+ *   <li>Hint every value of the smaller unique attributes, such as claim numbers. A write to an
+ *       entity that is not kept then takes one round trip to storage, and not two.
+ *   <li>Walk the log backwards, and load each family that it changed and those that they refer to.
+ *       The newest stretches are also played, so that the JVM compiles the rules.
+ * </ol>
+ */
+final class WarmUp implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+  /** The standard load writes its coldest open claim once in 1.25 million transactions. */
+  private static final long WALKED_TRANSACTIONS = 3 << 19;
+
+  private static final int SAMPLED_TRANSACTIONS = 1 << 10;
+  private static final int STRETCH_TRANSACTIONS = 1 << 13;
+  private static final int PLAYED_STRETCHES = 4;
+
+  /** Larger transactions are a bulk load, which says little about what comes next. */
+  private static final int MOST_STRETCH_BYTES = 16 << 20;
+
+  private static final int READ_BYTES = 1 << 20;
+  private static final int FETCHED_TOGETHER = 64;
+  private static final int HINTS_AT_ONCE = 1 << 12;
+
+  /** The rest of the hints are left to the members of the families that are kept. */
+  private static final int SHARE_OF_HINTS = 8;
+
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+  private static final Duration AFTER_TROUBLE = Duration.ofSeconds(5);
+  private static final Duration REST = Duration.ofMillis(50);
+
+  private final Host host;
+  private final StoredDatabase stored;
+  private final Present present;
+  private final Understudy understudy;
+  private final Supplier<Position> committed;
+  private final BooleanSupplier isBehind;
+  private volatile CompletableFuture<Unit> wake = new CompletableFuture<>();
+  private volatile boolean closed;
+
+  /** The {@link Present#startT} of the summary that is being warmed, and of the last that was. */
+  private volatile long warmingT;
+
+  private volatile long warmT = -1;
+
+  WarmUp(
+      Host host,
+      StoredDatabase stored,
+      Present present,
+      Understudy understudy,
+      Supplier<Position> committed,
+      BooleanSupplier isBehind) {
+    this.host = host;
+    this.stored = stored;
+    this.present = present;
+    this.understudy = understudy;
+    this.committed = committed;
+    this.isBehind = isBehind;
+    host.metrics()
+        .gauge(
+            "transactor_warm", "1 once recent writes' entities are loaded", () -> isWarm() ? 1 : 0);
+    host.spawnHeavy("warm-up", this::run);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    wake.complete(Unit.UNIT);
+  }
+
+  private boolean isWarm() {
+    return warmT == present.startT();
+  }
+
+  private Unit run() {
+    while (!closed) {
+      Duration pause = LOOK_EVERY;
+      try {
+        if (!isWarm() && committed.get().live()) {
+          warm();
+          pause = isWarm() ? pause : AFTER_TROUBLE;
+        }
+      } catch (RuntimeException e) {
+        LOG.info(
+            "{} will try again to warm up: {}", host.name(), VarveException.from(e).getMessage());
+        pause = AFTER_TROUBLE;
+      }
+      wake = new CompletableFuture<>();
+      if (!closed) {
+        host.awaitAtMost(pause, wake);
+      }
+    }
+    return Unit.UNIT;
+  }
+
+  private void warm() {
+    long startNs = host.nowNs();
+    warmingT = present.startT();
+    long lastT = committed.get().t();
+    play(frames(lastT - SAMPLED_TRANSACTIONS, lastT));
+    AtomicLong taken = new AtomicLong();
+    List<CompletableFuture<Unit>> lanes = new ArrayList<>();
+    for (int lane = 0; lane < Math.max(1, host.cores() / 2); lane++) {
+      boolean hints = lane == 0;
+      lanes.add(
+          host.spawnHeavy(
+              "warm-up",
+              () -> {
+                if (hints) {
+                  hintSmallAttributes();
+                }
+                walk(lastT, taken);
+                return Unit.UNIT;
+              }));
+    }
+    host.await(Unit.all(lanes));
+    if (mayGoOn()) {
+      warmT = warmingT;
+      LOG.info("{} is warm after {} ms", host.name(), (host.nowNs() - startNs) / 1_000_000);
+    }
+  }
+
+  private void hintSmallAttributes() {
+    Db db = present.latest();
+    record Sized(int a, long values) {}
+    List<Sized> smallestFirst =
+        db.schema().attributes().stream()
+            .filter(Attribute::isUnique)
+            .map(Attribute::id)
+            .filter(a -> a != BuiltIns.IDENT && a != BuiltIns.TX_KEY)
+            .map(a -> new Sized(a, db.estimate(Scan.attribute(a))))
+            .sorted(Comparator.comparingLong(Sized::values))
+            .toList();
+    long room = present.hintCapacity() / SHARE_OF_HINTS;
+    for (Sized attribute : smallestFirst) {
+      room -= attribute.values();
+      if (room < 0) {
+        return;
+      }
+      Iterator<Datom> facts = db.scan(Scan.attribute(attribute.a()));
+      for (long count = 0; (count % HINTS_AT_ONCE != 0 || mayGoOn()) && facts.hasNext(); count++) {
+        Datom fact = facts.next();
+        present.hint(fact.a(), fact.v(), fact.e());
+      }
+    }
+  }
+
+  /** Takes stretches of the log in turn with the other lanes, newest first. */
+  private void walk(long lastT, AtomicLong taken) {
+    while (present.hasRoom() && mayGoOn()) {
+      long stretch = taken.getAndIncrement();
+      long back = stretch * STRETCH_TRANSACTIONS;
+      if (back >= Math.min(lastT, WALKED_TRANSACTIONS)) {
+        return;
+      }
+      List<Frame> frames = frames(lastT - back - STRETCH_TRANSACTIONS, lastT - back);
+      LongHashSet changed = new LongHashSet();
+      for (Frame frame : frames) {
+        for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+          note(changed, at.e());
+        }
+      }
+      LongHashSet referred = new LongHashSet();
+      load(changed, e -> note(referred, e));
+      load(referred, _ -> {});
+      if (stretch < PLAYED_STRETCHES) {
+        play(frames);
+      }
+    }
+  }
+
+  private static void note(LongHashSet firstMembers, long e) {
+    if (Present.isKeepable(e)) {
+      firstMembers.add(Ids.of(Ids.family(e), 0));
+    }
+  }
+
+  private void load(LongHashSet firstMembers, LongConsumer referred) {
+    long[] unknown =
+        Arrays.stream(firstMembers.toArray())
+            .filter(e -> !present.knows(e, Scan.ANY))
+            .sorted()
+            .toArray();
+    for (int at = 0;
+        at < unknown.length && present.hasRoom() && mayGoOn();
+        at += FETCHED_TOGETHER) {
+      List<Scan> scans =
+          Arrays.stream(unknown, at, Math.min(unknown.length, at + FETCHED_TOGETHER))
+              .filter(e -> !present.knows(e, Scan.ANY))
+              .mapToObj(e -> Scan.entity(e, Scan.ANY))
+              .toList();
+      host.await(present.latest().prefetch(scans));
+      scans.forEach(scan -> present.load(scan.firstE(), Scan.ANY, referred));
+    }
+  }
+
+  /** Returns the transactions of a stretch that are worth playing, or the first of them. */
+  private List<Frame> frames(long afterT, long lastT) {
+    List<Frame> frames = new ArrayList<>();
+    long bytes = 0;
+    for (long t = Math.max(0, afterT); t < lastT && bytes < MOST_STRETCH_BYTES && mayGoOn(); ) {
+      List<Frame> read = host.await(stored.log(t, READ_BYTES)).frames();
+      for (Frame frame : read) {
+        bytes += frame.bytes().length;
+        if (frame.t() <= lastT && Understudy.isWorthPlaying(frame)) {
+          frames.add(frame);
+        }
+      }
+      t = read.isEmpty() ? lastT : read.getLast().t();
+    }
+    return frames;
+  }
+
+  /** Takes a family to be new if it is above all that were changed before it in this list. */
+  private void play(List<Frame> frames) {
+    long lastFamily = Ids.SCHEMA_FAMILY;
+    for (Iterator<Frame> left = frames.iterator(); left.hasNext() && mayGoOn(); ) {
+      Frame frame = left.next();
+      try {
+        understudy.play(frame, Ids.of(lastFamily + 1, 0));
+      } catch (VarveException e) {
+        LOG.trace("Transaction {} cannot be played any more: {}", frame.t(), e.getMessage());
+      }
+      for (Frame.Cursor at = frame.cursor(); at.next() && !Ids.isTransaction(at.e()); ) {
+        lastFamily = Math.max(lastFamily, Ids.family(at.e()));
+      }
+    }
+  }
+
+  /** Waits while requests do, and tells whether the work is still of use. */
+  private boolean mayGoOn() {
+    while (!closed && isBehind.getAsBoolean()) {
+      host.await(host.delay(REST));
+    }
+    return !closed && present.startT() == warmingT;
+  }
+}

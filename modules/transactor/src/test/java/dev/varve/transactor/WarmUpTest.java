@@ -1,0 +1,58 @@
+package dev.varve.transactor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.tx.TxProtocol;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What a transactor that has followed none of the log has loaded before its first request. */
+class WarmUpTest {
+  private static final int CLAIMS = 100;
+  private static final String SWAP = "[:db/cas [:claim/number \"C%s\"] :claim/count %s %s]";
+
+  @Test
+  void aNewTransactorFetchesNothingForEntitiesThatWereWrittenBeforeItStarted() {
+    Rig rig = written(false);
+    Rig.Node fresh = rig.restart("b");
+    awaitWarm(rig, fresh);
+    rig.world.await(fresh.ask(TxProtocol.TAKE_OVER));
+
+    long loads = fresh.figure("present_loads");
+    for (int i = 0; i < CLAIMS; i++) {
+      fresh.commit("again " + i, SWAP.formatted(i, 1, 2));
+    }
+    assertThat(fresh.figure("present_loads")).isEqualTo(loads);
+    assertThat(rig.outcome(fresh.send("stale", SWAP.formatted(0, 1, 3)))).isEqualTo("cas");
+  }
+
+  @Test
+  void itWaitsForAnImportToEnd() {
+    Rig rig = written(true);
+    Rig.Node fresh = rig.restart("b");
+    rig.run(3000);
+    assertThat(fresh.figure("present_loads")).isZero();
+
+    rig.world.await(rig.a.ask(TxProtocol.GO_LIVE));
+    awaitWarm(rig, fresh);
+    assertThat(fresh.figure("present_families")).isEqualTo(CLAIMS);
+  }
+
+  /** Returns a rig whose claims are all indexed, and whose standby is dead. */
+  private static Rig written(boolean importing) {
+    Rig rig = new Rig(1, importing, TransactorConfig.defaults());
+    rig.b.host.kill();
+    rig.startIndexer();
+    for (int i = 0; i < CLAIMS; i++) {
+      rig.a.commit("open " + i, "{:claim/number \"C%s\" :claim/count 0}".formatted(i));
+      rig.a.commit("count " + i, SWAP.formatted(i, 0, 1));
+    }
+    rig.run(5000);
+    return rig;
+  }
+
+  private static void awaitWarm(Rig rig, Rig.Node node) {
+    rig.run(100);
+    rig.world.runUntil(() -> node.figure("transactor_warm") == 1, Duration.ofSeconds(20));
+  }
+}
