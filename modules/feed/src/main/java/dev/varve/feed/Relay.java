@@ -30,10 +30,11 @@ public final class Relay implements AutoCloseable {
   private final StoredDatabase stored;
   private final FeedConfig config;
   private final FeedServer server;
-  private final Upstream upstream;
+  private final RelayTree tree;
   private final Loop loop;
   private final Loop roots;
   private volatile @Nullable Position position;
+  private Upstream upstream;
   private boolean behind;
 
   private Relay(Host host, Cluster cluster, StoredDatabase stored, FeedConfig config) {
@@ -41,7 +42,8 @@ public final class Relay implements AutoCloseable {
     this.stored = stored;
     this.config = config;
     this.server = new FeedServer(host, config);
-    this.upstream = new Upstream(host, config, stored, Upstream.transactors(host, cluster));
+    this.tree = new RelayTree(host, cluster);
+    this.upstream = new Upstream(host, config, stored, tree.servers());
     this.loop = host.newLoop("relay");
     this.roots = host.newLoop("relay-roots");
   }
@@ -75,6 +77,9 @@ public final class Relay implements AutoCloseable {
       position = at.max(batch.end());
       behind = batch.size() >= config.replyBytes() / 2;
       pace = config.restAfter(batch, at.max(batch.end()), PACE);
+      if (tree.took(batch.size())) {
+        upstream = new Upstream(host, config, stored, tree.servers());
+      }
     } catch (VarveException e) {
       LOG.debug("Cannot find the newest root: {}", e.getMessage());
       behind = false;
