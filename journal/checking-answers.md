@@ -39,6 +39,34 @@ These were reasoned, not built or measured.
 | Draw each write's rank at random | A truer Poisson process for each claim, but counting needs a replay of up to 227 million draws |
 | Amend closed claims from a separate stream | The target may still be open on a cold rank. Putting amendments in the rank's own row of turns keeps one count for everything |
 
+## What checking costs at the full size
+
+Drivers share their cores with the peers, and two of the closed forms were slow at 5 billion facts. Each figure is one run of a
+warm loop over claims drawn as the reads are, on a busy 32-core machine. A sample of 20,000 generated transactions hashed the same before and after.
+
+| µs a call | Before | After | How |
+| --- | --- | --- | --- |
+| A party's claims | 3,274 | 215 | It tried 250,000 generations. Now the hot ranks are solved for their generation, and only the cold ones searched |
+| A worklist | 389 | 59 | Ranks are taken in the order of their numbers, until the page is full |
+| A moment in a claim's life | 26 | 3.7 | A rank's turns are a Fibonacci number of ticks apart, so one count and a few leaps replace a binary search over counts |
+| Retelling a claim | 113 | 114 | Unchanged |
+
+The oracle's tables take 0.2 s to build, so they were left alone.
+
+A pacer that hands each read to a thread costs two wake-ups, and so does a leader that promotes a follower. Six workers that each
+sleep until their own read is due cost one. With that, and one sample a second in place of 50, a driver at 160 reads/s and 6 tx/s
+woke 655 times a second against 867. Its processor time hardly moved, 0.161 of a core against 0.168, in the second minute of one run each on
+5 million facts. With one answer in 16 retold, drawing, checking and recording are about an eighth of the Java samples. The rest is the peer.
+
+Drivers keep no histograms. They append 13 bytes for each wait, and each machine makes the histograms afterwards or meanwhile.
+
+The audit reads the log in stretches on 32 threads. On six cores, with a made-up log of 15 million keys in memory, the ledger took 13 s,
+35 million statements 18 s and a million lists 32 s, each including the making of its input. That leaves out fetching and decoding the log, and reading claims back.
+
+Filling the gaps of a cut-off run used to need the whole ledger. But the last tick saved, less the count of transactions, is how
+many are missing, so `bench complete` asks the database for versions, backwards, until it has found that many. It needs no evidence,
+which a killed driver may not have saved. It sent the 5,904 writes of a killed driver in 3.9 s, on the small store.
+
 ## What the load does not show
 
 - One claim's writes are nearly evenly spaced, and never contended. Arrivals over all claims are random.
