@@ -27,11 +27,13 @@ final class OpenSegments implements AutoCloseable {
     final SegmentFile format;
     final SegmentFile.Head head;
     final Disk.LookupFile file;
+    final long bytes;
     private final AtomicInteger holders = new AtomicInteger(1);
 
-    private Segment(SegmentFile format, SegmentFile.Head head, Disk.LookupFile file) {
+    private Segment(SegmentFile format, Disk.LookupFile file) throws IOException {
       this.format = format;
-      this.head = head;
+      this.bytes = file.size();
+      this.head = format.<IOException>readHead(file::read, bytes);
       this.file = file;
     }
 
@@ -125,7 +127,7 @@ final class OpenSegments implements AutoCloseable {
     SegmentFile format = new SegmentFile(database, id);
     Disk.LookupFile file = disk.openForLookups(Shelf.path(id));
     try {
-      return new Segment(format, format.<IOException>readHead(file::read, file.size()), file);
+      return new Segment(format, file);
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;

@@ -8,6 +8,7 @@ import java.time.Duration;
  * A segment node's limits and paces.
  *
  * @param directoryCacheBytes memory for block directories
+ * @param preloadBytes how much of the page cache is filled ahead of reads
  * @param openFiles how many segments are kept open
  * @param readThreads how many reads may wait for the disk at once
  * @param queuedReads how many short reads may wait for a thread before more are refused
@@ -22,6 +23,7 @@ import java.time.Duration;
  */
 public record SegmentConfig(
     long directoryCacheBytes,
+    long preloadBytes,
     int openFiles,
     int readThreads,
     int queuedReads,
@@ -35,9 +37,11 @@ public record SegmentConfig(
     Duration scrubPause,
     long scrubBytesPerSecond) {
   public static SegmentConfig defaults() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     return new SegmentConfig(
-        Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 4),
+        Math.min(1L << 30, heapBytes / 4),
+        Math.min(heapBytes, system.getTotalMemorySize() - heapBytes) / 4 * 3,
         (int) Math.min(1 << 16, system.getMaxFileDescriptorCount() / 2),
         16,
         2048,
@@ -55,6 +59,7 @@ public record SegmentConfig(
   public SegmentConfig withReads(long cacheBytes, int threads, int queued, int maxReplyBytes) {
     return new SegmentConfig(
         cacheBytes,
+        preloadBytes,
         openFiles,
         threads,
         queued,
@@ -69,9 +74,28 @@ public record SegmentConfig(
         scrubBytesPerSecond);
   }
 
+  public SegmentConfig withPreload(long bytes) {
+    return new SegmentConfig(
+        directoryCacheBytes,
+        bytes,
+        openFiles,
+        readThreads,
+        queuedReads,
+        replyBytes,
+        hotShardRate,
+        pendingPutBytes,
+        keepersPoll,
+        repairPause,
+        standInAfter,
+        repairBytesPerSecond,
+        scrubPause,
+        scrubBytesPerSecond);
+  }
+
   public SegmentConfig withUpkeep(Duration repairEvery, Duration standIn, Duration scrubEvery) {
     return new SegmentConfig(
         directoryCacheBytes,
+        preloadBytes,
         openFiles,
         readThreads,
         queuedReads,

@@ -55,6 +55,7 @@ public final class SegmentNode implements AutoCloseable {
   private final BlockServer server;
   private final Balancer balancer;
   private final Scrubber scrubber;
+  private final Preloader preloader;
   private final Loop loop;
   private final AtomicLong pendingPutBytes = new AtomicLong();
   private final AtomicBoolean polling = new AtomicBoolean();
@@ -77,6 +78,7 @@ public final class SegmentNode implements AutoCloseable {
     server = new BlockServer(host, config, shelf, mender::damaged);
     balancer = new Balancer(host, config, refs, shelf, mender, client);
     scrubber = new Scrubber(host, database, config, shelf, mender);
+    preloader = new Preloader(host, config, shelf);
     loop = host.newLoop("segment-node");
     putCount = host.metrics().counter("segment_puts", "Segments received and synced");
     putBytes = host.metrics().counter("segment_put_bytes", "Bytes of segments received and synced");
@@ -287,6 +289,7 @@ public final class SegmentNode implements AutoCloseable {
     closed = true;
     firstLoad.complete(Unit.UNIT);
     loop.close();
+    preloader.close();
     scrubber.close();
     balancer.close();
     mender.close();

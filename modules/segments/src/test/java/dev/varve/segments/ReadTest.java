@@ -103,6 +103,21 @@ class ReadTest {
   }
 
   @Test
+  void eachSegmentIsPreloadedByOneOwnerWhileThereIsRoom() {
+    SegmentWorld roomy = new SegmentWorld(3, 3);
+    List<SegmentId> ids = roomy.fill(30);
+    roomy.world.runFor(Duration.ofSeconds(20));
+    long each = roomy.world.disk("s0").files().get(Shelf.path(ids.getFirst()));
+    assertThat(roomy.total("segment_preloaded_bytes")).isEqualTo(30.0 * each);
+
+    long room = 2 * each;
+    SegmentWorld tight = new SegmentWorld(3, 3, SegmentConfig.defaults().withPreload(room + 1));
+    tight.fill(30);
+    tight.world.runFor(Duration.ofSeconds(20));
+    assertThat(tight.total("segment_preloaded_bytes")).isEqualTo(3.0 * room);
+  }
+
+  @Test
   void aShardStaysOnOneOwnerUnlessItIsNewOrHot() {
     SegmentWorld w = new SegmentWorld(4, 5);
     SegmentId id = w.fill(1).getFirst();
