@@ -47,6 +47,8 @@ has not been tried with hundreds.
 
 ## Serving a read
 
+This was the first design. [One core a node](#one-core-a-node) has today's threads and open files.
+
 Directories are searched as stored, with shared prefixes and a restart every 16 blocks. That took
 16.9 bytes a block with 16-byte keys, so 4 million blocks would take 68 MB. Longer keys take more.
 
@@ -85,6 +87,58 @@ version, at a load average of 30 to 52, gave 0.9 and 14.6 ms at 800/s.
   memory and does not shorten waits.
 
 Puts ran at 171 MB/s to that node. In simulation, 40 simultaneous puts share at most 13 directory syncs.
+
+## One core a node
+
+The full-size run has nodes of one core and 4 GiB with 12 GB of segments each, on disks that read ahead 8 MiB. So the
+choices above were replaced. Segments stay open, with read-ahead off, and are opened before their first read. A short read
+tries `preadv2` with `RWF_NOWAIT` on the network thread. One worker takes a message's misses, and announces them all with
+`posix_fadvise` before it reads any. The JDK has none of these calls. Mapping the files would give `isLoaded` and `load`, but
+a page fault holds up safepoints and a miss needs a thread each. That was reasoned, not tried.
+
+`SegmentReadBench` as above, with the node pinned to one core and a heap sized for 4 GiB. Each figure is a window of 5 s (cold) or
+10 s (warm) in one run, in order. The machine was shared, at a load of 14 to 22 for the cold runs and 3 to 9 for the warm.
+
+| | p50, ms | p99, ms | CPU, µs a read | Read from disk | Resident |
+| --- | --- | --- | --- | --- | --- |
+| Cold, 800/s, before | 2.19, 1.06, 0.90 | 16.7, 5.5, 4.3 | 652, 420, 360 | 1,260 MB | |
+| Cold, 800/s, now | 0.55, 0.57, 0.39 | 3.9, 3.4, 1.8 | 402, 357, 215 | 734 MB | |
+| Warm, 1,500/s, before | 0.40, 0.36 | 1.8, 1.7 | 184, 178 | | 1,053 MB |
+| **Warm, 1,500/s, now** | 0.32, 0.28 | 1.3, 1.0 | 105, 108 | | 1,025 MB |
+| The same with the serial collector, 64 MiB young | 0.34, 0.30 | 1.3, 1.0 | 93, 101 | | 194 MB |
+
+The warm rows leave out their first window. A second set of them, at a load of 7 to 25, had a similar gain in CPU and tails of 4 to 294 ms
+that followed the load.
+
+- **A wrong guess:** that ZGC's cycles would show on one core. Its waits equal the serial collector's, which paused 0.6 ms six times a second.
+  It does take 830 MB from the page cache. The serial collector's full collections under puts were not measured, and log nodes share
+  these flags, so they stay. `-XX:SoftMaxHeapSize=512m` left 568 MB resident, in one run that had a stall of 1.3 s at a load of 30.
+- **Preloading.** Closed claims are read uniformly, at an estimated 1 MB/s a node, so reads alone would take most of an hour to bring in its
+  share of EAVT, about 1.2 GB. A node now asks for its preferred segments in passes. In one cold run it read 1.7 GB in a minute, at about 5% of the
+  core. The gain in waits did not show: the one window after it, at a load of 21, had a p50 of 0.63 ms and a p99 of 4.3.
+- **Left alone, on estimates:** offers of 6,000 names, and a timer for each hedge, whose thread already wakes about once for each 2 ms and not for each message.
+
+## Rounds of a cold claim on a relay
+
+A number asks one run once the filters are in: 8 million numbers take 16 MB, and each run's loads after about 14 misses. Long values
+lie in EAVT, so they cost no round. That leaves up to three rounds, for the number, the family and the parties. The first and last miss for a long time, since
+those blocks are read at random, and reading around stops when the cache is full. Each small run that holds the family adds a message.
+
+So a relay now loads such an extent whole once its misses have cost as much, at 128 KB a miss. That is the filters' rule, and shares their code.
+Dates and transactions in large runs are left out: by estimate they come to several gigabytes.
+
+[The replay](experiments/whole-extents/RelayReplay.java) has 250,000 open claims, 3 million transactions and 4 to 10 runs. One reader with 1.5 GiB makes
+1,000 claim reads a second, with no peer's cache before it, and counts messages over 38 nodes. Its cache never fills, which favours the rows before.
+
+| A claim | Any round | Two or three | Short messages | Bulk messages | KB |
+| --- | --- | --- | --- | --- | --- |
+| First 30 s, before | 51% | 6.2% | 0.86 | 0.001 | 3.8 |
+| First 30 s, now | 34% | 0.8% | 0.36 | 0.026 | 6.3 |
+| Third minute's end, before | 41% | 0.06% | 0.49 | 0 | 1.2 |
+| Third minute's end, now | 18% | 0.02% | 0.18 | 0.006 | 1.4 |
+
+Whole extents took 184 MB by then. The reader's own time stayed at 150 to 160 µs a claim. About 30% of it is zstd and 30% decoding rows, so there
+was no cheap gain within this format. A reply of up to 32 KB is now decoded on the thread that receives it, which saves waking a task twice. That was not timed.
 
 ## Hedges (simulation only)
 
