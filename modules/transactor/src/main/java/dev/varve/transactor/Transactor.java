@@ -223,7 +223,7 @@ public final class Transactor implements AutoCloseable {
     Present live = new Present(tiered, opened.runs(), config.presentBytes(), host);
     TxRules rules = new TxRules(live);
     current = live;
-    Understudy understudy = new Understudy(host, live, rules);
+    Understudy understudy = new Understudy(host, live, rules, () -> committed.get().live());
     Follower follower = Follower.start(host, cluster, stored, opened, understudy, config.feed());
     committed = follower::position;
     try (WarmUp _ =

@@ -30,7 +30,9 @@ class WarmUpTest {
   void itWaitsForAnImportToEnd() {
     Rig rig = written(true);
     Rig.Node fresh = rig.restart("b");
-    rig.run(3000);
+    rig.run(1000);
+    rig.a.commit("imported", SWAP.formatted(0, 1, 2));
+    rig.run(2000);
     assertThat(fresh.figure("present_loads")).isZero();
 
     rig.world.await(rig.a.ask(TxProtocol.GO_LIVE));
