@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.index.run.Listing;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
@@ -8,6 +9,7 @@ import dev.varve.model.Schema;
 import dev.varve.runtime.Unit;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,21 @@ public interface Db {
    */
   default Sieve sieve(int a, Object v, int candidates) {
     return Sieve.OPEN;
+  }
+
+  /** Returns this same value for one query, which remembers what {@link #list} learns. */
+  default Db forQuery() {
+    return this;
+  }
+
+  /**
+   * Fetches the datoms that hold one value, less those whose entities certainly fail a test. The
+   * tests and the reads that the wish names then mostly need no fetch. Does not block.
+   *
+   * @return nothing, if the caller had better scan
+   */
+  default CompletableFuture<Optional<List<Datom>>> list(Listing.Value of, Listing.Wish wish) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /** Streams every assertion and retraction in ({@code afterT}, t], in history order. */

@@ -11,6 +11,8 @@ package dev.varve.db;
  * @param maxLookupDatoms a value with a longer history is streamed, not cached
  * @param chunkLinks how many hash links the smallest chunk of novelty holds
  * @param readBytes the most heap that one read may hold. All reads together hold a third more
+ * @param sieveBytes the heap given to the holders of common values. Long lists' rosters take a
+ *     quarter more
  */
 public record DbConfig(
     long cacheBytes,
@@ -18,10 +20,44 @@ public record DbConfig(
     int maxFamilyDatoms,
     int maxLookupDatoms,
     int chunkLinks,
-    long readBytes) {
+    long readBytes,
+    long sieveBytes) {
+
+  /** Gives sieves an eighth as much as the cache. */
+  public DbConfig(
+      long cacheBytes,
+      long viewBytes,
+      int maxFamilyDatoms,
+      int maxLookupDatoms,
+      int chunkLinks,
+      long readBytes) {
+    this(
+        cacheBytes,
+        viewBytes,
+        maxFamilyDatoms,
+        maxLookupDatoms,
+        chunkLinks,
+        readBytes,
+        cacheBytes / 8);
+  }
+
   /** Returns the settings for a peer with a heap of about 450 MiB. */
   public static DbConfig defaults() {
     return new DbConfig(96L << 20, 24L << 20, 1 << 18, 1 << 15, 1 << 14, 80L << 20);
+  }
+
+  /** Returns the settings for a relay, which keeps only lists and their sieves. */
+  public static DbConfig forRelay() {
+    long shareBytes = Runtime.getRuntime().maxMemory() / 16;
+    DbConfig peer = defaults();
+    return new DbConfig(
+        Math.min(512L << 20, shareBytes),
+        0,
+        peer.maxFamilyDatoms,
+        peer.maxLookupDatoms,
+        peer.chunkLinks,
+        peer.readBytes,
+        Math.min(512L << 20, shareBytes));
   }
 
   public DbConfig withCacheBytes(long bytes) {

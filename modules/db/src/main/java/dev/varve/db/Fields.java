@@ -93,6 +93,11 @@ final class Fields {
     return families >= MANY_FAMILIES;
   }
 
+  /** Some of the schema's facts are in no run. */
+  static boolean canBeSearched(long e) {
+    return e >= Ids.MEMBERS_PER_FAMILY && !Ids.isTransaction(e);
+  }
+
   /** A family is read here if all that is asked of it is single values of one entity. */
   Split split(List<Scan> scans, Schema schema, boolean cacheHasRoom) {
     Map<Long, Long> entityOf = new HashMap<>();
@@ -102,8 +107,7 @@ final class Fields {
       boolean single =
           scan.index() == Index.EAVT
               && e == scan.lastE()
-              && e >= Ids.MEMBERS_PER_FAMILY
-              && !Ids.isTransaction(e)
+              && canBeSearched(e)
               && attribute != null
               && !attribute.everMany()
               && !(cacheHasRoom && costOf(Ids.family(e)) >= COST_BEFORE_FETCHING);
@@ -169,7 +173,7 @@ final class Fields {
             });
   }
 
-  private static List<Datom> holding(@Nullable Datom last) {
+  static List<Datom> holding(@Nullable Datom last) {
     return last != null && last.added() ? List.of(last) : List.of();
   }
 

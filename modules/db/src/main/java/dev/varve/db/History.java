@@ -200,12 +200,7 @@ final class History {
   /** Moves each place on to an entity that a sieve lets through. */
   private void leap(int[] places, Sieve sieve) {
     for (int i = 0; i < layers.length; i++) {
-      long[] entities = layers[i].entities;
-      int place = places[i];
-      while (place < entities.length && !sieve.admits(entities[place])) {
-        place++;
-      }
-      places[i] = place;
+      places[i] = sieve.leap(layers[i].entities, places[i]);
     }
   }
 

@@ -22,7 +22,8 @@ import org.roaringbitmap.RoaringBitmap;
  * @param screen of {@code settled}
  */
 record Holders(
-    List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holding recent, Screen screen) {
+    List<Era> eras, RoaringBitmap settled, RoaringBitmap parts, Holding recent, Screen screen)
+    implements Tenures {
   static final Holders NONE =
       new Holders(List.of(), new RoaringBitmap(), new RoaringBitmap(), Holding.empty(0, 0));
 
@@ -57,7 +58,8 @@ record Holders(
     this(eras, settled, parts, recent, new Screen(settled, new RoaringBitmap(), SCREEN_BITS));
   }
 
-  long coversT() {
+  @Override
+  public long coversT() {
     return recent.lastT();
   }
 
@@ -95,7 +97,8 @@ record Holders(
     return !bitmap.isEmpty() && bitmap.contains(family);
   }
 
-  long heapBytes() {
+  @Override
+  public long heapBytes() {
     return heapBytes(eras) + screen.heapBytes() * 9 / 8 + parts.getLongSizeInBytes();
   }
 
@@ -184,13 +187,10 @@ record Holders(
     return bytes;
   }
 
-  /** The schema's family and the transactions always pass. */
   private record Mesh(IntPredicate possible, IntPredicate certain) implements Sieve {
     @Override
     public boolean admits(long e) {
-      return Ids.family(e) == Ids.SCHEMA_FAMILY
-          || Ids.isTransaction(e)
-          || possible.test((int) Ids.family(e));
+      return Sieve.alwaysPasses(e) || possible.test((int) Ids.family(e));
     }
 
     @Override

@@ -29,7 +29,7 @@ public final class KnownValues {
   static final class Known {
     final Field field;
     final @Nullable Datom last;
-    final long coversT;
+    volatile long coversT;
     boolean used;
 
     Known(Field field, @Nullable Datom last, long coversT) {
@@ -38,8 +38,17 @@ public final class KnownValues {
       this.coversT = coversT;
     }
 
+    /** Takes runs that reach t. */
     boolean reaches(long t, Runs runs) {
-      return t <= coversT || runs.reachBack(field.e(), field.a(), t, 0) <= coversT;
+      long knownT = coversT;
+      if (t > knownT) {
+        if (runs.mayHoldField(field.e(), field.a(), knownT, t)) {
+          return false;
+        }
+        // A race may put back an earlier t, which is still true.
+        coversT = t;
+      }
+      return true;
     }
   }
 
@@ -56,7 +65,9 @@ public final class KnownValues {
     kept.stream()
         .filter(known -> !known.reaches(t, runs))
         .forEach(known -> wanted.put(known.field, known));
-    return extend(runs, wanted.values(), t)
+    return (wanted.isEmpty()
+            ? CompletableFuture.completedFuture(wanted)
+            : extend(runs, wanted.values(), t))
         .thenApply(extended -> {
           List<Datom> found = new ArrayList<>();
           for (int i = 0; i < seeks.size(); i++) {

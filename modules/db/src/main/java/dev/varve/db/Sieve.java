@@ -1,5 +1,7 @@
 package dev.varve.db;
 
+import dev.varve.model.Ids;
+
 /**
  * Rules out entities from memory. It may let through some that do not belong, and never stops one
  * that does. For one thread.
@@ -14,6 +16,20 @@ public interface Sieve {
     return false;
   }
 
+  /** Returns the first place, from some place on, whose entity it lets through, or the end. */
+  default int leap(long[] entities, int from) {
+    int place = from;
+    while (place < entities.length && !admits(entities[place])) {
+      place++;
+    }
+    return place;
+  }
+
+  /** The schema's family and the transactions are in no table of holders. */
+  static boolean alwaysPasses(long e) {
+    return Ids.family(e) == Ids.SCHEMA_FAMILY || Ids.isTransaction(e);
+  }
+
   /** Lets through what both do, and vouches as this one does. */
   default Sieve and(Sieve other) {
     Sieve first = this;
@@ -26,6 +42,15 @@ public interface Sieve {
       @Override
       public boolean vouchesFor(long e) {
         return first.vouchesFor(e);
+      }
+
+      @Override
+      public int leap(long[] entities, int from) {
+        int place = other.leap(entities, from);
+        while (place < entities.length && !first.admits(entities[place])) {
+          place = other.leap(entities, first.leap(entities, place + 1));
+        }
+        return place;
       }
     };
   }

@@ -5,12 +5,17 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.Runs;
+import dev.varve.model.Datom;
+import dev.varve.model.Index;
 import dev.varve.model.Scan;
+import dev.varve.runtime.FifoCache;
 import dev.varve.runtime.Metrics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +26,22 @@ import org.slf4j.LoggerFactory;
  * Keeps the {@link Holders} of the common values that queries test many entities for. Thread-safe.
  *
  * <p>They are fetched from the runs once the tests made without them could have cost as much. A
- * query that would spend that much alone waits for them.
+ * query that would spend a good part of that alone waits for them. They still have to be asked
+ * about every entity of a list, and for past dates they leave some tests to be made. Once all this
+ * has cost as much as a scan of the value's history, that is made in the background, and its {@link
+ * Spans} take the holders' place if there is room.
  */
 final class Sieves {
   private static final Logger LOG = LoggerFactory.getLogger(Sieves.class);
 
   /** What testing one entity costs, in datoms scanned. */
   private static final int TEST_COST = 1024;
+
+  /** What bitmaps are charged for an entity that needs no test, and the many sieved out with it. */
+  private static final int SIEVING_COST = 16;
+
+  /** A query waits for a fetch that costs up to so many times its own tests. */
+  private static final int WORTH_WAITING = 8;
 
   /** A query itself catches up on at most this many transactions. */
   private static final int LONGEST_CATCH_UP = 1 << 16;
@@ -43,37 +57,54 @@ final class Sieves {
   private final TieredDb source;
   private final long eraBytes;
   private final long leastDatoms;
-  private final Cache<Key, Holders> kept;
+  private final Cache<Key, Tenures> kept;
   private final Cache<Key, Demand> demands =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(1024).build();
+  private final Cache<Key, Demand> doubts =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(1024).build();
   private final LongConsumer fetchTime;
+  private final FifoCache<Long, Spans.Roster> rosters;
+  private final LongAdder scanned;
+  private final Semaphore scans = new Semaphore(1);
 
   /** Bounds the heap that fetches take. */
   private final Semaphore fetches = new Semaphore(2);
 
   Sieves(TieredDb source, DbConfig config, Metrics metrics) {
     this.source = source;
-    long maxBytes = config.cacheBytes() / 8;
+    long maxBytes = config.sieveBytes();
     eraBytes = maxBytes / 4 * 3;
+    rosters = new FifoCache<>(maxBytes / 4, Spans.Roster::heapBytes, (_, _) -> {});
     leastDatoms = config.maxLookupDatoms() / 32;
     kept =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxBytes)
-            .<Key, Holders>weigher(
+            .<Key, Tenures>weigher(
                 (_, holders) -> Math.clamp(holders.heapBytes(), 0, Integer.MAX_VALUE))
             .build();
+    scanned = metrics.counter("db_spans", "Common values whose whole history was scanned");
     fetchTime = metrics.timer("db_sieve", "Time to fetch the holders of a common value");
-    Policy.Eviction<Key, Holders> eviction = kept.policy().eviction().orElseThrow();
+    Policy.Eviction<Key, Tenures> eviction = kept.policy().eviction().orElseThrow();
     metrics.gauge(
         "db_sieve_bytes",
         "Heap taken by the holders of common values",
-        () -> (double) eviction.weightedSize().orElseThrow());
+        () -> (double) (eviction.weightedSize().orElseThrow() + rosters.bytes()));
   }
 
   /** As {@link Db#sieve}, at a t that has been committed. */
   Sieve of(Key key, long t, int candidates) {
-    Holders known = kept.getIfPresent(key);
+    Tenures tenures = kept.getIfPresent(key);
+    if (tenures instanceof Spans spans) {
+      if (spans.canReach(t) && !isFarBehind(spans, t)) {
+        return caughtUp(key, spans, t).at(t);
+      }
+      kept.invalidate(key);
+    }
+    Holders known = tenures instanceof Holders holders ? holders : null;
+    if (known != null && candidates > 0) {
+      scanIfRepaid(key, (long) candidates * (t < known.coversT() ? TEST_COST : SIEVING_COST));
+    }
     if (known == null || isFarBehind(known, t)) {
       Holders start = known == null ? Holders.NONE : known;
       long indexedT = source.tiers().indexedT();
@@ -104,7 +135,7 @@ final class Sieves {
     return (finer != null && t <= finer.coversT() ? finer : holders).at(t);
   }
 
-  private boolean isFarBehind(Holders holders, long t) {
+  private boolean isFarBehind(Tenures holders, long t) {
     return Math.min(t, source.tiers().indexedT()) - holders.coversT() > LONGEST_CATCH_UP;
   }
 
@@ -136,7 +167,7 @@ final class Sieves {
         fetching = new CompletableFuture<>();
         demand.fetching = fetching;
       }
-      waits = saving >= demand.cost;
+      waits = saving * WORTH_WAITING >= demand.cost;
     }
     if (starts) {
       fetch(key, read, byEra, use, fetching);
@@ -181,17 +212,86 @@ final class Sieves {
         });
   }
 
+  private void scanIfRepaid(Key key, long cost) {
+    Demand demand = doubts.get(key, _ -> new Demand());
+    long t = source.tiers().indexedT();
+    synchronized (demand) {
+      demand.spent += cost;
+      if (demand.spent < demand.dueAt) {
+        return;
+      }
+      demand.cost = source.runs.get().estimate(new Runs.Read(scan(key), 0, t, false));
+      demand.dueAt = demand.spent < demand.cost ? demand.cost : 2 * demand.spent;
+      if (demand.spent < demand.cost || !hasRoomForSpans() || !scans.tryAcquire()) {
+        return;
+      }
+    }
+    source
+        .host
+        .spawnHeavy(
+            "db-spans",
+            () -> {
+              Spans spans = new Spans(t, rosters);
+              spans.fill(source.scanner.history(scan(key), 0, t, List.of(), _ -> {}), t);
+              // A long scan ends far behind a busy log.
+              long laterT = source.tiers().t();
+              spans.fill(source.scanner.history(scan(key), t, laterT, List.of(), _ -> {}), laterT);
+              kept.put(key, spans);
+              scanned.increment();
+              return spans;
+            })
+        .whenComplete((_, failure) -> {
+          doubts.invalidate(key);
+          scans.release();
+          if (failure != null) {
+            LOG.warn(
+                "queries go on without the spans of a value of attribute {}", key.id(), failure);
+          }
+        });
+  }
+
+  private boolean hasRoomForSpans() {
+    long taken =
+        kept.asMap().values().stream()
+            .filter(Spans.class::isInstance)
+            .mapToLong(Tenures::heapBytes)
+            .sum();
+    return taken + Spans.heapBytesFor(source.tiers().lastFamily()) <= eraBytes;
+  }
+
   private Holders caughtUp(Key key, Holders known, long t) {
     Holding later = Holding.empty(known.coversT(), t);
-    source
-        .scanner
-        .history(scan(key), known.coversT(), t, List.of(), _ -> {})
-        .forEachRemaining(datom -> later.see(datom.e(), datom.added()));
+    changes(key, known.coversT(), t).forEach(datom -> later.see(datom.e(), datom.added()));
     return keep(key, known.plus(List.of(later), eraBytes));
   }
 
+  private Spans caughtUp(Key key, Spans spans, long t) {
+    long afterT = spans.coversT();
+    if (afterT < t) {
+      long bytesBefore = spans.heapBytes();
+      spans.extend(changes(key, afterT, t), t);
+      if (spans.heapBytes() != bytesBefore) {
+        kept.put(key, spans);
+      }
+    }
+    return spans;
+  }
+
+  /** Follows the value's links where novelty has the whole stretch, which spares sorting a view. */
+  private List<Datom> changes(Key key, long afterT, long t) {
+    Tiers now = source.tiers();
+    if (afterT >= now.sweptT() && now.novelty().linked().get((int) key.id())) {
+      List<Datom> linked = now.novelty().read(key, afterT, t, Integer.MAX_VALUE);
+      linked.sort(Index.EAVT.historyOrder());
+      return linked;
+    }
+    List<Datom> all = new ArrayList<>();
+    source.scanner.history(scan(key), afterT, t, List.of(), _ -> {}).forEachRemaining(all::add);
+    return all;
+  }
+
   private Holders keep(Key key, Holders holders) {
-    kept.put(key, holders);
+    kept.asMap().merge(key, holders, (old, next) -> old instanceof Spans ? old : next);
     return holders;
   }
 

@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.index.run.Listing;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
@@ -19,8 +20,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** A value of a {@link TieredDb}: it sends each read to the cache or to the scanner. */
@@ -37,6 +40,9 @@ final class Snapshot implements Db {
 
   private final Imagined imagined;
   private final @Nullable Pins pins;
+
+  /** The last list that a query made, if this value is that query's own. */
+  private final @Nullable AtomicReference<Listed> lastList;
 
   /** The histories that one thread is working through, safe from eviction. */
   private static final class Pins {
@@ -57,7 +63,7 @@ final class Snapshot implements Db {
   }
 
   Snapshot(TieredDb source, Tiers now) {
-    this(source, now.t(), now.schema(), now.lastFamily(), Imagined.NONE, now.t(), null);
+    this(source, now.t(), now.schema(), now.lastFamily(), Imagined.NONE, now.t(), null, null);
   }
 
   private Snapshot(
@@ -67,7 +73,8 @@ final class Snapshot implements Db {
       long lastFamily,
       Imagined imagined,
       long baseT,
-      @Nullable Pins pins) {
+      @Nullable Pins pins,
+      @Nullable AtomicReference<Listed> lastList) {
     this.source = source;
     this.t = t;
     this.schema = schema;
@@ -75,6 +82,7 @@ final class Snapshot implements Db {
     this.imagined = imagined;
     this.baseT = baseT;
     this.pins = pins;
+    this.lastList = lastList;
   }
 
   @Override
@@ -98,7 +106,8 @@ final class Snapshot implements Db {
         earlierT <= baseT
             ? Imagined.NONE
             : new Imagined(imagined.frames.subList(0, (int) (earlierT - baseT)), then);
-    return new Snapshot(source, earlierT, then, lastFamily, kept, Math.min(baseT, earlierT), null);
+    return new Snapshot(
+        source, earlierT, then, lastFamily, kept, Math.min(baseT, earlierT), null, null);
   }
 
   @Override
@@ -107,7 +116,8 @@ final class Snapshot implements Db {
     Schema next = schema.with(frame.datoms());
     List<Frame> frames = new ArrayList<>(imagined.frames);
     frames.add(frame);
-    return new Snapshot(source, t + 1, next, lastFamily, new Imagined(frames, next), baseT, null);
+    return new Snapshot(
+        source, t + 1, next, lastFamily, new Imagined(frames, next), baseT, null, null);
   }
 
   @Override
@@ -174,10 +184,70 @@ final class Snapshot implements Db {
 
   @Override
   public Sieve sieve(int a, Object v, int candidates) {
+    if (!isSearchable(a)) {
+      return Sieve.OPEN;
+    }
+    Key key = Key.value(a, v);
+    Sieve listed = listed().sieve(key, candidates);
+    return listed != null ? listed : source.sieves.of(key, t, candidates);
+  }
+
+  @Override
+  public Db forQuery() {
+    return new Snapshot(
+        source,
+        t,
+        schema,
+        lastFamily,
+        imagined,
+        baseT,
+        null,
+        new AtomicReference<>(Listed.NOTHING));
+  }
+
+  @Override
+  public CompletableFuture<Optional<List<Datom>>> list(Listing.Value of, Listing.Wish wish) {
+    AtomicReference<Listed> memory = lastList;
+    CompletableFuture<Optional<Listed>> listed =
+        memory != null
+                && isSearchable(of.a())
+                && wish.tests().stream().allMatch(test -> isSearchable(test.a()))
+                && wish.shown().stream().allMatch(this::hasOnlyBeenSingle)
+                && (wish.sortedBy() == Scan.ANY || hasOnlyBeenSingle(wish.sortedBy()))
+            ? source.lists.of(of, wish, t)
+            : null;
+    if (memory == null || listed == null) {
+      return Db.super.list(of, wish);
+    }
+    return listed.thenApply(found -> {
+      found.ifPresent(memory::set);
+      return found.map(Listed::members);
+    });
+  }
+
+  private boolean isSearchable(int a) {
     Attribute attribute = schema.attribute(a);
-    return t == baseT && attribute != null && (attribute.indexed() || attribute.isRef())
-        ? source.sieves.of(Key.value(a, v), t, candidates)
-        : Sieve.OPEN;
+    return t == baseT && attribute != null && (attribute.indexed() || attribute.isRef());
+  }
+
+  private boolean hasOnlyBeenSingle(int a) {
+    Attribute attribute = schema.attribute(a);
+    return attribute != null && !attribute.everMany();
+  }
+
+  private Listed listed() {
+    return lastList == null ? Listed.NOTHING : Objects.requireNonNull(lastList.get());
+  }
+
+  private List<Scan> unlisted(List<Scan> scans) {
+    Map<Fields.Field, List<Datom>> fields = listed().fields();
+    return fields.isEmpty()
+        ? scans
+        : scans.stream()
+            .filter(scan ->
+                !isOneEntity(scan)
+                    || !fields.containsKey(new Fields.Field(scan.firstE(), scan.a())))
+            .toList();
   }
 
   @Override
@@ -253,7 +323,7 @@ final class Snapshot implements Db {
   @Override
   public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
     Snapshot pinning = pinning(allowance);
-    List<Scan> missing = pinning.missing(scans);
+    List<Scan> missing = pinning.missing(pinning.unlisted(scans));
     return missing.isEmpty()
         ? CompletableFuture.completedFuture(pinning)
         : pinning.hold(missing, soon, Fields.spanManyFamilies(scans)).thenApply(_ -> pinning);
@@ -300,12 +370,13 @@ final class Snapshot implements Db {
 
   /** Returns the same value for one thread's use, which keeps what {@link #pin} loads. */
   Snapshot pinning(Allowance allowance) {
-    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, new Pins(allowance));
+    return new Snapshot(
+        source, t, schema, lastFamily, imagined, baseT, new Pins(allowance), lastList);
   }
 
   /** Fetches these scans together and holds them, in place of those held before. */
   void pin(List<Scan> scans) {
-    source.host.await(hold(scans, new int[0], Fields.spanManyFamilies(scans)));
+    source.host.await(hold(unlisted(scans), new int[0], Fields.spanManyFamilies(scans)));
   }
 
   /**
@@ -341,7 +412,11 @@ final class Snapshot implements Db {
 
   /** Returns null unless the value was fetched without its entity's history. */
   @Nullable List<Datom> pinnedField(long e, int a) {
-    return pins == null || pins.fields.isEmpty() ? null : pins.fields.get(new Fields.Field(e, a));
+    Map<Fields.Field, List<Datom>> listed = listed().fields();
+    List<Datom> field = listed.isEmpty() ? null : listed.get(new Fields.Field(e, a));
+    return field != null || pins == null || pins.fields.isEmpty()
+        ? field
+        : pins.fields.get(new Fields.Field(e, a));
   }
 
   boolean isInMemory(long e) {

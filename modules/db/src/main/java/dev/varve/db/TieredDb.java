@@ -34,6 +34,7 @@ public final class TieredDb implements LiveDb {
   final Scanner scanner;
   final Sieves sieves;
   final Fields fields;
+  final Lists lists;
   final ReadMemory readMemory;
   final Cache<Long, LastEntity> lastEntities =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build();
@@ -68,6 +69,7 @@ public final class TieredDb implements LiveDb {
     readMemory = new ReadMemory(config.readBytes(), metrics);
     sieves = new Sieves(this, config, metrics);
     fields = new Fields(this::tiers, runs, config, metrics);
+    lists = new Lists(this, metrics);
     sweepTime = metrics.timer("db_sweep", "Time to extend the cache before novelty is dropped");
     metrics.gauge(
         "db_novelty_datoms", "Datoms after the adopted runs", () -> (double) noveltyDatoms());

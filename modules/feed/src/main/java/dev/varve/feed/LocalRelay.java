@@ -2,6 +2,7 @@ package dev.varve.feed;
 
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.run.Holding;
+import dev.varve.index.run.Listing;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Batch;
 import dev.varve.model.Datom;
@@ -71,8 +72,14 @@ public final class LocalRelay implements StoredDatabase {
         .map(Cluster.Node::address)
         .filter(host.network()::isLocal)
         .findFirst()
-        .<StoredDatabase>map(address -> new LocalRelay(host, address, stored, config.patience()))
+        .map(address -> at(address, stored, host, config))
         .orElse(stored);
+  }
+
+  /** Reads through a relay, wherever it is. */
+  public static StoredDatabase at(
+      Address relay, StoredDatabase stored, Host host, FeedConfig config) {
+    return new LocalRelay(host, relay, stored, config.patience());
   }
 
   @Override
@@ -176,6 +183,16 @@ public final class LocalRelay implements StoredDatabase {
     }
 
     @Override
+    public boolean makesLists() {
+      return !shunned;
+    }
+
+    @Override
+    public CompletableFuture<Listing.Found> list(Listing listing) {
+      return ask(RunsProtocol.LIST, listing, () -> own.list(listing));
+    }
+
+    @Override
     public CompletableFuture<Long> tAt(long instantMicros) {
       return ask(
           RunsProtocol.DATE,
@@ -211,6 +228,11 @@ public final class LocalRelay implements StoredDatabase {
     @Override
     public long reachBack(long e, int a, long upToT, int runs) {
       return own.reachBack(e, a, upToT, runs);
+    }
+
+    @Override
+    public boolean mayHoldField(long e, int a, long afterT, long upToT) {
+      return own.mayHoldField(e, a, afterT, upToT);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.varve.feed;
 
+import dev.varve.index.run.Listing;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
@@ -59,6 +60,25 @@ final class RunsProtocol {
         }
       };
 
+  private static final Codec<Listing.Found> FOUND =
+      new Codec<>() {
+        @Override
+        public void write(ByteWriter out, Listing.Found found) {
+          writeFetched(out, new Runs.Fetched(found.sure(), found.complete()));
+          PackedDatoms.of(found.doubtful()).write(out);
+          PackedDatoms.of(found.values()).write(out);
+        }
+
+        @Override
+        public Listing.Found read(ByteReader in) {
+          Runs.Fetched sure = readFetched(in);
+          return new Listing.Found(
+              sure.complete(), sure.datoms(), PackedDatoms.read(in), PackedDatoms.read(in));
+        }
+      };
+
+  static final Rpc<Listing, Listing.Found> LIST =
+      new Rpc<>("runs.list", EnumSet.allOf(Role.class), Codec.of(Listing.class), FOUND);
   static final Rpc<Fetch, Reply> FETCH =
       new Rpc<>("runs.fetch", EnumSet.allOf(Role.class), Codec.of(Fetch.class), REPLY);
 

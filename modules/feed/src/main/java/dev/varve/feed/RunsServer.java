@@ -1,7 +1,10 @@
 package dev.varve.feed;
 
+import dev.varve.db.DbConfig;
 import dev.varve.db.KnownValues;
+import dev.varve.db.Lister;
 import dev.varve.index.root.StoredDatabase;
+import dev.varve.index.run.Listing;
 import dev.varve.index.run.Runs;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Makes short reads for the peers on this machine, through one large cache of blocks. Any failure
  * goes back to the peer, which then reads storage itself. Thread-safe.
  */
-final class RunsServer {
+public final class RunsServer {
   private static final int MOST_IN_FLIGHT = 1024;
 
   /** Room for the values that lists show, of about half a million entities. */
@@ -37,6 +40,7 @@ final class RunsServer {
   private volatile @Nullable Runs newest;
   private volatile boolean asked;
   private CompletableFuture<?> opening = Unit.done();
+  private @Nullable Lister lister;
 
   private RunsServer(Host host, StoredDatabase stored) {
     this.known = new KnownValues(VALUE_BYTES);
@@ -46,7 +50,7 @@ final class RunsServer {
   }
 
   /** Takes a loop on which to look for new roots, so that it mostly has one before its peers do. */
-  static void start(Host host, StoredDatabase stored, Loop loop, FeedConfig config) {
+  public static void start(Host host, StoredDatabase stored, Loop loop, FeedConfig config) {
     RunsServer server = new RunsServer(host, stored);
     host.network().serve(RunsProtocol.FETCH, (_, request) -> server.fetch(request));
     host.network()
@@ -57,6 +61,7 @@ final class RunsServer {
                     .read(date.upToT(), runs -> runs.tAt(date.instantMicros()))
                     .thenApply(t -> Math.min(t, date.upToT())));
     host.network().serve(RunsProtocol.LATEST, (_, request) -> server.latest(request));
+    host.network().serve(RunsProtocol.LIST, (_, listing) -> server.list(listing));
     loop.every(
         config.rootPace().dividedBy(4),
         () -> {
@@ -96,6 +101,23 @@ final class RunsServer {
                 host.spawn(() -> known.latest(runs, request.seeks(), request.upToT()))
                     .thenCompose(found -> found))
         .thenApply(RunsProtocol.Datoms::new);
+  }
+
+  private CompletableFuture<Listing.Found> list(Listing listing) {
+    return read(listing.t(), runs -> host.spawn(() -> lister(runs).list(runs, listing)));
+  }
+
+  private synchronized Lister lister(Runs runs) {
+    if (lister == null) {
+      lister =
+          new Lister(
+              host,
+              runs,
+              () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
+              DbConfig.forRelay(),
+              known);
+    }
+    return lister;
   }
 
   private <T> CompletableFuture<T> read(long upToT, Function<Runs, CompletableFuture<T>> read) {

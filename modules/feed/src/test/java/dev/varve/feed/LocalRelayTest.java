@@ -3,6 +3,7 @@ package dev.varve.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.index.root.StoredDatabase;
+import dev.varve.index.run.Listing;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Batch;
 import dev.varve.model.Datom;
@@ -54,6 +55,18 @@ class LocalRelayTest {
                 () -> host.await(runs.latest(List.of(new Runs.Seek(9, 70, 0)), 10))))
         .containsExactly(DATOMS.get(1));
     assertThat(List.of(relays.reads, own.reads)).containsExactly(1, 0);
+  }
+
+  @Test
+  void aListThatTheRelayCannotMakeIsLeftToThePeer() {
+    relays.indexedT = 9;
+    Runs runs = open("p1");
+    Listing.Wish wish =
+        new Listing.Wish(List.of(new Listing.Value(70, "open")), List.of(72), 20, 72, false);
+    Listing listing = new Listing(new Listing.Value(71, 12L), 10, wish, List.of(9L));
+    assertThat(RunsProtocol.LIST.request().decode(RunsProtocol.LIST.request().encode(listing)))
+        .isEqualTo(listing);
+    assertThat(world.<Listing.Found>run(() -> host.await(runs.list(listing))).complete()).isFalse();
   }
 
   @Test
@@ -131,7 +144,9 @@ class LocalRelayTest {
                   (_, method, _) ->
                       switch (method.getName()) {
                         case "indexedT", "reachBack" -> indexedT;
+                        case "mayHoldField" -> true;
                         case "tAt" -> CompletableFuture.completedFuture(indexedT);
+                        case "list" -> CompletableFuture.completedFuture(Listing.Found.NOTHING);
                         case "latest" -> {
                           reads++;
                           yield CompletableFuture.completedFuture(List.of(DATOMS.get(1)));

@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import dev.varve.db.Db;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ValueCodec;
@@ -133,7 +134,11 @@ final class Arguments {
       named.put(input.name(), tuples(value));
       return Unit.UNIT;
     }
-    named.put(input.name(), value);
+    named.put(
+        input.name(),
+        value instanceof Source.Facts(Db db, boolean history) && !history
+            ? new Source.Facts(db.forQuery(), false)
+            : value);
     return Unit.UNIT;
   }
 

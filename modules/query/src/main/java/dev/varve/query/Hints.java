@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import dev.varve.db.Db;
 import dev.varve.db.Sieve;
+import dev.varve.index.run.Listing;
 import dev.varve.model.Attribute;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
@@ -88,22 +89,36 @@ final class Hints {
   Sieve sieve(List<@Nullable Object[]> rows, int candidates) {
     Sieve all = Sieve.OPEN;
     for (Clause.Pattern test : tests) {
-      Object name = common(test.at(Probe.A), rows);
-      Object held = common(test.at(Probe.V), rows);
-      Attribute attribute = name == null ? null : Probe.attribute(db, name);
-      Object value =
-          attribute == null || held == null || attribute.isUnique()
-              ? null
-              : Probe.valueIfItFits(db, attribute, held);
-      Sieve one =
-          attribute == null || value == null
-              ? Sieve.OPEN
-              : db.sieve(attribute.id(), value, candidates);
+      Listing.Value value = valueOf(test, rows);
+      Sieve one = value == null ? Sieve.OPEN : db.sieve(value.a(), value.v(), candidates);
       if (!one.equals(Sieve.OPEN)) {
         all = test == pattern ? one.and(all) : all.and(one);
       }
     }
     return all;
+  }
+
+  /** Returns the tests on which all these rows agree, and which a sieve could make. */
+  List<Listing.Value> tests(List<@Nullable Object[]> rows) {
+    return tests.stream().map(test -> valueOf(test, rows)).filter(Objects::nonNull).toList();
+  }
+
+  boolean isTest(Clause clause) {
+    return clause instanceof Clause.Pattern other && tests.contains(other);
+  }
+
+  private Listing.@Nullable Value valueOf(Clause.Pattern test, List<@Nullable Object[]> rows) {
+    Object name = common(test.at(Probe.A), rows);
+    Object held = common(test.at(Probe.V), rows);
+    Attribute attribute = name == null ? null : Probe.attribute(db, name);
+    Object value =
+        attribute == null
+                || held == null
+                || attribute.isUnique()
+                || !(attribute.indexed() || attribute.isRef())
+            ? null
+            : Probe.valueIfItFits(db, attribute, held);
+    return attribute == null || value == null ? null : new Listing.Value(attribute.id(), value);
   }
 
   private static @Nullable Object common(Term term, List<@Nullable Object[]> rows) {

@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import dev.varve.db.Db;
 import dev.varve.db.Sieve;
+import dev.varve.index.run.Listing;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
@@ -13,12 +14,12 @@ import dev.varve.runtime.Unit;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ final class PatternJoin implements Step {
   private final Clause.Pattern pattern;
   private final List<Clause> left;
   private final BitSet bound;
-  private final Stage.Pulled pulled;
+  private final Stage.Plan plan;
   private @Nullable Hints hints;
   private @Nullable Scan firstSought;
   private @Nullable Scan firstWalked;
@@ -63,8 +64,8 @@ final class PatternJoin implements Step {
       Clause.Pattern pattern,
       List<Clause> left,
       BitSet bound,
-      Stage.Pulled pulled) {
-    this.pulled = pulled;
+      Stage.Plan plan) {
+    this.plan = plan;
     this.budget = context.budget();
     this.steering = context.steering();
     this.db = source.db();
@@ -167,6 +168,9 @@ final class PatternJoin implements Step {
 
   private void join(List<@Nullable Object[]> rows, Rows.Out out) {
     List<Probe> probes = probes(rows);
+    if (probes.size() == 1 && joinedAsList(probes.getFirst(), out)) {
+      return;
+    }
     Sieve sieve = probes.isEmpty() ? Sieve.OPEN : sieve(rows, probes);
     if (!sieve.equals(Sieve.OPEN)) {
       sieved = true;
@@ -242,39 +246,51 @@ final class PatternJoin implements Step {
     }
   }
 
-  /**
-   * Returns the other single values that the query will read of these entities, if they are a short
-   * list and all that is left is to read such values.
-   */
+  /** Returns the other single values that the query will read of a short list's entities. */
   private int[] soon(List<Probe> probes) {
-    Term entity = pattern.at(Probe.E);
-    if (history
-        || probes.size() < WORTH_SIEVING
-        || probes.size() >= FETCH_TOGETHER
-        || probes.getFirst().e() == Ids.NONE) {
-      return new int[0];
-    }
-    IntStream.Builder all = IntStream.builder();
-    for (Clause clause : left) {
-      if (!(clause instanceof Clause.Pattern other
-          && other.at(Probe.E).equals(entity)
-          && other.at(Probe.A) instanceof Term.Constant(Given name)
-          && !other.at(Probe.V).isBound(bound))) {
-        return new int[0];
-      }
-      Attribute attribute =
-          other.source().equals(pattern.source()) ? Probe.attribute(db, name) : null;
-      if (attribute != null) {
-        all.add(attribute.id());
-      }
-    }
-    pulled.attributes(entity, probes.size()).forEach(all);
-    return all.build().filter(this::isSingle).toArray();
+    return history
+            || probes.size() < WORTH_SIEVING
+            || probes.size() >= FETCH_TOGETHER
+            || probes.getFirst().e() == Ids.NONE
+        ? new int[0]
+        : new LaterReads(db, pattern, left, bound, plan).attributes(probes.size()).toArray();
   }
 
-  private boolean isSingle(int a) {
-    Attribute attribute = db.schema().attribute(a);
-    return attribute != null && !attribute.many();
+  /**
+   * Tries to have the holders of one value listed. Only a query's own body does, and once for each
+   * pattern, since a list that is asked for again and again is better cached.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean joinedAsList(Probe probe, Rows.Out out) {
+    Attribute attribute = probe.attribute();
+    Object value = probe.v();
+    if (history
+        || firstSought != null
+        || firstWalked != null
+        || plan.pulled() == Stage.Pulled.NOTHING
+        || probe.e() != Ids.NONE
+        || attribute == null
+        || attribute.isUnique()
+        || value == null
+        || !probe.isNarrow()) {
+      return false;
+    }
+    List<Clause> untested =
+        left.stream().filter(clause -> clause != pattern && !hints().isTest(clause)).toList();
+    Listing.Wish wish =
+        new LaterReads(db, pattern, untested, bound, plan)
+            .wish(hints().tests(Collections.singletonList(probe.row())));
+    List<Datom> members =
+        steering.uses(Steering.Method.LIST, !wish.tests().isEmpty() || !wish.shown().isEmpty())
+            ? budget.list(db, new Listing.Value(attribute.id(), value), wish)
+            : null;
+    if (members == null) {
+      return false;
+    }
+    firstSought = probe.scan();
+    sieved = !wish.tests().isEmpty();
+    members.forEach(member -> match(probe, member, out));
+    return true;
   }
 
   private void walk(Scan scan, List<Probe> probes, Sieve sieve, Rows.Out out) {

@@ -185,8 +185,7 @@ final class Stage implements Rows.Sink {
     return switch (clause) {
       case Clause.Pattern pattern ->
           switch (context.source(pattern.source())) {
-            case Source.Facts facts ->
-                new PatternJoin(context, facts, pattern, left, bound, plan.pulled());
+            case Source.Facts facts -> new PatternJoin(context, facts, pattern, left, bound, plan);
             case Source.Tuples tuples -> new TupleJoin(context.budget(), tuples, pattern);
           };
       case Clause.Call call ->

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,8 +64,21 @@ class AnyPlanTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void noAnswerDependsOnThePlan(long seed) {
-    Random random = new Random(seed);
-    Desk desk = new Desk(seed, TINY);
+    askAnyWay(new Desk(seed, TINY), new Random(seed), AnyPlanTest::query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, 5, 6, 7, 8, 9})
+  void noAnswerDependsOnWhoMakesTheLists(long seed) {
+    DbConfig roomy = TINY.withCacheBytes(4 << 20);
+    Desk desk = new Desk(seed, seed % 2 == 0 ? TINY : roomy);
+    desk.relayLists(roomy);
+    askAnyWay(desk, new Random(seed), AnyPlanTest::listOfOneDesk);
+    assertThat(desk.count("db_relayed_lists")).isGreaterThan(50);
+    assertThat(desk.count("db_spans")).isPositive();
+  }
+
+  private static void askAnyWay(Desk desk, Random random, Function<Random, String> queries) {
     Datalog plain = desk.datalog(PLAIN);
     Datalog planned = desk.datalog(Steering.NONE);
     Datalog forced =
@@ -101,7 +115,7 @@ class AnyPlanTest {
               now,
               now.asOf(random.nextLong(DESKS + 1, now.t() + 1)),
               now.with(desk.speculate(change(random))))) {
-        String query = query(random);
+        String query = queries.apply(random);
         String wanted = STATUSES.get(random.nextInt(3));
         List<String> plan = new ArrayList<>();
         String expected = outcome(plain, db, query, wanted, plan);
@@ -150,6 +164,12 @@ class AnyPlanTest {
         + where
         + page
         + "]";
+  }
+
+  private static String listOfOneDesk(Random random) {
+    return query(random)
+        .replace(":where", ":where [?d :desk/number " + random.nextInt(DESKS) + "]")
+        .replace(":find ?c ?d", ":find ?c ?d (pull ?c [:claim/days :claim/status])");
   }
 
   private static String change(Random random) {

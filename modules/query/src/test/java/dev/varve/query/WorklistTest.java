@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,13 +35,52 @@ class WorklistTest {
   private static final DbConfig SMALL =
       new DbConfig(160 << 10, 1 << 20, 1 << 10, 2048, 64, 80 << 20);
 
+  private static final DbConfig ROOMY = SMALL.withCacheBytes(4 << 20);
+
   private record Claim(long id, long number, int desk, boolean open, @Nullable Integer days) {}
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void everyPageIsTheModels(long seed) {
-    Random random = new Random(seed);
     Desk desk = new Desk(seed, SMALL);
+    askAsClaimsChange(desk, SMALL, new Random(seed));
+    assertThat(desk.count("db_searched_entities")).isGreaterThan(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void everyPageIsTheModelsOnceSpansAreKnown(long seed) {
+    Desk desk = new Desk(seed, ROOMY);
+    askAsClaimsChange(desk, ROOMY, new Random(seed));
+    assertThat(desk.count("db_spans")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void everyPageThatARelayListsIsTheModels(long seed) {
+    Desk desk = new Desk(seed, SMALL);
+    desk.relayLists(seed % 2 == 0 ? ROOMY : SMALL);
+    askAsClaimsChange(desk, SMALL, new Random(seed));
+    assertThat(desk.count("db_relayed_lists")).isGreaterThan(140);
+  }
+
+  @Test
+  void aPageThatARelayListsCostsThePeerNoOtherRead() {
+    Desk desk = new Desk(1, SMALL);
+    desk.relayLists(ROOMY);
+    askAsClaimsChange(desk, SMALL, new Random(1));
+    desk.index();
+    long searched = desk.count("db_searched_entities");
+    long lists = desk.count("db_relayed_lists");
+    assertThat(
+            Desk.ask(desk.datalog(Steering.NONE), desk.cold(SMALL), PAGE_OF_OPEN_CLAIMS, 1)
+                .toList())
+        .hasSize(PAGE);
+    assertThat(desk.count("db_relayed_lists")).isEqualTo(lists + 1);
+    assertThat(desk.count("db_searched_entities")).isEqualTo(searched);
+  }
+
+  private static void askAsClaimsChange(Desk desk, DbConfig config, Random random) {
     Datalog datalog = desk.datalog(Steering.NONE);
     desk.transact("[{:desk/number 0} {:desk/number 1} {:desk/number 2}]");
     TreeMap<Long, List<Claim>> states = new TreeMap<>();
@@ -52,7 +92,7 @@ class WorklistTest {
       Db now = desk.live.latest();
       if (round == 70 || (round > 70 && random.nextInt(6) == 0)) {
         desk.index();
-        now = random.nextBoolean() ? now : desk.cold(SMALL);
+        now = random.nextBoolean() ? now : desk.cold(config);
       }
       desk.world.runFor(Duration.ofMillis(1));
       for (long t : List.of(now.t(), now.t() - 2L * random.nextInt(states.size()))) {
@@ -62,7 +102,6 @@ class WorklistTest {
             .isEqualTo(page(Objects.requireNonNull(states.get(t)), asked));
       }
     }
-    assertThat(desk.host.metrics().counts().get("db_searched_entities")).isGreaterThan(500);
   }
 
   private static String page(List<Claim> claims, int desk) {

@@ -38,6 +38,11 @@ public interface Runs {
    */
   long reachBack(long e, int a, long upToT, int runs);
 
+  /** Tells, from memory, whether an entity's attribute may have datoms in this stretch. */
+  default boolean mayHoldField(long e, int a, long afterT, long upToT) {
+    return reachBack(e, a, upToT, 0) > afterT;
+  }
+
   /**
    * Fetches how the holders of one value changed, for each run of a read of that value. Common
    * values are stored so, and others are scanned.
@@ -78,6 +83,16 @@ public interface Runs {
    */
   default CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
     return LatestSearch.of(this, seeks, upToT);
+  }
+
+  /** Tells whether {@link #list} is worth asking, because others share what it keeps. */
+  default boolean makesLists() {
+    return false;
+  }
+
+  /** Fetches a list in one call. Never fails: where it cannot, it finds nothing complete. */
+  default CompletableFuture<Listing.Found> list(Listing listing) {
+    return CompletableFuture.completedFuture(Listing.Found.NOTHING);
   }
 
   /** Fetches the last indexed transaction at or before an instant, or 0 if there is none. */

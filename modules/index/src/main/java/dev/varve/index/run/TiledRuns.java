@@ -122,6 +122,16 @@ final class TiledRuns implements Runs {
   }
 
   @Override
+  public boolean mayHoldField(long e, int a, long afterT, long upToT) {
+    for (int i = runs.size() - 1; i >= 0 && runs.get(i).ref.lastT() > afterT; i--) {
+      if (runs.get(i).overlaps(afterT, upToT) && runs.get(i).mayHold(e, e, a)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public CompletableFuture<List<Holding>> holdings(Read read, boolean byEra) {
     ReadPlan plan = plan();
     List<Supplier<List<Holding>>> parts = new ArrayList<>();

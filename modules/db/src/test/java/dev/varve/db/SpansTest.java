@@ -1,0 +1,85 @@
+package dev.varve.db;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.runtime.FifoCache;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SpansTest {
+  private final FifoCache<Long, Spans.Roster> rosters =
+      new FifoCache<>(1 << 20, Spans.Roster::heapBytes, (_, _) -> {});
+
+  @Test
+  void anEntityThatHeldAValueOnceIsJudgedExactlyAtEveryT() {
+    long e = Ids.of(5000, 0);
+    Spans spans = new Spans(9, rosters);
+    spans.extend(List.of(change(e, 3, true), change(e, 6, false)), 9);
+    assertThat(LongStream.rangeClosed(0, 9).filter(t -> spans.at(t).admits(e)))
+        .containsExactly(3L, 4L, 5L);
+    assertThat(LongStream.rangeClosed(0, 9).filter(t -> spans.at(t).vouchesFor(e)))
+        .containsExactly(3L, 4L, 5L);
+  }
+
+  /** The later starts have ticks of several transactions. Sieves are kept while the table grows. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 2147483000", "4, 9000000000"})
+  void noSieveStopsAHolderOrVouchesForAnother(long seed, long startT) {
+    Random random = new Random(seed);
+    long[] list = LongStream.range(1, 400).map(i -> Ids.of(37 * i, i % 50 == 0 ? 1 : 0)).toArray();
+    Spans spans = new Spans(startT + 600, rosters);
+    Set<Long> holders = new HashSet<>();
+    Set<Long> seen = new HashSet<>();
+    TreeMap<Long, Set<Long>> states = new TreeMap<>();
+    TreeMap<Long, Sieve> early = new TreeMap<>();
+    int stopped = 0;
+    int vouched = 0;
+    for (long t = startT + 1; t <= startT + 600; t++) {
+      List<Datom> changes = new ArrayList<>();
+      for (int place : random.ints(0, list.length).distinct().limit(3).toArray()) {
+        long e = list[place];
+        if (holders.remove(e)) {
+          changes.add(change(e, t, false));
+        } else if (seen.add(e) || random.nextInt(30) == 0) {
+          holders.add(e);
+          changes.add(change(e, t, true));
+        }
+      }
+      spans.extend(changes, t);
+      states.put(t, Set.copyOf(holders));
+      early.put(t, spans.at(t));
+      long pastT = random.nextLong(startT + 1, t + 1);
+      for (long askedT : List.of(t, pastT)) {
+        for (Sieve sieve : List.of(spans.at(askedT), early.floorEntry(askedT).getValue())) {
+          Set<Long> passed = new HashSet<>();
+          for (int i = sieve.leap(list, 0); i < list.length; i = sieve.leap(list, i + 1)) {
+            passed.add(list[i]);
+          }
+          Set<Long> expected = states.floorEntry(askedT).getValue();
+          List<Long> sure = LongStream.of(list).filter(sieve::vouchesFor).boxed().toList();
+          assertThat(passed.containsAll(expected) && expected.containsAll(sure))
+              .as("at %d, after %d", askedT, t)
+              .isTrue();
+          stopped += list.length - passed.size();
+          vouched += sure.size();
+        }
+      }
+    }
+    assertThat(stopped).isGreaterThan(300_000);
+    assertThat(vouched).isGreaterThan(100_000);
+  }
+
+  private static Datom change(long e, long t, boolean added) {
+    return new Datom(e, 130, "open", t, added);
+  }
+}
