@@ -1,5 +1,6 @@
 package dev.varve.bench;
 
+import com.sun.management.ThreadMXBean;
 import dev.varve.api.Basis;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
@@ -27,13 +28,14 @@ import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import dev.varve.tx.TxRules;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,7 +60,7 @@ final class QuestionBench implements Callable<Integer> {
   private static final Datalog.Limits LIMITS =
       new Datalog.Limits(0, Long.MAX_VALUE, Duration.ofMinutes(1), 64 << 20);
 
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   @Option(names = "--open-claims", description = "Claims open at a time.")
   private int openClaims = 2500;
@@ -68,17 +70,38 @@ final class QuestionBench implements Callable<Integer> {
       description = "Runs of the largest size. Twelve smaller ones follow.")
   private int largeRuns = 25;
 
-  @Option(names = "--queries", description = "Of each kind, in each of three rounds.")
+  @Option(names = "--queries", description = "Of each kind, in each round.")
   private int queries = 200;
 
-  private final Host host =
-      new LocalNetwork().host("bench", Role.PEER, new Address("bench", 1), null);
+  @Option(names = "--routes", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
+  private List<Route> routes = List.of(Route.DIRECT);
+
+  @Option(names = "--rounds", description = "How often everything is measured.")
+  private int rounds = 3;
+
+  /** How a peer reaches the runs. A relay stays up, and so gets warmer. */
+  enum Route implements Steering {
+    DIRECT,
+    RELAY,
+    /** Through a relay that is not asked to make lists. */
+    UNLISTED;
+
+    @Override
+    public boolean uses(Method method, boolean planned) {
+      return planned && (method != Method.LIST || this == RELAY);
+    }
+  }
+
+  private final LocalNetwork network = new LocalNetwork();
+  private final Host host = network.host("bench", Role.PEER, new Address("bench", 1), null);
   private final MemorySegments segments = new MemorySegments();
   private final List<RunRef> runs = new ArrayList<>();
-  private final Datalog datalog =
-      new Datalog(
-          host, TieredDb.empty(host, DbConfig.defaults()).latest()::allowance, 1, Steering.NONE);
   private final AtomicLong requests = new AtomicLong();
+  private final SegmentReader counting =
+      (batch, priority) -> {
+        requests.addAndGet(batch.size());
+        return segments.read(batch, priority);
+      };
 
   @Override
   public Integer call() {
@@ -95,12 +118,21 @@ final class QuestionBench implements Callable<Integer> {
         runs.size(),
         runs.stream().mapToDouble(RunRef::bytes).sum()
             / runs.stream().mapToLong(RunRef::datoms).sum());
-    for (int round = 0; round < 3; round++) {
+    Map<Route, RelayedStore> relays = new EnumMap<>(Route.class);
+    routes.stream()
+        .filter(route -> route != Route.DIRECT)
+        .forEach(
+            route -> relays.put(route, new RelayedStore(network, route.name(), counting, runs)));
+    for (int round = 0; round < rounds; round++) {
       for (Question question : Question.values()) {
-        measure(load, question, false);
-        measure(load, question, true);
+        for (boolean past : new boolean[] {false, true}) {
+          for (Route route : routes) {
+            measure(load, question, past, route, relays.get(route), round);
+          }
+        }
       }
     }
+    relays.values().forEach(RelayedStore::close);
     return 0;
   }
 
@@ -132,19 +164,27 @@ final class QuestionBench implements Callable<Integer> {
     }
   }
 
-  private void measure(StandardLoad load, Question question, boolean past) {
+  private void measure(
+      StandardLoad load,
+      Question question,
+      boolean past,
+      Route route,
+      @Nullable RelayedStore relay,
+      int round) {
+    Datalog datalog =
+        new Datalog(host, TieredDb.empty(host, DbConfig.defaults()).latest()::allowance, 1, route);
     QueryChecker checker = new QueryChecker(load, new Checker(load, _ -> {}), _ -> {});
     long ticks = load.past().ticksAt(runs.getLast().lastT());
     long rows = 0;
-    long[] sums = new long[4];
+    long[] sums = new long[7];
     for (int i = 0; i < queries; i++) {
-      Db now = newPeer();
-      Dice dice = new Dice(i);
+      Db now = newPeer(relay);
+      Dice dice = new Dice((long) round * queries + i);
       Claim claim = load.readers().claim(dice, ticks);
       long t = past ? load.past().tOf(load.readers().tickInLife(dice, claim, ticks)) : now.t();
-      ask(question, load, new Claim((claim.rank() + 1) % openClaims, 0), now.asOf(t));
+      ask(datalog, question, load, new Claim((claim.rank() + 1) % openClaims, 0), now.asOf(t));
       long[] before = counts();
-      Target.Found found = ask(question, load, claim, now.asOf(t));
+      Target.Found found = ask(datalog, question, load, claim, now.asOf(t));
       long[] after = counts();
       Arrays.setAll(sums, k -> sums[k] + after[k] - before[k]);
       rows += found.rows().size();
@@ -152,34 +192,46 @@ final class QuestionBench implements Callable<Integer> {
     }
     System.out.printf(
         Locale.ROOT,
-        "%-8s %-4s %5.1f rows %5.1f fetches %7.1f block requests %,8.1f KB %7.2f ms of processor time%n",
+        "%-8s %-4s %-8s %5.1f rows %4.1f relay calls %4.1f fetches %6.1f block requests %6.1f KB %6.2f ms of processor time (%.2f asking) %,6.0f KB allocated%n",
         question,
         past ? "past" : "now",
+        route,
         rows / (double) queries,
+        sums[4] / (double) queries,
         sums[0] / (double) queries,
         sums[1] / (double) queries,
         sums[2] / 1e3 / queries,
-        sums[3] / 1e6 / queries);
+        sums[3] / 1e6 / queries,
+        sums[5] / 1e6 / queries,
+        sums[6] / 1e3 / queries);
   }
 
   private long[] counts() {
+    long calls = host.metrics().counter("relayed_reads", "Batches of reads sent to a relay").sum();
     long cpuNs = LongStream.of(THREADS.getAllThreadIds()).map(THREADS::getThreadCpuTime).sum();
-    return new long[] {segments.reads(), requests.get(), segments.bytesRead(), cpuNs};
+    return new long[] {
+      segments.reads(),
+      requests.get(),
+      segments.bytesRead(),
+      cpuNs,
+      calls,
+      THREADS.getCurrentThreadCpuTime(),
+      THREADS.getTotalThreadAllocatedBytes()
+    };
   }
 
-  private Target.Found ask(Question question, StandardLoad load, Claim claim, Db db) {
+  private Target.Found ask(
+      Datalog datalog, Question question, StandardLoad load, Claim claim, Db db) {
     List<@Nullable Object> arguments =
         List.of(new Source.Facts(db, false), question.argument(load.people(), claim));
     return new Target.Found(db.t(), datalog.run(question.edn, arguments, LIMITS).toList());
   }
 
-  private Db newPeer() {
-    SegmentReader counting =
-        (batch, priority) -> {
-          requests.addAndGet(batch.size());
-          return segments.read(batch, priority);
-        };
-    CompletableFuture<Runs> opened = new RunOpener(host, counting, RunConfig.defaults()).open(runs);
-    return new TieredDb(host, host.await(opened), () -> opened, DbConfig.defaults()).latest();
+  private Db newPeer(@Nullable RelayedStore relay) {
+    Runs own = host.await(new RunOpener(host, counting, RunConfig.defaults()).open(runs));
+    Runs opened = relay == null ? own : relay.before(own, host);
+    return new TieredDb(
+            host, opened, () -> CompletableFuture.completedFuture(opened), DbConfig.defaults())
+        .latest();
   }
 }
