@@ -111,7 +111,8 @@ This is arithmetic.
    2.4 million a second until merges began, and 1.8 million overall.
 2. **The writer's network.** Frames go to the log's three members uncompressed.
 3. **A failover.** The successor has followed only roots, so it reads 500,000 claims and their parties again, and proves
-   each new value absent against every run's filter. That has been tested for its answers, but not timed.
+   each new value absent against every run's filter. That has been tested for its answers, but not timed. Once the import
+   has ended, a standby [warms up](warm-up.md).
 4. **The writer's heap**, below 16 GiB: 6 for the summary, 1.7 of filters, 1.5 of novelty and 2 of caches.
 5. **The log tail** stays under about 1 GB, since the import waits for the indexer. While a segment node is down it
    is not trimmed, and grows by about 20 bytes a fact.

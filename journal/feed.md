@@ -23,6 +23,13 @@ acknowledgment is waiting. So the cost of following and the wait for one's own w
 knob. A server that has failed, one that has been left behind and a gap are all met the same way: ask
 someone else, and last of all the log.
 
+## Relays that follow relays
+
+A frame of the standard load is about 490 bytes. With 20 relays, a standby and three log members the writer sends each 24 times: by arithmetic
+35 MB/s at 3,000 tx/s, 106 in a threefold burst and 353 at 30,000, on a link of 145. A fixed tree would add a hop to every commit, since a peer
+acknowledges only what it holds. Compressing would not be enough for 30,000, and was not tried. So each relay measures the feed, and past
+48 MB/s for all relays only three stay with the writer, which then sends 103 MB/s at 30,000. No message changed. This has run only in simulation.
+
 ## What failed
 
 - **Late replies were thrown away.** A request timed out after 400 ms and the follower turned to the

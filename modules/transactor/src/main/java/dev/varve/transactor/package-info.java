@@ -11,6 +11,9 @@
  * Committer       one thread              appends groups to the log, publishes, acknowledges
  * </pre>
  *
+ * <p>A {@code WarmUp} loads what the next requests will probably read, and an {@code Understudy}
+ * keeps a standby ready for them.
+ *
  * <p>An import's calls take the same stages through a {@code Load}, which keeps them in order.
  *
  * <p>The private database runs ahead of the log. So nothing that was read from it is told to anyone

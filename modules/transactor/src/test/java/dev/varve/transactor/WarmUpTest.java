@@ -40,6 +40,25 @@ class WarmUpTest {
     assertThat(fresh.figure("present_families")).isEqualTo(CLAIMS);
   }
 
+  @Test
+  void aStandbyThatHasJumpedWarmsUpAgain() {
+    Rig rig = written(false);
+    Rig.Node standby = rig.restart("b");
+    awaitWarm(rig, standby);
+    standby.host.pause();
+    String text = "x".repeat(50_000);
+    for (int i = 0; i < 1000; i++) {
+      rig.a.commit("long " + i, "{:claim/number \"C0\" :claim/text \"%s%s\"}".formatted(i, text));
+    }
+    rig.run(5000);
+    standby.host.resume();
+    rig.world.runUntil(() -> standby.figure("feed_jumps") > 0, Duration.ofSeconds(5));
+    assertThat(standby.figure("transactor_warm")).isZero();
+
+    awaitWarm(rig, standby);
+    assertThat(standby.figure("present_families")).isEqualTo(CLAIMS);
+  }
+
   /** Returns a rig whose claims are all indexed, and whose standby is dead. */
   private static Rig written(boolean importing) {
     Rig rig = new Rig(1, importing, TransactorConfig.defaults());

@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
  * Tables whose cells cannot be rehashed, each eight times the size of the one before, up to a total
  * size. So a small database pays for little.
  *
- * <p>Clearing a gigabyte takes most of a second, so a large table is made in the background, and
+ * <p>Clearing a gigabyte takes a third of a second, so a large table is made in the background, and
  * the one before it fills a little further meanwhile.
  */
 final class Tables {
