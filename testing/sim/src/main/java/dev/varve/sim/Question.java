@@ -10,6 +10,7 @@ import dev.varve.oracle.reference.ReferenceDb;
 import dev.varve.oracle.reference.Snapshot;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -68,7 +69,8 @@ record Question(
               Snapshot::facts,
               d -> d.a().equals("claim/reserve"));
       case 5 -> history(claim);
-      case 6, 7 -> notesOfClaims(status);
+      case 6 -> notesOfClaims(status);
+      case 7 -> claimsOfParty(ATTRIBUTES.indexOf(attribute) % Claims.PARTIES, status);
       default -> pull(WHOLE, claim);
     };
   }
@@ -129,6 +131,35 @@ record Question(
             }
           }
           return canonical(rows);
+        });
+  }
+
+  /** A peer that has a relay asks it for this list. */
+  private static Question claimsOfParty(long party, String status) {
+    String query =
+        "[:find ?number ?reserve :where [?p :party/id "
+            + party
+            + "] [?c :claim/party ?p] [?c :claim/status :"
+            + status
+            + "] [?c :claim/number ?number] [?c :claim/reserve ?reserve]]";
+    return new Question(
+        "claims of party " + party + " that are " + status,
+        db -> canonical(db.query(query)),
+        (model, t) -> {
+          Long wanted = model.asOf(t).resolve(List.of("party/id", party));
+          Map<Object, Map<String, Object>> entities = new HashMap<>();
+          for (Datom fact : model.asOf(t).facts()) {
+            entities.computeIfAbsent(fact.e(), _ -> new HashMap<>()).put(fact.a(), fact.v());
+          }
+          return canonical(
+              entities.values().stream()
+                  .filter(claim ->
+                      wanted != null
+                          && wanted.equals(claim.get("claim/party"))
+                          && status.equals(claim.get("claim/status"))
+                          && claim.containsKey("claim/reserve"))
+                  .map(claim -> List.of(claim.get("claim/number"), claim.get("claim/reserve")))
+                  .toList());
         });
   }
 
