@@ -40,6 +40,9 @@ final class Sieves {
   /** What bitmaps are charged for an entity that needs no test, and the many sieved out with it. */
   private static final int SIEVING_COST = 16;
 
+  /** The same at a past date, where some need a test. */
+  private static final int DOUBT_COST = 128;
+
   /** A query waits for a fetch that costs up to so many times its own tests. */
   private static final int WORTH_WAITING = 8;
 
@@ -103,7 +106,7 @@ final class Sieves {
     }
     Holders known = tenures instanceof Holders holders ? holders : null;
     if (known != null && candidates > 0) {
-      scanIfRepaid(key, (long) candidates * (t < known.coversT() ? TEST_COST : SIEVING_COST));
+      scanIfRepaid(key, (long) candidates * (t < known.coversT() ? DOUBT_COST : SIEVING_COST));
     }
     if (known == null || isFarBehind(known, t)) {
       Holders start = known == null ? Holders.NONE : known;
