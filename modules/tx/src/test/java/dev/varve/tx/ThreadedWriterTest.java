@@ -210,6 +210,7 @@ class ThreadedWriterTest {
             case 4, 5 ->
                 "{:db/id %s :claim/notes [{:note/body \"%d\"}]}"
                     .formatted(e, random.nextInt(100_000));
+            case 11 -> ownerAndComponent(random, fact);
             case 6, 7, 8, 9, 10 ->
                 "{:db/id \"it\" :claim/number \"%d\"} [:db/add \"it\" %s]"
                     .formatted(skewed(random), fact);
@@ -217,6 +218,16 @@ class ThreadedWriterTest {
           });
     }
     return Ledger.request(data.toString()).withKey("k" + random.nextInt(40_000));
+  }
+
+  /** Gives a claim a component with a key, or changes both, naming each by its key. */
+  private static String ownerAndComponent(Random random, String fact) {
+    int number = skewed(random);
+    String owner = "[:claim/number \"" + number + "\"]";
+    String key = ":claim/alias \"%d.%d\"".formatted(number, random.nextInt(3));
+    return random.nextBoolean()
+        ? "{:db/id %s :claim/notes [{%s}]}".formatted(owner, key)
+        : "[:db/add %s :claim/status :open] [:db/add [%s] %s]".formatted(owner, key, fact);
   }
 
   private static String entity(Random random) {

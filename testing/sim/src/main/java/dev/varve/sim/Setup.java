@@ -72,6 +72,7 @@ record Setup(
     config = vary(random, config, "indexer.runs.blockBytes", 128, 512, 16 << 10);
     config = vary(random, config, "indexer.runs.segmentBytes", 2048, 16 << 10, 4 << 20);
     config = vary(random, config, "indexer.runs.familiesPerShard", 8, 4096);
+    config = vary(random, config, "transactor.presentBytes", 600L, 4000L, 1L << 20);
     config = vary(random, config, "transactor.queuedBytes", 3000L, 1L << 20, 1L << 20);
     config = vary(random, config, "transactor.noveltyBytes", 100_000L, 16L << 20, 16L << 20);
     config = vary(random, config, "transactor.groupBytes", 400, 1 << 20);
