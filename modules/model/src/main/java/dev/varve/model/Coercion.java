@@ -92,15 +92,21 @@ public final class Coercion {
           case Long number -> BigDecimal.valueOf(number);
           case Integer number -> BigDecimal.valueOf(number);
           case BigInteger number -> new BigDecimal(number);
-          case String text when text.length() <= 2 * MAX_DIGITS -> new BigDecimal(text);
+          // Parsing takes quadratic time, so a long text is refused unread.
+          case String text when text.length() > 2 * MAX_DIGITS -> throw tooManyDigits(given);
+          case String text -> new BigDecimal(text);
           default -> null;
         };
     if (decimal != null
         && (decimal.precision() > MAX_DIGITS || Math.abs((long) decimal.scale()) > MAX_DIGITS)) {
-      throw new VarveException(
-          ErrorCode.TOO_LARGE, describe(given) + " has more than " + MAX_DIGITS + " digits");
+      throw tooManyDigits(given);
     }
     return decimal;
+  }
+
+  private static VarveException tooManyDigits(Object given) {
+    return new VarveException(
+        ErrorCode.TOO_LARGE, describe(given) + " has more than " + MAX_DIGITS + " digits");
   }
 
   private static @Nullable Number finite(Number number) {

@@ -1,10 +1,12 @@
 package dev.varve.model;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeParseException;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Instants as Varve keeps them: whole microseconds since 1970, in the years 0 to 9999. */
@@ -12,7 +14,11 @@ public final class Instants {
   private static final Instant FIRST = Instant.parse("0000-01-01T00:00:00Z");
   private static final Instant END = Instant.parse("+10000-01-01T00:00:00Z");
 
-  private static final Pattern BASIC_OFFSET = Pattern.compile("([+-]\\d\\d)(\\d\\d)$");
+  private static final Pattern SPELLING =
+      Pattern.compile(
+          "(\\d{4})-?(\\d\\d)-?(\\d\\d)[T ](\\d\\d):?(\\d\\d)(?::?(\\d\\d)(?:[.,](\\d{0,9}))?)?"
+              + " ?(?:Z|UTC|([+-][\\d:]{2,8}))",
+          Pattern.CASE_INSENSITIVE);
 
   private Instants() {}
 
@@ -30,19 +36,29 @@ public final class Instants {
   }
 
   /**
-   * Reads ISO-8601 with an offset: Z, +01:00, +0100 or +01. A space may stand for the {@code T}.
+   * Reads ISO-8601, with or without its dashes and colons, and with an offset: Z, UTC, +01:00,
+   * +0100 or +01. A space may stand for the {@code T}, and before the offset.
    */
   public static Instant parse(String text) {
+    Matcher parts = SPELLING.matcher(text);
+    if (!parts.matches()) {
+      throw VarveException.invalid(
+          Coercion.describe(text)
+              + " is not an ISO-8601 instant with an offset, such as 2024-03-01T09:30:00Z");
+    }
     try {
-      String spelt = text.endsWith("Z") ? text : BASIC_OFFSET.matcher(text).replaceFirst("$1:$2");
-      return OffsetDateTime.parse(spelt.replace(' ', 'T')).toInstant();
-    } catch (DateTimeParseException e) {
+      return LocalDateTime.of(
+              Integer.parseInt(parts.group(1)),
+              Integer.parseInt(parts.group(2)),
+              Integer.parseInt(parts.group(3)),
+              Integer.parseInt(parts.group(4)),
+              Integer.parseInt(parts.group(5)),
+              Integer.parseInt(requireNonNullElse(parts.group(6), "0")),
+              Integer.parseInt(requireNonNullElse(parts.group(7), "") + "000000000", 0, 9, 10))
+          .toInstant(ZoneOffset.of(requireNonNullElse(parts.group(8), "Z")));
+    } catch (DateTimeException e) {
       throw new VarveException(
-          ErrorCode.INVALID,
-          "\""
-              + text
-              + "\" is not an ISO-8601 instant with an offset, such as 2024-03-01T09:30:00Z",
-          e);
+          ErrorCode.INVALID, Coercion.describe(text) + " is no real time: " + e.getMessage(), e);
     }
   }
 

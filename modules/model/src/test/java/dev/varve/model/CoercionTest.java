@@ -33,6 +33,8 @@ class CoercionTest {
         .hasMessageEndingWith("is not of type uuid");
     assertThatThrownBy(() -> Coercion.to(ValueType.BIGINT, "1e999999999"))
         .hasMessageContaining("more than 1024 digits");
+    assertThatThrownBy(() -> Coercion.to(ValueType.BIGDEC, "1".repeat(3000)))
+        .hasMessageContaining("more than 1024 digits");
   }
 
   @Test

@@ -85,6 +85,6 @@ class ValuesTest {
   @Test
   void halfASurrogatePairIsRefusedRatherThanChanged() {
     assertThatThrownBy(() -> ValueCodec.write(new ByteWriter(), "a\ud83d"))
-        .hasMessage("a string has half a surrogate pair at character 2");
+        .hasMessage("the string that starts \"a\" has half a surrogate pair at character 2");
   }
 }

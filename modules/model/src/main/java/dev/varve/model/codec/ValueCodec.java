@@ -1,6 +1,7 @@
 package dev.varve.model.codec;
 
 import dev.varve.model.Bytes;
+import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
@@ -131,7 +132,9 @@ public final class ValueCodec {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))
           && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
-        throw VarveException.invalid("a string has half a surrogate pair at character " + i);
+        throw VarveException.invalid(
+            "the string that starts %s has half a surrogate pair at character %d"
+                .formatted(Coercion.describe(text.substring(0, i - 1)), i));
       }
     }
     return text;
