@@ -29,7 +29,7 @@ public final class BackupSource extends Source {
     }
 
     @Override
-    public List<String> logDamage() {
+    public List<String> damage() {
       return List.of();
     }
 

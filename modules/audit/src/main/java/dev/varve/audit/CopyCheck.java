@@ -51,7 +51,7 @@ final class CopyCheck {
                 holder.name(),
                 () -> {
                   holder.segments();
-                  holder.logDamage().forEach(damage -> findings.add(holder.name() + ": " + damage));
+                  holder.damage().forEach(damage -> findings.add(holder.name() + ": " + damage));
                   reachable.add(holder);
                 }));
   }

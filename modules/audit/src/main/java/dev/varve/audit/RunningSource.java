@@ -148,9 +148,10 @@ public final class RunningSource extends Source {
     }
 
     @Override
-    public List<String> logDamage() {
+    public List<String> damage() {
       List<String> damage =
           new ArrayList<>(call(LogFiles.INSPECT, Unit.UNIT, INSPECT_TIMEOUT).files());
+      damage.addAll(call(SegmentFolder.INSPECT_DELETED, Unit.UNIT, ANSWER_TIMEOUT).files());
       for (LogStatus.Node node : status.nodes()) {
         if (node.name().equals(name)
             && (node.state() == LogStatus.State.DAMAGED

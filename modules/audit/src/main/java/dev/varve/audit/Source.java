@@ -34,8 +34,8 @@ public abstract sealed class Source permits RunningSource, StoppedSource, Backup
   interface Holder {
     String name();
 
-    /** Returns a sentence for each thing that is wrong with its log. */
-    List<String> logDamage();
+    /** Returns a sentence for each thing that is wrong with its files, segments aside. */
+    List<String> damage();
 
     /** Returns its own copy of the committed tail, or null if it keeps none. */
     @Nullable LogTail tail();

@@ -27,9 +27,10 @@ public final class StoppedSource extends Source {
   private record Folder(String name, Disk disk, SegmentFolder folder, StoppedLog log)
       implements Holder {
     @Override
-    public List<String> logDamage() {
+    public List<String> damage() {
       try {
         List<String> damage = new ArrayList<>(LogFiles.inspect(disk).files());
+        damage.addAll(SegmentFolder.inspectDeleted(disk).files());
         if (log.group().includes(name)) {
           log.lost(name).forEach(part -> damage.add("it has lost some of " + part));
         }

@@ -55,14 +55,11 @@ class VerifierTest {
     for (Map.Entry<String, Integer> file : files.entrySet()) {
       for (int at :
           new int[] {0, rig.world.random().nextInt(file.getValue()), file.getValue() - 1}) {
-        if (!file.getKey().equals("segments/deleted")) {
-          Source source =
-              rig.stopped(_ -> rig.world.disk("copy of storage-2").flipByte(file.getKey(), at));
-          assertThat(Rig.problems(source))
-              .as("byte %d of %s", at, file)
-              .anyMatch(
-                  problem -> problem.startsWith("storage-2: " + file.getKey() + " is damaged"));
-        }
+        Source source =
+            rig.stopped(_ -> rig.world.disk("copy of storage-2").flipByte(file.getKey(), at));
+        assertThat(Rig.problems(source))
+            .as("byte %d of %s", at, file)
+            .anyMatch(problem -> problem.startsWith("storage-2: " + file.getKey() + " is damaged"));
       }
     }
   }
@@ -81,6 +78,10 @@ class VerifierTest {
     rig.host("storage-2").disk().delete(path);
     assertThat(Rig.problems(rig.running())).containsExactly("storage-2: " + path + " is missing");
     rig.settle();
+    rig.world.disk("storage-2").flipByte("segments/deleted", 9);
+    assertThat(Rig.problems(rig.running()))
+        .containsExactly("storage-2: segments/deleted is damaged");
+    rig.host("storage-2").disk().delete("segments/deleted");
     String journal = rig.world.disk("storage-1").files().keySet().iterator().next();
     rig.world.disk("storage-1").flipByte(journal, 50);
     assertThat(Rig.problems(rig.running()))

@@ -66,7 +66,8 @@ final class JournalFormat {
   static int firstDamage(long file, byte[] bytes, boolean last) {
     int end = 0;
     for (Found found : scan(file, 0, bytes)) {
-      if (found.place().offset() != end) {
+      if (found.place().offset() != end
+          || (found.entry() instanceof Entry.Logged logged && !logged.record().isIntact())) {
         return end;
       }
       end = found.place().end();

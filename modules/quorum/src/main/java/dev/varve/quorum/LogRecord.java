@@ -43,9 +43,13 @@ record LogRecord(Position after, long previousHash, Mark mark, byte[] frames) {
     return frames.length == 0;
   }
 
-  /** Throws unless the frames are those that the writer hashed. */
+  /** Tells whether the frames are those that the writer hashed. */
+  boolean isIntact() {
+    return isWatermark() || mark.hash() == hash(previousHash, mark.epoch(), mark.t(), frames);
+  }
+
   void verify() {
-    if (!isWatermark() && mark.hash() != hash(previousHash, mark.epoch(), mark.t(), frames)) {
+    if (!isIntact()) {
       throw VarveException.corrupt("the record that ends at " + mark + " fails its hash");
     }
   }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DeletedJobs {
   private static final Logger LOG = LoggerFactory.getLogger(DeletedJobs.class);
-  private static final String PATH = Shelf.DIRECTORY + "/deleted";
+  static final String PATH = Shelf.DIRECTORY + "/deleted";
   private static final int MAGIC = 0x5644454C; // VDEL
   private static final int VERSION = 1;
   private static final int REMEMBERED = 16_384;
@@ -67,13 +67,12 @@ final class DeletedJobs {
       save();
       return;
     }
-    int end = file.length - 4;
-    if (end < 0 || new ByteReader(file, end, file.length).readInt() != crc(file, end)) {
+    if (isDamaged(file)) {
       LOG.warn("{} is damaged, and starts again empty", PATH);
       save();
       return;
     }
-    ByteReader in = new ByteReader(file, 0, end);
+    ByteReader in = new ByteReader(file, 0, file.length - 4);
     if (in.readInt() != MAGIC || in.readByte() != VERSION) {
       throw VarveException.invalid(PATH + " has a format that this release does not read");
     }
@@ -96,6 +95,11 @@ final class DeletedJobs {
     } catch (IOException e) {
       LOG.warn("Cannot write {}: {}", PATH, e.toString());
     }
+  }
+
+  static boolean isDamaged(byte[] file) {
+    int end = file.length - 4;
+    return end < 0 || new ByteReader(file, end, file.length).readInt() != crc(file, end);
   }
 
   private static int crc(byte[] bytes, int length) {

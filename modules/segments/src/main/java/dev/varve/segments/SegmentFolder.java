@@ -39,6 +39,13 @@ public final class SegmentFolder implements SegmentStore {
   public static final Rpc<Ids, Copies> INSPECT =
       Rpc.restricted("segments.inspect", Ids.class, Copies.class);
 
+  /** Has a running node {@link #inspectDeleted}. */
+  public static final Rpc<Unit, Damaged> INSPECT_DELETED =
+      Rpc.restricted("segments.inspectDeleted", Unit.class, Damaged.class);
+
+  /** A sentence for each damaged file. */
+  public record Damaged(List<String> files) {}
+
   public record Ids(List<SegmentId> ids) {}
 
   /**
@@ -91,6 +98,18 @@ public final class SegmentFolder implements SegmentStore {
       }
     }
     return copies;
+  }
+
+  /** Checks a node's list of deleted jobs, which it need not have. */
+  public static Damaged inspectDeleted(Disk disk) {
+    try {
+      boolean damaged = DeletedJobs.isDamaged(disk.readAll(DeletedJobs.PATH));
+      return new Damaged(damaged ? List.of(DeletedJobs.PATH + " is damaged") : List.of());
+    } catch (NoSuchFileException absent) {
+      return new Damaged(List.of());
+    } catch (IOException e) {
+      return new Damaged(List.of(DeletedJobs.PATH + " cannot be read: " + e));
+    }
   }
 
   public List<Block> readAll(SegmentId id) {

@@ -98,6 +98,9 @@ public final class SegmentNode implements AutoCloseable {
     node.serve(
         SegmentFolder.INSPECT,
         request -> host.spawnHeavy("inspect", () -> node.inspect(request.ids())));
+    node.serve(
+        SegmentFolder.INSPECT_DELETED,
+        _ -> host.spawnHeavy("inspect", () -> SegmentFolder.inspectDeleted(host.disk())));
     node.serve(SegmentProtocol.DELETE, request -> node.shelf.delete(request.jobs()));
     node.serve(
         SegmentProtocol.STARTED,
