@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -70,23 +68,16 @@ final class Evidence {
   @Command(
       name = "checkpoint",
       description = "Print a signed checkpoint of the log, to keep outside.")
-  static final class Sign implements Callable<Integer> {
-    @Mixin private final DirOption dir = new DirOption();
-
-    @Option(
-        names = "--as-of",
-        paramLabel = "T",
-        description = "Default: everything acknowledged before now.")
-    private @Nullable Long asOf;
+  static final class Sign extends Reads.Read {
+    @Option(names = "--as-of", paramLabel = "WHEN", description = "Default: now.")
+    private @Nullable String asOf;
 
     @Override
-    public Integer call() {
-      String path =
-          "/v1/checkpoint?timeoutMs=30000&" + (asOf == null ? "sync=true" : "asOf=" + asOf);
-      Client.Answer answer =
-          new Client(dir.get()).call(path, null, Format.JSON, Duration.ofSeconds(30));
-      Console.print(String.valueOf(answer.field("checkpoint")).strip());
-      return 0;
+    Client.@Nullable Answer ask(Client client) {
+      putMoment("asOf", asOf);
+      put("sync", asOf == null);
+      Console.print(String.valueOf(get(client, "/v1/checkpoint").field("checkpoint")).strip());
+      return null;
     }
   }
 

@@ -85,6 +85,20 @@ final class Reads {
       return client.call(path, fields, options.format(), finish());
     }
 
+    Client.Answer get(Client client, String path) {
+      Duration timeout = finish();
+      String query =
+          fields.entrySet().stream()
+              .map(field ->
+                  escape(field.getKey()) + "=" + escape(Objects.toString(field.getValue(), "")))
+              .collect(Collectors.joining("&"));
+      return client.call(path + "?" + query, null, options.format(), timeout);
+    }
+
+    private static String escape(String text) {
+      return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
     Client.@Nullable Answer stream(Client client, String path) {
       client.stream(path, fields, options.format(), finish());
       return null;
@@ -218,9 +232,8 @@ final class Reads {
       putMoment("from", from);
       putMoment("to", to);
       put("limit", limit);
-      Duration timeout = finish();
       while (true) {
-        Client.Answer page = client.call("/v1/log?" + query(), null, options.format(), timeout);
+        Client.Answer page = get(client, "/v1/log");
         Object reply = options.format().read(page.body()).getFirst();
         Object next = Client.field(reply, "next");
         if (next == null) {
@@ -234,17 +247,6 @@ final class Reads {
         put("from", next);
         put("to", Client.field(reply, "t"));
       }
-    }
-
-    private String query() {
-      return fields.entrySet().stream()
-          .map(field ->
-              escape(field.getKey()) + "=" + escape(Objects.toString(field.getValue(), "")))
-          .collect(Collectors.joining("&"));
-    }
-
-    private static String escape(String text) {
-      return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
     }
   }
 }

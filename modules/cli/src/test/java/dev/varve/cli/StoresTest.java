@@ -52,6 +52,9 @@ class StoresTest {
     try {
       varve.ok("up", "--transactors", "1", "--peers", "1");
       Files.writeString(home.resolve("kept"), varve.ok("checkpoint").out());
+      assertThat(varve.ok("checkpoint", "--as-of", "1970-01-01T01:00:00+01:00").out().lines())
+          .element(1)
+          .isEqualTo("0");
       Files.writeString(home.resolve("t.edn"), "[{:claim/number \"C-1\" :is/long 99}]");
       varve.ok("transact", "t.edn");
       Files.writeString(
