@@ -271,7 +271,7 @@ final class Api {
     List<Long> transactions = new ArrayList<>();
     if (request.optional("transactions") != null) {
       for (Object t : request.list("transactions")) {
-        if (!(t instanceof Long number)) {
+        if (!(Request.whole(t) instanceof Long number)) {
           throw VarveException.invalid("transactions must be numbers, not " + Coercion.describe(t));
         }
         transactions.add(number);

@@ -8,6 +8,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -113,7 +114,7 @@ final class Request {
   }
 
   long number(String name, long least, long most, long otherwise) {
-    return switch (fields.get(name)) {
+    return switch (whole(fields.get(name))) {
       case null -> otherwise;
       case Long number when number >= least && number <= most -> number;
       default ->
@@ -131,7 +132,7 @@ final class Request {
 
   /** Returns a transaction number as a {@link Long}, a date as an {@link Instant}, or null. */
   @Nullable Object moment(String name) {
-    return switch (fields.get(name)) {
+    return switch (whole(fields.get(name))) {
       case null -> null;
       case Long t when t >= 0 -> t;
       case Instant instant -> instant;
@@ -151,6 +152,15 @@ final class Request {
         flag("sync"),
         timeLeft(),
         database());
+  }
+
+  /** JSON has one kind of number, and many programs write 5000 as 5000.0. */
+  static @Nullable Object whole(@Nullable Object given) {
+    return given instanceof BigDecimal number
+            && number.abs().compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0
+            && number.stripTrailingZeros().scale() <= 0
+        ? (Object) number.longValueExact()
+        : given;
   }
 
   private static Object coerce(String name, ValueType type, Object given) {

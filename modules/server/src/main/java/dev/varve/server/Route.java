@@ -36,6 +36,10 @@ record Route(
     return new Route(method, path, kind, access, fields, handler, true);
   }
 
+  Route withHandler(Function<Request, Object> other) {
+    return new Route(method, path, kind, access, fields, other, hurried);
+  }
+
   /** Returns a GET that takes no fields and does not touch the database. */
   static Route plain(String path, @Nullable Access access, Supplier<Object> reply) {
     return new Route("GET", path, Kind.MONITOR, access, List.of(), _ -> reply.get());

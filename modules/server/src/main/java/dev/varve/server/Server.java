@@ -57,16 +57,15 @@ public final class Server implements AutoCloseable {
    */
   public record Sighting(Cluster.Node node, Map<?, ?> health, @Nullable String problem) {}
 
-  private final Node node;
   private final Calls calls;
   private final Map<String, Route> routes = new LinkedHashMap<>();
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final EventLoopGroup threads;
   private final Channel listener;
-  private volatile @Nullable Connection connection;
+  private final Startup startup;
 
   /**
-   * Starts listening. A peer's server answers not-ready until it is given a connection.
+   * Starts listening. A peer's calls wait until it is given a connection.
    *
    * @param tls used only off loopback, where it is required
    */
@@ -88,12 +87,12 @@ public final class Server implements AutoCloseable {
 
   private Server(
       Node node, Address listen, Supplier<SslContext> tls, TokenFile tokens, ServerConfig config) {
-    this.node = node;
     this.calls = new Calls(config, node.metrics());
     boolean loopback = isLoopback(listen);
-    Monitor monitor = new Monitor(node, this::connection);
+    this.startup = new Startup(node.name());
+    Monitor monitor = new Monitor(node, startup::connection);
     if (node.role() == Role.PEER) {
-      add(new Api(this::connection).routes());
+      add(new Api(startup::connection).routes().stream().map(startup::delay).toList());
       add(List.of(monitor.cluster()));
       add(WebConsole.routes());
     }
@@ -133,7 +132,7 @@ public final class Server implements AutoCloseable {
 
   /** Starts answering the database's calls. The connection stays the caller's to close. */
   public void serve(Connection peer) {
-    connection = peer;
+    startup.finish(peer);
   }
 
   public int port() {
@@ -178,14 +177,5 @@ public final class Server implements AutoCloseable {
                     .setMaxHeaderSize(MAX_HEAD_BYTES)
                     .setMaxChunkSize(CHUNK_BYTES)),
             new Exchange(routes, gate, calls));
-  }
-
-  private Connection connection() {
-    Connection peer = connection;
-    if (peer == null) {
-      throw new VarveException(
-          ErrorCode.NOT_READY, node.name() + " is starting, and has not yet read from storage");
-    }
-    return peer;
   }
 }

@@ -66,6 +66,17 @@ class ApiTest {
   }
 
   @Test
+  void aWholeNumberMayBeWrittenWithAPoint() {
+    String read = "{'entity': ['claim/number', 'C-0'], 'pattern': ['*'], %s}";
+    assertThat(
+            http.ok("pull", read.formatted("'asOf': 2.0, 'minT': 0.0, 'timeoutMs': 5e3")).at("t"))
+        .isEqualTo(2L);
+    for (String field : List.of("'asOf': 1.5", "'minT': 1e-999999999", "'minT': 1e999999999")) {
+      assertThat(http.post("pull", read.formatted(field)).outcome()).isEqualTo("400 invalid");
+    }
+  }
+
+  @Test
   void waitsForItsBasis() {
     long next = connection.db().t() + 1;
     CompletableFuture<Answer> waiting =

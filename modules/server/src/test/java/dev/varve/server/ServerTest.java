@@ -39,8 +39,21 @@ class ServerTest {
   void isNotReadyUntilItHasAConnection() {
     try (TestServer http = new TestServer(dir, null, SMALL)) {
       assertThat(http.get("/health").outcome()).isEqualTo("503 not-ready");
-      assertThat(http.post("transact", "{'data': []}").outcome()).isEqualTo("503 not-ready");
+      assertThat(http.post("transact", "{'data': [], 'timeoutMs': 0}").outcome())
+          .isEqualTo("503 not-ready");
       assertThat(http.get("/metrics").outcome()).isEqualTo("200");
+    }
+  }
+
+  @Test
+  void aCallWaitsForAPeerThatIsStarting() {
+    try (TestServer http = new TestServer(dir, null, SMALL)) {
+      CompletableFuture<TestServer.Answer> early =
+          CompletableFuture.supplyAsync(() -> http.post("pull", PULL.formatted(60_000)));
+      assertThat(early).failsWithin(Duration.ofMillis(500));
+      assertThat(http.get("/health").outcome()).isEqualTo("503 not-ready");
+      http.server.serve(doing(Map::of));
+      assertThat(early.join().outcome()).isEqualTo("200");
     }
   }
 
@@ -122,7 +135,9 @@ class ServerTest {
     try (TestServer http = new TestServer(dir, null, config)) {
       assertThat(http.post("transact", "{'data': [" + "{},".repeat(1000) + "{}]}").outcome())
           .isEqualTo("503 overloaded");
-      assertThat(http.post("transact", "{'data': ['" + "x".repeat(15_000) + "']}").outcome())
+      assertThat(
+              http.post("transact", "{'data': ['" + "x".repeat(15_000) + "'], 'timeoutMs': 0}")
+                  .outcome())
           .isEqualTo("503 not-ready");
     }
   }
@@ -170,20 +185,22 @@ class ServerTest {
     return null;
   }
 
-  /** Serves a database whose pulls, and whose transactions, do this. */
   private TestServer serving(Callable<Object> work) {
+    return new TestServer(dir, doing(work), SMALL);
+  }
+
+  /** Returns a database whose pulls, and whose transactions, do this. */
+  private static Connection doing(Callable<Object> work) {
     Database db =
         fake(Database.class, (_, method, _) -> method.getName().equals("t") ? 1L : work.call());
-    Connection connection =
-        fake(
-            Connection.class,
-            (_, method, _) ->
-                switch (method.getName()) {
-                  case "info" -> new DatabaseInfo(new UUID(0, 0));
-                  case "db" -> db;
-                  default -> work.call();
-                });
-    return new TestServer(dir, connection, SMALL);
+    return fake(
+        Connection.class,
+        (_, method, _) ->
+            switch (method.getName()) {
+              case "info" -> new DatabaseInfo(new UUID(0, 0));
+              case "db" -> db;
+              default -> work.call();
+            });
   }
 
   static <T> T fake(Class<T> type, InvocationHandler handler) {
