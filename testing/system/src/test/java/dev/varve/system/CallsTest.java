@@ -46,6 +46,7 @@ class CallsTest {
             "runs.date",
             "runs.fetch",
             "runs.latest",
+            "runs.list",
             "segments.read",
             "tx.hail",
             "tx.load",
