@@ -40,7 +40,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The fetch storm](fetch-storm.md) | New roots and cold starts at full scale, a comparison that misled, and reading around |
 | [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |
-| [Lists](lists.md) | Worklists at full size: stored bitmaps of common values, fetching single values, and stopping at a full page |
+| [Lists](lists.md) | Worklists at full size: bitmaps and spans of common values, single values, stopping at a full page, and lists made by the relay |
 
 ## Auditing and operating
 

@@ -73,7 +73,7 @@ the closed claims: now, then in the past. The machine was shared.
 | The loop, and 32 bits a holder in an era's table, not 6 | 2 | 1.0; 1.2 | 1.11 to 1.12; 1.54 to 1.57 | 1.32 to 1.48; 1.51 to 1.63 |
 | *Statuses read in the past, at each size* | | 65, 109 | 53, 82 | 22, 13 |
 
-None was kept. The loop gains under a tenth, and three runs of the benchmark itself, at a load average of up to 37, could not show it: they gave up
+None was kept, and [spans](#spans) came later. The loop gains under a tenth, and three runs of the benchmark itself, at a load average of up to 37, could not show it: they gave up
 to 1.45 now and 1.9 in the past. Larger tables take heap from the eras.
 
 As of now no status is read. In the past the sieve cannot vouch for a claim that changed in the era of the basis, and in two layouts the larger store has
@@ -84,8 +84,46 @@ Two more remedies were reasoned and not built. Galloping skips nothing when open
 claims of one adjuster. Remembering which places of a list passed helps only when the same adjuster is asked about the same era again, which
 the benchmark does far more than users would.
 
+## Spans
+
+Eras leave statuses to be read, and at full size a peer's 9 MiB would hold only a handful of them (reasoned from their sizes). So a value that is asked
+about enough is now scanned once, in the background, into one word a family: when it last gained the value and when it lost it. That is exact at every
+date, and is extended in place. An entity that got the value back is in doubt before that. Nothing stored changes.
+
+The table alone was not enough. In one run of the benchmark the larger store was still 2.5 to 2.9 times slower in the past in two layouts, most likely because 2,500 words lie
+on as many lines of an 8 MB table. So a long list keeps a **roster**, a copy of its words side by side. The pass is still linear, but over 20 KB in order. A reopened claim
+makes every roster stale for later dates, and building one costs about a pass without it.
+
+The same harness, three runs of each version, side by side. Each cell is how many times slower the query is at ten times the closed claims: now, then in the past.
+
+| Version | The newest | With stragglers | Of any age |
+| --- | --- | --- | --- |
+| Eras (`41bd843`) | 1.15 to 1.18; 1.28 to 1.32 | 1.18 to 1.23; 1.76 to 1.79 | 1.22 to 1.27; 1.68 to 1.86 |
+| Spans and rosters | 1.04 to 1.06; 1.12 to 1.14 | 1.13 to 1.17; 1.27 to 1.41 | 1.14 to 1.15; 1.00 to 1.02 |
+| *Rows, larger over smaller* | 1.01; 1.01 | 1.08; 1.19 | 1.01; 0.91 |
+
+No status is read now, and a cold query in the past went from 9.4 to 13.1 ms down to 7.6 to 10.1. **The target is still missed.** The benchmark itself gives
+up to 1.4 now and 1.6 in the past, where the old code gave 1.4 and 1.5 in the same hour, and 1.3 and 2.6 earlier: its noise hides the gain. Profiles of
+the two sizes have the same shape, with the sieve at 6% and 8%. The cause of the rest was not found. The warm query of the smaller store as of now did not get faster, and
+with the newest claims open it was 7% to 28% slower.
+
+## Lists made by the relay
+
+At full size the table takes about 84 MB and the adjusters' lists about 200 MB, which no peer has. A relay has. It keeps a database value with no
+novelty, and answers one call with the members that pass, and with the values that the query will read: the sort key of all, and the rest for the
+first page. The peer brings that up to t from novelty. A claim that reopens there would have been sieved out, so the peer names those to be spared.
+Peers with a relay then fetch no bitmaps and cache no such lists. The figures are in [Performance](../docs/performance.md#the-same-reads-through-a-relay).
+
+The price is that a list always costs one call, even on a peer that could have cached all of it. The blocks that a cold relay needs are the same as before, less the statuses.
+
+Not built:
+
+- **Running the whole query on the relay** would save the other call too, but one peer's runaway query would then slow all.
+- **Resolving the adjuster's key in the same call.** The peer would have to check the key against novelty, and join two steps of its plan.
+
 ## Wrong guesses
 
+- Every candidate at a past date was first charged as a read towards the scan for spans. A new peer then scanned on its second query, which nearly quadrupled that query's cost.
 - Two runs were expected to settle a claim's three values. It takes 3.5, because the newest runs are small and a transaction revises few of them.
 - Fetching a family once it had been searched six times seemed fair. Into a full cache that only fetched it again and again.
 - A change to pull, made at the same time, read each row's family again, one round trip at a time, and no test noticed because the
