@@ -32,7 +32,7 @@ address=$1 step=${2:?a step} hosts=$here/hosts work=${VARVE_WORK:?a folder for d
 shift 2
 cluster=$here/cluster
 access=(--cluster "$cluster/cluster.json" --credentials "$cluster/credentials/peer.pem")
-results=(--out "$work/results")
+results=$work/results
 mkdir -p "$work/logs"
 
 # Dozens of JVMs share a host's cores, so each starts few threads and spends less on compiling.
@@ -50,7 +50,7 @@ for node in json.load(open(sys.argv[1]))["nodes"]:
 start() {
   nodes | while read -r name role; do
     # A relay shares its machine with peers.
-    [[ $role == relay ]] && local -x VARVE_JAVA_OPTS="-Xmx6g ${VARVE_JAVA_OPTS:-}"
+    [[ $role == relay ]] && local -x VARVE_JAVA_OPTS="-Xmx11g ${VARVE_JAVA_OPTS:-}"
     "$here/bin/varve" "$role" --dir "$cluster" --name "$name" --data "$work/$name" \
       --pid-file "$work/$name.pid" >>"$work/logs/$name.log" 2>&1 </dev/null &
   done
@@ -70,14 +70,13 @@ import() {
   "$here/bin/varve" import --dir "$cluster" --finish
 }
 
-# Every host of peers makes the same plan, and plays its share of it.
-drive() {
-  local each=$1 all=() mine=() host port index
-  shift
+# Every host of peers makes the same plan, for so many drivers on each.
+plan() {
+  local run=${1:?a name for the run} each=${2:?drivers on a host} all=() host port
+  shift 2
   seat() {
     for host in $(with_role "$1"); do
       for port in $(seq "$2" $(($2 + $3 - 1))); do
-        [[ $host == "$address" ]] && mine+=("${#all[@]}")
         all+=("$host:$port")
       done
     done
@@ -85,12 +84,32 @@ drive() {
   seat writers 8900 2
   set -- --writers "${#all[@]}" "$@"
   seat peers 9000 "$each"
-  "$here/bin/bench" plan "${access[@]}" "${results[@]}" "${all[@]/#/--drivers=}" "$@"
-  for index in "${mine[@]}"; do
+  "$here/bin/bench" plan "${access[@]}" --out "$results/$run" "${all[@]/#/--drivers=}" "$@"
+}
+
+drive() {
+  local run=${1:?the name of a planned run} index
+  for index in $(python3 -c '
+import json, sys
+for index, driver in enumerate(json.load(open(sys.argv[1]))["drivers"]):
+    if driver.rsplit(":", 1)[0] == sys.argv[2]:
+        print(index)' "$results/$run/plan.json" "$address"); do
     VARVE_JAVA_OPTS="$crowded ${VARVE_JAVA_OPTS:-}" "$here/bin/bench" drive \
-      "${access[@]}" "${results[@]}" --index "$index" >"$work/logs/driver-$index.log" 2>&1 &
+      "${access[@]}" --out "$results/$run" --index "$index" >"$work/logs/$run-$index.log" 2>&1 &
   done
   wait
+}
+
+summarize() {
+  "$here/bin/bench" summarize --out "$results/${1:?the name of a run}" "${@:2}"
+}
+
+complete() {
+  "$here/bin/bench" complete "${access[@]}" --out "$results"
+}
+
+sweep() {
+  "$here/bin/bench" sweep "${access[@]}" "$@"
 }
 
 audit() {
@@ -99,13 +118,13 @@ audit() {
   for part in "${!drivers[@]}"; do
     [[ ${drivers[part]} == "$address" ]] && break
   done
-  "$here/bin/bench" audit "${access[@]}" "${results[@]}" --part "$part" --parts "${#drivers[@]}"
+  "$here/bin/bench" audit "${access[@]}" --out "$results" --part "$part" --parts "${#drivers[@]}"
 }
 
 case $step in
-start | stop | import | drive | audit) "$step" "$@" ;;
+start | stop | import | plan | drive | summarize | complete | sweep | audit) "$step" "$@" ;;
 *)
-  echo "The steps are start, import, drive, audit and stop." >&2
+  echo "The steps are start, import, plan, drive, summarize, complete, sweep, audit and stop." >&2
   exit 2
   ;;
 esac

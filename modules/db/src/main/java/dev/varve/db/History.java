@@ -7,6 +7,8 @@ import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -55,6 +57,44 @@ final class History {
     Layer[] next = Arrays.copyOf(layers, kept + 1);
     next[kept] = top;
     return new History(next);
+  }
+
+  /** Reads what {@link #write} wrote. */
+  static History read(ByteReader in) {
+    if (in.readByte() != 0) {
+      return GIANT;
+    }
+    Layer[] layers = new Layer[in.readLength()];
+    Arrays.setAll(layers, _ -> Layer.read(in));
+    return layers.length == 0 ? EMPTY : new History(layers);
+  }
+
+  /** Writes the history for another node. */
+  void write(ByteWriter out) {
+    if (isGiant()) {
+      out.writeByte(1);
+      return;
+    }
+    out.writeByte(0).writeVarLong(layers.length);
+    for (Layer layer : layers) {
+      layer.write(out);
+    }
+  }
+
+  /** Returns every datom of a ref that is not a component, in any order. */
+  List<Datom> outwardRefs(Schema schema) {
+    List<Datom> refs = new ArrayList<>();
+    for (Layer layer : layers) {
+      for (int place = 0; place < layer.entities.length; place++) {
+        for (Layer.Groups at = layer.groups(place, null); at.a != Layer.Groups.END; at.next()) {
+          Attribute attribute = schema.attribute(at.a);
+          if (attribute != null && attribute.isRef() && !attribute.component()) {
+            at.changes(-1, Long.MAX_VALUE, refs);
+          }
+        }
+      }
+    }
+    return refs;
   }
 
   /** Drops what came after t. */

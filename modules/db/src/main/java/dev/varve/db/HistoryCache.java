@@ -48,6 +48,7 @@ final class HistoryCache {
 
   private final Supplier<Tiers> tiers;
   private final NewestRuns runs;
+  private final @Nullable HistorySource nearby;
   private final DbConfig config;
   private final FifoCache<Long, Entry> entries;
   private final Map<Key, CompletableFuture<Entry>> inFlight = new ConcurrentHashMap<>();
@@ -85,7 +86,13 @@ final class HistoryCache {
 
   private long lentMiB;
 
-  HistoryCache(Supplier<Tiers> tiers, NewestRuns runs, DbConfig config, Metrics metrics) {
+  HistoryCache(
+      Supplier<Tiers> tiers,
+      NewestRuns runs,
+      @Nullable HistorySource nearby,
+      DbConfig config,
+      Metrics metrics) {
+    this.nearby = nearby;
     this.tiers = tiers;
     this.runs = runs;
     this.config = config;
@@ -179,8 +186,7 @@ final class HistoryCache {
         }
       }
     } finally {
-      fetch(gaps, now.indexedT(), false);
-      fetch(gaps, now.indexedT(), true);
+      fill(gaps, now.indexedT());
     }
     if (awaited.isEmpty()) {
       return CompletableFuture.completedFuture(found);
@@ -188,6 +194,54 @@ final class HistoryCache {
     return CompletableFuture.allOf(awaited.toArray(new CompletableFuture<?>[0]))
         .thenCompose(
             _ -> round(awaited.stream().map(CompletableFuture::resultNow).toList(), t, found));
+  }
+
+  private void fill(List<Gap> gaps, long upToT) {
+    if (nearby == null || gaps.isEmpty()) {
+      fetch(gaps, upToT);
+      return;
+    }
+    List<Key> keys = new ArrayList<>(gaps.size());
+    gaps.forEach(gap -> keys.add(gap.entry.key));
+    CompletableFuture.completedFuture(new Parcel.Order(upToT, keys))
+        .thenCompose(nearby::histories)
+        .thenApply(parcel -> unpack(parcel, gaps))
+        .whenComplete((landed, failure) -> {
+          List<Gap> left = new ArrayList<>();
+          for (Gap gap : gaps) {
+            Entry entry = failure == null ? landed.get(gap.entry.key) : null;
+            if (entry == null) {
+              left.add(gap);
+            } else {
+              inFlight.remove(entry.key);
+              gap.filled.complete(entry);
+            }
+          }
+          fetch(left, upToT);
+        });
+  }
+
+  /**
+   * Stores a parcel's histories, but for those that came unasked and are no news. Its t may be past
+   * this database's, which is no different from reading as of an earlier one.
+   */
+  private Map<Key, Entry> unpack(Parcel parcel, List<Gap> gaps) {
+    Map<Key, Entry> landed = new HashMap<>();
+    int era = tiers.get().era();
+    parcel.histories.forEach((key, history) -> {
+      Entry held = entries.peek(key.hash());
+      boolean asked = gaps.size() > 1 || key.equals(gaps.getFirst().entry.key);
+      if (asked || held == null || held.followedEra != era) {
+        boolean giant = history.datoms() > maxDatoms(key.isLookup());
+        landed.put(key, store(new Entry(key, giant ? History.GIANT : history, parcel.t)));
+      }
+    });
+    return landed;
+  }
+
+  private void fetch(List<Gap> gaps, long upToT) {
+    fetch(gaps, upToT, false);
+    fetch(gaps, upToT, true);
   }
 
   private void fetch(List<Gap> all, long upToT, boolean lookups) {

@@ -6,6 +6,11 @@ import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.ValueCodec;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +37,10 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   private static final int SLICE_BITS = 10;
   private static final int KIND_BITS = 3;
+
+  /** In the order of their numbers on the wire. */
+  private static final List<Kind> KINDS =
+      List.of(Kind.FAMILY, Kind.SLICE, Kind.ENTITY, Kind.VALUE, Kind.REFS);
 
   static Key family(long family) {
     return new Key(Kind.FAMILY, family, null, hash(Kind.FAMILY, family));
@@ -61,6 +70,28 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
 
   static Key refs(long target) {
     return new Key(Kind.REFS, target, null, hash(Kind.REFS, target));
+  }
+
+  /** Reads what {@link #write} wrote. */
+  static Key read(ByteReader in) {
+    int place = in.readByte();
+    if (place >= KINDS.size()) {
+      throw VarveException.corrupt("there is no kind of key " + place);
+    }
+    Kind kind = KINDS.get(place);
+    if (kind == Kind.VALUE) {
+      return value(in.readVarInt(), ValueCodec.read(in));
+    }
+    long id = in.readVarLong();
+    return new Key(kind, id, null, hash(kind, id));
+  }
+
+  /** Writes the key for another node. */
+  void write(ByteWriter out) {
+    out.writeByte(KINDS.indexOf(kind)).writeVarLong(id);
+    if (kind == Kind.VALUE) {
+      ValueCodec.write(out, value);
+    }
   }
 
   /** Keys of different kinds differ in their lowest bits. */

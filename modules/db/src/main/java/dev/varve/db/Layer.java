@@ -42,13 +42,39 @@ final class Layer {
 
   private final byte[] bytes;
 
-  private Layer(Builder built, int datoms, long lastT) {
-    built.starts.add(built.out.size());
-    this.entities = built.entities.toArray();
-    this.starts = built.starts.toArray();
-    this.bytes = built.out.toArray();
+  private Layer(long[] entities, int[] starts, byte[] bytes, int datoms, long lastT) {
+    this.entities = entities;
+    this.starts = starts;
+    this.bytes = bytes;
     this.datoms = datoms;
     this.lastT = lastT;
+  }
+
+  private static Layer of(Builder built, int datoms, long lastT) {
+    built.starts.add(built.out.size());
+    return new Layer(
+        built.entities.toArray(), built.starts.toArray(), built.out.toArray(), datoms, lastT);
+  }
+
+  /** Reads what {@link #write} wrote. */
+  static Layer read(ByteReader in) {
+    long[] entities = new long[in.readLength()];
+    int[] starts = new int[entities.length + 1];
+    for (int i = 0; i < entities.length; i++) {
+      entities[i] = (i == 0 ? 0 : entities[i - 1]) + in.readVarLong();
+      starts[i + 1] = starts[i] + in.readVarInt();
+    }
+    return new Layer(entities, starts, in.readBytes(), in.readVarInt(), in.readVarLong());
+  }
+
+  /** Writes the layer for another node. */
+  void write(ByteWriter out) {
+    out.writeVarLong(entities.length);
+    for (int i = 0; i < entities.length; i++) {
+      out.writeVarLong(entities[i] - (i == 0 ? 0 : entities[i - 1]));
+      out.writeVarLong((long) starts[i + 1] - starts[i]);
+    }
+    out.writeBytes(bytes).writeVarLong(datoms).writeVarLong(lastT);
   }
 
   /** Packs one or more datoms that are in EAVT history order. */
@@ -69,7 +95,7 @@ final class Layer {
       builder.addGroup(datoms, first, end);
       lastStamp = Math.max(lastStamp, datoms.stamp(end - 1));
     }
-    return new Layer(builder, size, lastStamp >>> 1);
+    return of(builder, size, lastStamp >>> 1);
   }
 
   /** Joins this layer and one of later transactions. What only one of them has is copied whole. */
@@ -88,7 +114,7 @@ final class Layer {
         builder.mergeGroups(groups(i++, null), later.groups(j++, null));
       }
     }
-    return new Layer(builder, datoms + later.datoms, later.lastT);
+    return of(builder, datoms + later.datoms, later.lastT);
   }
 
   /** Returns the entity at a place, or one above all if that is past the end. */

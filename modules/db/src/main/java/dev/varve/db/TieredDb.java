@@ -13,6 +13,7 @@ import dev.varve.runtime.Unit;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,16 @@ public final class TieredDb implements LiveDb {
    */
   public TieredDb(
       Host host, Runs first, Supplier<CompletableFuture<Runs>> newestRuns, DbConfig config) {
+    this(host, first, newestRuns, null, config);
+  }
+
+  /** Takes a cache nearby too, if there is one. */
+  public TieredDb(
+      Host host,
+      Runs first,
+      Supplier<CompletableFuture<Runs>> newestRuns,
+      @Nullable HistorySource nearby,
+      DbConfig config) {
     this.host = host;
     this.config = config;
     long t = first.indexedT();
@@ -64,7 +75,7 @@ public final class TieredDb implements LiveDb {
     runs = new NewestRuns(host, first, newestRuns);
     views = new Views(config.viewBytes());
     Metrics metrics = host.metrics();
-    cache = new HistoryCache(this::tiers, runs, config, metrics);
+    cache = new HistoryCache(this::tiers, runs, nearby, config, metrics);
     scanner = new Scanner(host, this::tiers, runs, views);
     readMemory = new ReadMemory(config.readBytes(), metrics);
     sieves = new Sieves(this, config, metrics);
@@ -144,6 +155,11 @@ public final class TieredDb implements LiveDb {
   @Override
   public long noveltyBytes() {
     return tiers.novelty().heapBytes();
+  }
+
+  /** Fills another node's order from this one's cache, or sends nothing if it is too far behind. */
+  public CompletableFuture<Parcel> pack(Parcel.Order order) {
+    return Packer.pack(this, order);
   }
 
   Tiers tiers() {

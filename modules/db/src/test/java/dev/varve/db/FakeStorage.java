@@ -45,7 +45,11 @@ final class FakeStorage {
   }
 
   TieredDb open(Host host, DbConfig config) {
-    return new TieredDb(host, newest, () -> delay.get().thenApply(_ -> newest), config);
+    return open(host, null, config);
+  }
+
+  TieredDb open(Host host, HistorySource nearby, DbConfig config) {
+    return new TieredDb(host, newest, () -> delay.get().thenApply(_ -> newest), nearby, config);
   }
 
   synchronized Runs index(long t) {

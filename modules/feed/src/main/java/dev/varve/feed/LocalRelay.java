@@ -1,5 +1,7 @@
 package dev.varve.feed;
 
+import dev.varve.db.HistorySource;
+import dev.varve.db.Parcel;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.Listing;
@@ -17,8 +19,6 @@ import dev.varve.runtime.Rpc;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * through that relay. One message then stands for those to every keeper, and the machine's peers
  * share what they fetch. Whatever the relay fails to answer is read from storage. Thread-safe.
  */
-public final class LocalRelay implements StoredDatabase {
+public final class LocalRelay implements StoredDatabase, HistorySource {
   private static final Logger LOG = LoggerFactory.getLogger(LocalRelay.class);
   private static final RunsProtocol.Fetch PROBE = new RunsProtocol.Fetch(List.of(), 0);
 
@@ -39,7 +39,6 @@ public final class LocalRelay implements StoredDatabase {
   private final Address address;
   private final StoredDatabase stored;
   private final Duration patience;
-  private final Foreseen foreseen = new Foreseen();
   private final LongAdder relayed;
   private final LongAdder failures;
 
@@ -99,29 +98,10 @@ public final class LocalRelay implements StoredDatabase {
     return stored.log(afterT, maxBytes);
   }
 
-  private CompletableFuture<List<Runs.Fetched>> fetch(
-      Runs own, List<Runs.Read> reads, int maxDatoms) {
-    Map<Runs.Read, Runs.Fetched> known = foreseen.take(reads, maxDatoms);
-    List<Runs.Read> rest =
-        known.isEmpty() ? reads : reads.stream().filter(read -> !known.containsKey(read)).toList();
-    if (rest.isEmpty()) {
-      return CompletableFuture.completedFuture(reads.stream().map(known::get).toList());
-    }
+  @Override
+  public CompletableFuture<Parcel> histories(Parcel.Order order) {
     return ask(
-            RunsProtocol.FETCH,
-            new RunsProtocol.Fetch(rest, maxDatoms),
-            () ->
-                own.fetch(rest, maxDatoms)
-                    .thenApply(results -> new RunsProtocol.Reply(results, List.of())))
-        .thenApply(reply -> {
-          reply.sequels().forEach(foreseen::put);
-          Iterator<Runs.Fetched> asked = reply.results().iterator();
-          return known.isEmpty()
-              ? reply.results()
-              : reads.stream()
-                  .map(read -> Objects.requireNonNullElseGet(known.get(read), asked::next))
-                  .toList();
-        });
+        RunsProtocol.HISTORIES, order, () -> CompletableFuture.completedFuture(Parcel.EMPTY));
   }
 
   private <Q, R> CompletableFuture<R> ask(
@@ -170,7 +150,11 @@ public final class LocalRelay implements StoredDatabase {
 
     @Override
     public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
-      return LocalRelay.this.fetch(own, reads, maxDatoms);
+      return ask(
+              RunsProtocol.FETCH,
+              new RunsProtocol.Fetch(reads, maxDatoms),
+              () -> own.fetch(reads, maxDatoms).thenApply(RunsProtocol.Reply::new))
+          .thenApply(RunsProtocol.Reply::results);
     }
 
     @Override

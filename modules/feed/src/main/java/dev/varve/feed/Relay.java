@@ -30,6 +30,7 @@ public final class Relay implements AutoCloseable {
   private final StoredDatabase stored;
   private final FeedConfig config;
   private final FeedServer server;
+  private final HistoryServer histories;
   private final RelayTree tree;
   private final Loop loop;
   private final Loop roots;
@@ -44,6 +45,7 @@ public final class Relay implements AutoCloseable {
     this.server = new FeedServer(host, config);
     this.tree = new RelayTree(host, cluster);
     this.upstream = new Upstream(host, config, stored, tree.servers());
+    this.histories = new HistoryServer(host, cluster, stored, config);
     this.loop = host.newLoop("relay");
     this.roots = host.newLoop("relay-roots");
   }
@@ -64,6 +66,7 @@ public final class Relay implements AutoCloseable {
   public void close() {
     loop.close();
     roots.close();
+    histories.close();
   }
 
   private void step() {

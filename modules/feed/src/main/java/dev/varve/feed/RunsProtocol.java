@@ -1,6 +1,7 @@
 package dev.varve.feed;
 
 import dev.varve.index.run.Listing;
+import dev.varve.db.Parcel;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
@@ -27,12 +28,8 @@ final class RunsProtocol {
 
   record Datoms(List<Datom> datoms) {}
 
-  record Answer(Runs.Read read, Runs.Fetched fetched) {}
-
-  /** A result for each read, and the answers to their {@link Sequels}. */
-  record Reply(List<Runs.Fetched> results, List<Answer> sequels) {}
-
-  private static final Codec<Runs.Read> READ = Codec.of(Runs.Read.class);
+  /** A result for each read. */
+  record Reply(List<Runs.Fetched> results) {}
 
   private static final Codec<Reply> REPLY =
       new Codec<>() {
@@ -40,21 +37,13 @@ final class RunsProtocol {
         public void write(ByteWriter out, Reply reply) {
           out.writeVarLong(reply.results().size());
           reply.results().forEach(result -> writeFetched(out, result));
-          out.writeVarLong(reply.sequels().size());
-          for (Answer sequel : reply.sequels()) {
-            READ.write(out, sequel.read());
-            writeFetched(out, sequel.fetched());
-          }
         }
 
         @Override
         public Reply read(ByteReader in) {
-          Reply reply = new Reply(new ArrayList<>(), new ArrayList<>());
+          Reply reply = new Reply(new ArrayList<>());
           for (int left = in.readLength(); left > 0; left--) {
             reply.results().add(readFetched(in));
-          }
-          for (int left = in.readLength(); left > 0; left--) {
-            reply.sequels().add(new Answer(READ.read(in), readFetched(in)));
           }
           return reply;
         }
@@ -81,6 +70,9 @@ final class RunsProtocol {
       new Rpc<>("runs.list", EnumSet.allOf(Role.class), Codec.of(Listing.class), FOUND);
   static final Rpc<Fetch, Reply> FETCH =
       new Rpc<>("runs.fetch", EnumSet.allOf(Role.class), Codec.of(Fetch.class), REPLY);
+
+  static final Rpc<Parcel.Order, Parcel> HISTORIES =
+      new Rpc<>("runs.histories", EnumSet.allOf(Role.class), Parcel.Order.CODEC, Parcel.CODEC);
 
   static final Rpc<Latest, Datoms> LATEST = Rpc.open("runs.latest", Latest.class, Datoms.class);
   static final Rpc<Date, Long> DATE = Rpc.open("runs.date", Date.class, Long.class);

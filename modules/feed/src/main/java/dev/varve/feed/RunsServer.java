@@ -11,7 +11,6 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -86,12 +85,7 @@ public final class RunsServer {
 
   private static CompletableFuture<RunsProtocol.Reply> fetch(
       Runs runs, RunsProtocol.Fetch request) {
-    return runs.fetch(request.reads(), request.maxDatoms())
-        .thenCompose(results ->
-            results.size() == 1
-                ? Sequels.of(runs, request.reads().getFirst(), results.getFirst())
-                    .thenApply(sequels -> new RunsProtocol.Reply(results, sequels))
-                : CompletableFuture.completedFuture(new RunsProtocol.Reply(results, List.of())));
+    return runs.fetch(request.reads(), request.maxDatoms()).thenApply(RunsProtocol.Reply::new);
   }
 
   private CompletableFuture<RunsProtocol.Datoms> latest(RunsProtocol.Latest request) {

@@ -10,6 +10,7 @@ import dev.varve.api.PeerStatus;
 import dev.varve.api.Subscription;
 import dev.varve.api.Transaction;
 import dev.varve.db.Db;
+import dev.varve.db.HistorySource;
 import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.feed.FeedWriter;
@@ -84,6 +85,7 @@ public final class Peer implements Connection {
             host,
             root.runs(),
             () -> near.newest().thenApply(StoredDatabase.Opened::runs),
+            near instanceof HistorySource relay ? relay : null,
             config.db());
     this.follower = Follower.start(host, cluster, near, root, live, config.feed());
     this.writer = new WriterClient(host, cluster);

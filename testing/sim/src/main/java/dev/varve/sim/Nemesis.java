@@ -40,6 +40,7 @@ final class Nemesis {
           "segments.delete",
           "segments.read",
           "runs.fetch",
+          "runs.histories",
           "tx.transact",
           "tx.sync",
           "feed.poll");

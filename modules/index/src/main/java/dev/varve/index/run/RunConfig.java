@@ -53,7 +53,7 @@ public record RunConfig(
   /** Returns the limits of a relay, which keeps blocks for all the peers on its machine. */
   public static RunConfig forRelay() {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    return defaults().withCaches(Math.min(8L << 30, heapBytes / 2), heapBytes / 16);
+    return defaults().withCaches(Math.min(8L << 30, heapBytes / 4), heapBytes / 16);
   }
 
   public RunConfig withSizes(int newBlockBytes, int newSegmentBytes) {

@@ -1,0 +1,85 @@
+package dev.varve.feed;
+
+import dev.varve.db.DbConfig;
+import dev.varve.db.Parcel;
+import dev.varve.db.TieredDb;
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one large cache of histories for the peers on this machine. It follows the feed as they do,
+ * so a claim that any of them has read costs no further fetch, whatever is written or merged. It
+ * starts with the first order, since most relays on machines of their own never get one.
+ * Thread-safe.
+ */
+final class HistoryServer implements AutoCloseable {
+  private static final int MOST_IN_FLIGHT = 1024;
+  private static final long CACHE_BYTES = Math.min(16L << 30, Runtime.getRuntime().maxMemory() / 3);
+
+  private record Following(TieredDb db, Follower follower) {}
+
+  private final Host host;
+  private final Cluster cluster;
+  private final StoredDatabase stored;
+  private final FeedConfig config;
+  private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
+  private final LongConsumer serviceTimes;
+  private volatile @Nullable CompletableFuture<Following> following;
+
+  HistoryServer(Host host, Cluster cluster, StoredDatabase stored, FeedConfig config) {
+    this.host = host;
+    this.cluster = cluster;
+    this.stored = stored;
+    this.config = config;
+    this.serviceTimes = host.metrics().timer("relay_histories", "Time to fill a peer's order");
+    host.network().serve(RunsProtocol.HISTORIES, (_, order) -> fill(order));
+  }
+
+  @Override
+  public void close() {
+    CompletableFuture<Following> started = following;
+    if (started != null) {
+      started.thenAccept(both -> both.follower().close());
+    }
+  }
+
+  private CompletableFuture<Parcel> fill(Parcel.Order order) {
+    if (!room.tryAcquire()) {
+      throw new VarveException(ErrorCode.OVERLOADED, "too many reads are waiting");
+    }
+    long startNs = host.nowNs();
+    CompletableFuture<Following> started = following;
+    return (started == null || started.isCompletedExceptionally() ? start() : started)
+        .thenCompose(both -> both.db().pack(order))
+        .whenComplete((_, _) -> {
+          room.release();
+          serviceTimes.accept(host.nowNs() - startNs);
+        });
+  }
+
+  private synchronized CompletableFuture<Following> start() {
+    CompletableFuture<Following> started = following;
+    if (started == null || started.isCompletedExceptionally()) {
+      started = stored.newest().thenApply(this::follow);
+      following = started;
+    }
+    return started;
+  }
+
+  private Following follow(StoredDatabase.Opened root) {
+    TieredDb db =
+        new TieredDb(
+            host,
+            root.runs(),
+            () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
+            DbConfig.defaults().withCacheBytes(CACHE_BYTES));
+    return new Following(db, Follower.start(host, cluster, stored, root, db, config));
+  }
+}
