@@ -8,6 +8,7 @@ import dev.varve.index.run.Listing;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Batch;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
@@ -16,9 +17,11 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -33,7 +36,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class LocalRelay implements StoredDatabase, HistorySource {
   private static final Logger LOG = LoggerFactory.getLogger(LocalRelay.class);
-  private static final RunsProtocol.Fetch PROBE = new RunsProtocol.Fetch(List.of(), 0);
+
+  /** How many times longer than a silent relay a busy one is waited for. */
+  private static final int BUSY_PATIENCES = 20;
 
   private final Host host;
   private final Address address;
@@ -46,7 +51,6 @@ public final class LocalRelay implements StoredDatabase, HistorySource {
   private volatile boolean shunned;
 
   private final AtomicLong nextProbeNs;
-  private final AtomicLong answers = new AtomicLong();
 
   private LocalRelay(Host host, Address address, StoredDatabase stored, Duration patience) {
     this.host = host;
@@ -59,25 +63,21 @@ public final class LocalRelay implements StoredDatabase, HistorySource {
     this.nextProbeNs = new AtomicLong(host.nowNs());
   }
 
-  /** Returns storage as it is, if this machine has no relay, or has all of storage too. */
-  public static StoredDatabase before(
-      StoredDatabase stored, Host host, Cluster cluster, FeedConfig config) {
+  /** Finds the relay on this machine. It would only add a hop if all of storage were here too. */
+  public static Optional<Address> find(Host host, Cluster cluster) {
     if (cluster.nodes(Role.STORAGE).stream()
         .map(Cluster.Node::address)
         .allMatch(host.network()::isLocal)) {
-      return stored;
+      return Optional.empty();
     }
     return cluster.nodes(Role.RELAY).stream()
         .map(Cluster.Node::address)
         .filter(host.network()::isLocal)
-        .findFirst()
-        .map(address -> at(address, stored, host, config))
-        .orElse(stored);
+        .findFirst();
   }
 
   /** Reads through a relay, wherever it is. */
-  public static StoredDatabase at(
-      Address relay, StoredDatabase stored, Host host, FeedConfig config) {
+  public static LocalRelay at(Address relay, StoredDatabase stored, Host host, FeedConfig config) {
     return new LocalRelay(host, relay, stored, config.patience());
   }
 
@@ -111,22 +111,42 @@ public final class LocalRelay implements StoredDatabase, HistorySource {
       return direct.get();
     }
     relayed.increment();
-    long answersBefore = answers.get();
-    return host.network()
-        .call(address, rpc, request, patience)
-        .whenComplete((_, failure) -> answers.addAndGet(failure == null ? 1 : 0))
+    return call(rpc, request, patience)
+        .exceptionallyCompose(failure ->
+            isOnlyBusy(VarveException.from(failure))
+                .thenCompose(busy ->
+                    busy
+                        ? call(rpc, request, patience.multipliedBy(BUSY_PATIENCES))
+                        : CompletableFuture.failedFuture(failure)))
         .exceptionallyCompose(failure -> {
           LOG.debug(
               "Reading past the relay at {}: {}",
               address,
               VarveException.from(failure).getMessage());
           failures.increment();
-          // A relay that answers others is only busy, and reading past it would cost the machine
-          // more.
-          if (answers.get() == answersBefore) {
-            shunned = true;
-          }
           return host.spawn(direct::get).thenCompose(read -> read);
+        });
+  }
+
+  private <Q, R> CompletableFuture<R> call(Rpc<Q, R> rpc, Q request, Duration timeout) {
+    return host.network().call(address, rpc, request, timeout);
+  }
+
+  /**
+   * Tells whether a relay that has failed a call is worth waiting for, and shuns one that is gone.
+   * A relay is mostly slow because storage or the machine is, and each of its peers reading for
+   * itself would make both slower still.
+   */
+  private CompletableFuture<Boolean> isOnlyBusy(VarveException failure) {
+    boolean slow =
+        failure.code() == ErrorCode.UNKNOWN_OUTCOME || failure.code() == ErrorCode.OVERLOADED;
+    if (!slow && failure.code() != ErrorCode.UNAVAILABLE) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return call(RunsProtocol.PROBE, Unit.UNIT, patience.dividedBy(2))
+        .handle((_, silence) -> {
+          shunned = silence != null;
+          return slow && silence == null;
         });
   }
 
@@ -134,9 +154,7 @@ public final class LocalRelay implements StoredDatabase, HistorySource {
     long dueNs = nextProbeNs.get();
     long nowNs = host.nowNs();
     if (nowNs - dueNs >= 0 && nextProbeNs.compareAndSet(dueNs, nowNs + patience.toNanos())) {
-      host.network()
-          .call(address, RunsProtocol.FETCH, PROBE, patience)
-          .thenRun(() -> shunned = false);
+      call(RunsProtocol.PROBE, Unit.UNIT, patience).thenRun(() -> shunned = false);
     }
   }
 

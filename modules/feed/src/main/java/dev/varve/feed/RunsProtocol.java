@@ -1,7 +1,7 @@
 package dev.varve.feed;
 
-import dev.varve.index.run.Listing;
 import dev.varve.db.Parcel;
+import dev.varve.index.run.Listing;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
@@ -10,6 +10,7 @@ import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -74,6 +75,7 @@ final class RunsProtocol {
   static final Rpc<Parcel.Order, Parcel> HISTORIES =
       new Rpc<>("runs.histories", EnumSet.allOf(Role.class), Parcel.Order.CODEC, Parcel.CODEC);
 
+  static final Rpc<Unit, Unit> PROBE = Rpc.open("runs.probe", Unit.class, Unit.class);
   static final Rpc<Latest, Datoms> LATEST = Rpc.open("runs.latest", Latest.class, Datoms.class);
   static final Rpc<Date, Long> DATE = Rpc.open("runs.date", Date.class, Long.class);
 

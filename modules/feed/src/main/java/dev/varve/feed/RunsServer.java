@@ -59,6 +59,7 @@ public final class RunsServer {
                 server
                     .read(date.upToT(), runs -> runs.tAt(date.instantMicros()))
                     .thenApply(t -> Math.min(t, date.upToT())));
+    host.network().serve(RunsProtocol.PROBE, (_, _) -> Unit.done());
     host.network().serve(RunsProtocol.LATEST, (_, request) -> server.latest(request));
     host.network().serve(RunsProtocol.LIST, (_, listing) -> server.list(listing));
     loop.every(

@@ -113,6 +113,14 @@ class LocalRelayTest {
     assertThat(relays.reads).isPositive();
   }
 
+  @Test
+  void aRelayThatIsOnlySlowIsWaitedFor() {
+    Runs runs = open("p1");
+    relays.ready = host.delay(Duration.ofSeconds(3));
+    assertThat(fetch(runs).getFirst().datoms()).isEqualTo(DATOMS);
+    assertThat(own.reads).isZero();
+  }
+
   private Runs open(String peer) {
     host = world.host(peer, Role.PEER, new Address(peer, 1));
     Cluster cluster =
@@ -121,7 +129,12 @@ class LocalRelayTest {
             List.of(
                 new Cluster.Node("r1", Role.RELAY, RELAY, RELAY, false, false),
                 new Cluster.Node("s", Role.STORAGE, keeper, keeper, true, true)));
-    return LocalRelay.before(own, host, cluster, FeedConfig.defaults()).newest().join().runs();
+    return LocalRelay.find(host, cluster)
+        .<StoredDatabase>map(relay -> LocalRelay.at(relay, own, host, FeedConfig.defaults()))
+        .orElse(own)
+        .newest()
+        .join()
+        .runs();
   }
 
   private List<Runs.Fetched> fetch(Runs runs) {
@@ -133,6 +146,7 @@ class LocalRelayTest {
   private static final class Storage implements StoredDatabase {
     long indexedT = 10;
     int reads;
+    CompletableFuture<?> ready = CompletableFuture.completedFuture(null);
 
     @Override
     public CompletableFuture<Opened> newest() {
@@ -159,7 +173,7 @@ class LocalRelayTest {
                                   new Runs.Fetched(List.of(), false)));
                         }
                       });
-      return CompletableFuture.completedFuture(new Opened(null, runs));
+      return ready.thenApply(_ -> new Opened(null, runs));
     }
 
     @Override

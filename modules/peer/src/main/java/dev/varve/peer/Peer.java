@@ -10,7 +10,6 @@ import dev.varve.api.PeerStatus;
 import dev.varve.api.Subscription;
 import dev.varve.api.Transaction;
 import dev.varve.db.Db;
-import dev.varve.db.HistorySource;
 import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.feed.FeedWriter;
@@ -29,6 +28,7 @@ import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.text.Edn;
 import dev.varve.query.Datalog;
 import dev.varve.query.Steering;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Timer;
@@ -76,8 +76,12 @@ public final class Peer implements Connection {
     this.cluster = cluster;
     this.onClose = onClose;
     this.tail = new TailClient(host, cluster);
-    this.stored = StoredReader.of(host, cluster, tail, config.runs());
-    StoredDatabase near = LocalRelay.before(stored, host, cluster, config.feed());
+    Address beside = LocalRelay.find(host, cluster).orElse(null);
+    this.stored =
+        StoredReader.of(
+            host, cluster, tail, beside == null ? config.runs() : config.runs().besideRelay());
+    LocalRelay relay = beside == null ? null : LocalRelay.at(beside, stored, host, config.feed());
+    StoredDatabase near = relay == null ? stored : relay;
     StoredDatabase.Opened root = openRoot(near, config.connectTimeout());
     this.info = root.root().database();
     this.live =
@@ -85,7 +89,7 @@ public final class Peer implements Connection {
             host,
             root.runs(),
             () -> near.newest().thenApply(StoredDatabase.Opened::runs),
-            near instanceof HistorySource relay ? relay : null,
+            relay,
             config.db());
     this.follower = Follower.start(host, cluster, near, root, live, config.feed());
     this.writer = new WriterClient(host, cluster);

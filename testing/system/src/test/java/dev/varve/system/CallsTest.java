@@ -45,6 +45,7 @@ class CallsTest {
             "ref.peek",
             "runs.date",
             "runs.fetch",
+            "runs.probe",
             "runs.histories",
             "runs.latest",
             "runs.list",

@@ -56,6 +56,11 @@ public record RunConfig(
     return defaults().withCaches(Math.min(8L << 30, heapBytes / 4), heapBytes / 16);
   }
 
+  /** Returns smaller caches, for a peer that reads for itself only while its relay is away. */
+  public RunConfig besideRelay() {
+    return withCaches(blockCacheBytes / 6, filterCacheBytes / 2);
+  }
+
   public RunConfig withSizes(int newBlockBytes, int newSegmentBytes) {
     return new RunConfig(
         newBlockBytes,
