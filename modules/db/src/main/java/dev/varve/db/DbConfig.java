@@ -46,9 +46,9 @@ public record DbConfig(
     return new DbConfig(96L << 20, 24L << 20, 1 << 18, 1 << 15, 1 << 14, 80L << 20);
   }
 
-  /** Returns the settings for a relay, which keeps only lists and their sieves. */
-  public static DbConfig forRelay() {
-    long shareBytes = Runtime.getRuntime().maxMemory() / 16;
+  /** Returns the settings with which a relay keeps lists and their sieves. */
+  public static DbConfig forLists(long heapBytes) {
+    long shareBytes = heapBytes / 16;
     DbConfig peer = defaults();
     return new DbConfig(
         Math.min(512L << 20, shareBytes),

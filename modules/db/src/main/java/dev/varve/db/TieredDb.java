@@ -57,7 +57,7 @@ public final class TieredDb implements LiveDb {
    */
   public TieredDb(
       Host host, Runs first, Supplier<CompletableFuture<Runs>> newestRuns, DbConfig config) {
-    this(host, first, newestRuns, null, config);
+    this(host, first, newestRuns, null, config, host.metrics());
   }
 
   /** Takes a cache nearby too, if there is one. */
@@ -67,6 +67,16 @@ public final class TieredDb implements LiveDb {
       Supplier<CompletableFuture<Runs>> newestRuns,
       @Nullable HistorySource nearby,
       DbConfig config) {
+    this(host, first, newestRuns, nearby, config, host.metrics());
+  }
+
+  TieredDb(
+      Host host,
+      Runs first,
+      Supplier<CompletableFuture<Runs>> newestRuns,
+      @Nullable HistorySource nearby,
+      DbConfig config,
+      Metrics metrics) {
     this.host = host;
     this.config = config;
     long t = first.indexedT();
@@ -74,7 +84,6 @@ public final class TieredDb implements LiveDb {
         new Tiers(0, t, t, t, first.schema(), first.lastFamily(), Novelty.empty(first.schema()));
     runs = new NewestRuns(host, first, newestRuns);
     views = new Views(config.viewBytes());
-    Metrics metrics = host.metrics();
     cache = new HistoryCache(this::tiers, runs, nearby, config, metrics);
     scanner = new Scanner(host, this::tiers, runs, views);
     readMemory = new ReadMemory(config.readBytes(), metrics);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryServer implements AutoCloseable {
   private static final int MOST_IN_FLIGHT = 1024;
-  private static final long CACHE_BYTES = Math.min(16L << 30, Runtime.getRuntime().maxMemory() / 3);
+  private static final long MOST_CACHE_BYTES = 16L << 30;
 
   private record Following(TieredDb db, Follower follower) {}
 
@@ -79,7 +79,7 @@ final class HistoryServer implements AutoCloseable {
             host,
             root.runs(),
             () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
-            DbConfig.defaults().withCacheBytes(CACHE_BYTES));
+            DbConfig.defaults().withCacheBytes(Math.min(MOST_CACHE_BYTES, host.heapBytes() / 3)));
     return new Following(db, Follower.start(host, cluster, stored, root, db, config));
   }
 }

@@ -25,8 +25,7 @@ public final class RunsServer {
   private static final int MOST_IN_FLIGHT = 1024;
 
   /** Room for the values that lists show, of about half a million entities. */
-  private static final long VALUE_BYTES =
-      Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 16);
+  private static final long MOST_VALUE_BYTES = 256L << 20;
 
   /** A batch of up to so many reads is quick enough to make on the network thread. */
   private static final int FEW_READS = 8;
@@ -42,7 +41,7 @@ public final class RunsServer {
   private @Nullable Lister lister;
 
   private RunsServer(Host host, StoredDatabase stored) {
-    this.known = new KnownValues(VALUE_BYTES);
+    this.known = new KnownValues(Math.min(MOST_VALUE_BYTES, host.heapBytes() / 16));
     this.host = host;
     this.stored = stored;
     this.serviceTimes = host.metrics().timer("relay_read", "Time to make a peer's short reads");
@@ -109,7 +108,7 @@ public final class RunsServer {
               host,
               runs,
               () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
-              DbConfig.forRelay(),
+              DbConfig.forLists(host.heapBytes()),
               known);
     }
     return lister;

@@ -59,7 +59,11 @@ public final class Nodes {
             ::close;
       }
       case RELAY ->
-          Relay.start(host, cluster, stored(host, cluster, RunConfig.forRelay()), config.feed())
+          Relay.start(
+                  host,
+                  cluster,
+                  stored(host, cluster, RunConfig.forRelay(host.heapBytes())),
+                  config.feed())
               ::close;
       case PEER, ADMIN ->
           throw new IllegalArgumentException(

@@ -45,6 +45,11 @@ public interface Host extends AutoCloseable {
   /** Returns how many tasks can usefully compute at once. */
   int cores();
 
+  /** Returns the most heap that this node may have, by which it sizes its caches. */
+  default long heapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
   /** Returns an executor that runs tasks one at a time, in order, on a thread of its own. */
   Loop newLoop(String name);
 

@@ -26,7 +26,9 @@ final class RelayedStore implements AutoCloseable {
   RelayedStore(LocalNetwork network, String name, SegmentReader segments, List<RunRef> runs) {
     address = new Address(name, 1);
     relay = network.host(name, Role.RELAY, address, null);
-    Runs opened = relay.await(new RunOpener(relay, segments, RunConfig.forRelay()).open(runs));
+    Runs opened =
+        relay.await(
+            new RunOpener(relay, segments, RunConfig.forRelay(relay.heapBytes())).open(runs));
     RunsServer.start(relay, new Fixed(opened), relay.newLoop("roots"), FeedConfig.defaults());
   }
 

@@ -1,15 +1,13 @@
 package dev.varve.bench;
 
-import dev.varve.api.Basis;
 import dev.varve.api.Connection;
-import dev.varve.api.Database;
 import dev.varve.model.VarveException;
-import java.time.Duration;
 import java.util.Arrays;
 
 /**
  * Times how long a commit takes to become visible. Every driver waits for the same transactions,
- * about two a second, so the report can take the slowest peer for each.
+ * about one a second, so the report can take the slowest peer for each. It only looks now and then,
+ * since a read that waited for them would make its peer ask for the feed without a pause.
  *
  * <p>A wait starts at the transaction's instant, which the writer gives it before it is saved. That
  * is on another machine's clock. But none of this driver's own writes is dated before it was sent,
@@ -17,9 +15,9 @@ import java.util.Arrays;
  * long by about a one-way trip. A driver that does not write has to trust its clock.
  */
 final class Visibility {
-  private static final int PER_SECOND = 2;
+  private static final long LOOK_NS = Plan.SECOND_NS / 400;
+  private static final long EARLY_NS = Plan.SECOND_NS / 100;
   private static final int RECENT_COMMITS = 64;
-  private static final Basis BRIEFLY = Basis.NEWEST.within(Duration.ofSeconds(2));
 
   private final Seat seat;
 
@@ -41,14 +39,19 @@ final class Visibility {
     if (!(seat.target() instanceof EmbeddedTarget(Connection connection))) {
       return;
     }
-    long stride =
-        Math.max(1, (long) seat.plan().stages().getFirst().writesPerSecond() / PER_SECOND);
+    long stride = Math.max(1, (long) seat.plan().stages().getFirst().writesPerSecond());
     long t = (seat.target().knownT() / stride + 1) * stride;
     while (seat.clock().nowNs() < seat.clock().atMost(seat.plan().endNs())) {
+      long lacking = t - seat.target().knownT();
+      long seenNs = seat.clock().nowNs();
+      if (lacking > 0) {
+        long dueInNs = (long) (lacking * Plan.SECOND_NS / Math.max(1, writesPerSecond(seenNs)));
+        long restNs = Math.clamp(dueInNs / 2 - EARLY_NS, LOOK_NS, Plan.SECOND_NS / 4);
+        seat.clock().reach(seenNs + restNs);
+        continue;
+      }
       try {
-        Database db = connection.db(BRIEFLY.atLeast(t));
-        long seenNs = seat.clock().nowNs();
-        long datedNs = sinceStartNs(EmbeddedTarget.microsOf(db, t));
+        long datedNs = sinceStartNs(EmbeddedTarget.microsOf(connection.db(), t));
         seat.tally().visible(t, datedNs, seenNs - aheadNs());
         t += stride;
       } catch (VarveException e) {
@@ -57,6 +60,15 @@ final class Visibility {
         }
       }
     }
+  }
+
+  private double writesPerSecond(long ns) {
+    Plan plan = seat.plan();
+    int stage = 0;
+    while (stage < plan.stages().size() - 1 && ns >= plan.endNs(stage)) {
+      stage++;
+    }
+    return plan.stages().get(stage).writesPerSecond();
   }
 
   private synchronized long aheadNs() {

@@ -189,6 +189,12 @@ public final class SimHost implements Host {
     return 4;
   }
 
+  /** A cache takes other paths once it is large, so half of the names get a large heap. */
+  @Override
+  public long heapBytes() {
+    return name().hashCode() % 2 == 0 ? 8 << 20 : 2L << 30;
+  }
+
   @Override
   public Loop newLoop(String name) {
     return new SimLoop();

@@ -51,8 +51,7 @@ public record RunConfig(
   }
 
   /** Returns the limits of a relay, which keeps blocks for all the peers on its machine. */
-  public static RunConfig forRelay() {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+  public static RunConfig forRelay(long heapBytes) {
     return defaults().withCaches(Math.min(8L << 30, heapBytes / 4), heapBytes / 16);
   }
 
