@@ -49,9 +49,10 @@ for node in json.load(open(sys.argv[1]))["nodes"]:
 
 start() {
   nodes | while read -r name role; do
-    # A relay shares its machine with peers.
-    [[ $role == relay ]] && local -x VARVE_JAVA_OPTS="-Xmx11g ${VARVE_JAVA_OPTS:-}"
-    "$here/bin/varve" "$role" --dir "$cluster" --name "$name" --data "$work/$name" \
+    # A relay shares its machine with peers, which would all wait while it was given new memory.
+    heap=
+    [[ $role == relay ]] && heap="-Xms11g -Xmx11g -XX:+AlwaysPreTouch"
+    VARVE_JAVA_OPTS="$heap ${VARVE_JAVA_OPTS:-}" "$here/bin/varve" "$role" --dir "$cluster" --name "$name" --data "$work/$name" \
       --pid-file "$work/$name.pid" >>"$work/logs/$name.log" 2>&1 </dev/null &
   done
 }

@@ -6,7 +6,6 @@ import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -34,8 +33,8 @@ public final class Lister {
       Supplier<CompletableFuture<Runs>> newestRuns,
       DbConfig config,
       KnownValues known) {
-    // The node's metrics are those of its cache of histories.
-    this.source = new TieredDb(host, first, newestRuns, null, config, new Metrics());
+    this.source =
+        new TieredDb(host, first, newestRuns, null, config, host.metrics().withoutGauges());
     this.known = known;
   }
 

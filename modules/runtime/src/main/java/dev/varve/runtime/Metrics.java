@@ -25,9 +25,25 @@ public final class Metrics {
 
   private record Described<T>(String help, T figure) {}
 
-  private final Map<String, Described<LongAdder>> counters = new ConcurrentHashMap<>();
+  private final Map<String, Described<LongAdder>> counters;
   private final Map<String, Described<DoubleSupplier>> gauges = new ConcurrentHashMap<>();
-  private final Map<String, Histogram> timers = new ConcurrentHashMap<>();
+  private final Map<String, Histogram> timers;
+
+  public Metrics() {
+    this(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
+  }
+
+  private Metrics(Map<String, Described<LongAdder>> counters, Map<String, Histogram> timers) {
+    this.counters = counters;
+    this.timers = timers;
+  }
+
+  /**
+   * Returns a view for a second part of one kind, whose gauges would replace those of the first.
+   */
+  public Metrics withoutGauges() {
+    return new Metrics(counters, timers);
+  }
 
   /** Returns a count that only rises. It is exported with the suffix {@code _total}. */
   public LongAdder counter(String name, String help) {
