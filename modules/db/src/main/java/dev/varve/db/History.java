@@ -244,7 +244,10 @@ final class History {
     }
   }
 
-  /** Opens the lowest entity at a place in any layer, and moves the places past it. */
+  /**
+   * Opens the lowest entity at a place in any layer, and moves the places past it. A sieve may have
+   * stopped it in other layers, which are read all the same, since they may undo what this one has.
+   */
   private Layer.@Nullable Groups nextEntity(int[] places, long lastE) {
     long e = Long.MAX_VALUE;
     for (int i = 0; i < layers.length; i++) {
@@ -254,6 +257,9 @@ final class History {
     for (int i = 0; i < layers.length && e <= Math.min(lastE, Ids.LIMIT); i++) {
       if (layers[i].entityAt(places[i]) == e) {
         groups = layers[i].groups(places[i]++, groups);
+      } else if (places[i] > 0 && layers[i].entities[places[i] - 1] >= e) {
+        int place = layers[i].find(e);
+        groups = place < 0 ? groups : layers[i].groups(place, groups);
       }
     }
     return groups;

@@ -9,8 +9,10 @@ import dev.varve.runtime.Host;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -56,18 +58,18 @@ public final class Lister {
     Sieve all = sieves.stream().reduce(Sieve::and).orElse(Sieve.OPEN);
     List<Datom> sure = new ArrayList<>();
     List<Datom> doubtful = new ArrayList<>();
+    Set<Long> spared = new LinkedHashSet<>(listing.spared());
     list.facts(key.scan(), all, db.t(), db.schema())
-        .forEachRemaining(member -> (allVouch(sieves, member.e()) ? sure : doubtful).add(member));
+        .forEachRemaining(member -> {
+          (allVouch(sieves, member.e()) ? sure : doubtful).add(member);
+          spared.remove(member.e());
+        });
     // The asker will read these, which may repay finer sieves.
     for (Listing.Value test :
         doubtful.isEmpty() ? List.<Listing.Value>of() : listing.wish().tests()) {
       db.sieve(test.a(), test.v(), doubtful.size());
     }
-    for (long e : listing.spared()) {
-      if (!all.admits(e)) {
-        doubtful.addAll(list.facts(e, listing.of().a(), db.t(), db.schema()));
-      }
-    }
+    spared.forEach(e -> doubtful.addAll(list.facts(e, listing.of().a(), db.t(), db.schema())));
     List<Long> members =
         Stream.concat(sure.stream(), doubtful.stream())
             .map(Datom::e)

@@ -4,7 +4,7 @@ import dev.varve.model.Ids;
 
 /**
  * Rules out entities from memory. It may let through some that do not belong, and never stops one
- * that does. For one thread.
+ * that does. Asked twice about one that does not belong, it may answer differently. For one thread.
  */
 public interface Sieve {
   Sieve OPEN = _ -> true;

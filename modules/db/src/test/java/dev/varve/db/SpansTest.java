@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
 import dev.varve.runtime.FifoCache;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -77,6 +79,29 @@ class SpansTest {
     }
     assertThat(stopped).isGreaterThan(300_000);
     assertThat(vouched).isGreaterThan(100_000);
+  }
+
+  /** The newer layer's roster still stops an entity that the older one's, made again, lets pass. */
+  @Test
+  void anEntityIsReadFromEveryLayerOrFromNone() {
+    Schema schema = new Ledger().schema(1);
+    long e = Ids.of(1, 0);
+    History list = History.EMPTY;
+    Spans spans = new Spans(9, rosters);
+    for (List<Datom> changes :
+        List.of(
+            LongStream.range(1, 4000).mapToObj(i -> change(Ids.of(i, 0), 2, true)).toList(),
+            LongStream.range(1, 300).mapToObj(i -> change(Ids.of(i, 0), 3, false)).toList())) {
+      list = list.plus(changes);
+      spans.extend(changes, changes.getFirst().t());
+    }
+    Scan scan = Scan.value(130, "open");
+    assertThat(list.facts(scan, spans.at(3), 3, schema).next().e()).isEqualTo(Ids.of(300, 0));
+
+    spans.extend(List.of(change(e, 4, true)), 4);
+    rosters.resize(rosters.bytes() - 1);
+    rosters.resize(1 << 20);
+    assertThat(list.facts(scan, spans.at(3), 3, schema).next().e()).isEqualTo(Ids.of(300, 0));
   }
 
   private static Datom change(long e, long t, boolean added) {
