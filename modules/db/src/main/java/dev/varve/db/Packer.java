@@ -71,8 +71,7 @@ final class Packer {
     if (key.kind() == Key.Kind.FAMILY) {
       addShared(key, history);
     }
-    Attribute attribute =
-        key.kind() == Key.Kind.VALUE ? now.schema().attribute((int) key.id()) : null;
+    Attribute attribute = key.kind() == Key.Kind.VALUE ? now.schema().attribute(key.id()) : null;
     long e = attribute != null && attribute.isUnique() ? history.lastEntity(now.t()) : Ids.NONE;
     if (e == Ids.NONE || Ids.isTransaction(e)) {
       return Unit.done();
