@@ -342,6 +342,7 @@ final class Snapshot implements Db {
     Tiers now = source.tiers();
     long recent = Math.max(imagined.tAt(instantMicros), now.novelty().tAt(instantMicros, baseT));
     long sweptT = Math.min(baseT, now.sweptT());
+    recent = recent >= 0 ? recent : source.instants.tAt(instantMicros, sweptT);
     return recent >= 0 || sweptT == 0
         ? CompletableFuture.completedFuture(Math.max(0, recent))
         : source

@@ -37,6 +37,7 @@ public final class TieredDb implements LiveDb {
   final Fields fields;
   final Lists lists;
   final ReadMemory readMemory;
+  final RecentInstants instants = new RecentInstants();
   final Cache<Long, LastEntity> lastEntities =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build();
 
@@ -119,6 +120,7 @@ public final class TieredDb implements LiveDb {
       novelty = novelty.under(schema, config.chunkLinks());
       links.read(frame, schema, novelty.linked());
     }
+    instants.append(frame.t(), frame.instantMicros());
     tiers =
         now.appended(schema, links.lastFamily, novelty.append(frame, links, config.chunkLinks()));
     cache.makeRoomFor(noveltyBytes());

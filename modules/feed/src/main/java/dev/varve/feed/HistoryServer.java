@@ -79,7 +79,7 @@ final class HistoryServer implements AutoCloseable {
             host,
             root.runs(),
             () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
-            DbConfig.defaults().withCacheBytes(Math.min(MOST_CACHE_BYTES, host.heapBytes() / 3)));
+            DbConfig.defaults().withCacheBytes(Math.min(MOST_CACHE_BYTES, host.heapBytes() / 4)));
     return new Following(db, Follower.start(host, cluster, stored, root, db, config));
   }
 }

@@ -8,26 +8,16 @@ import dev.varve.index.run.Listing;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Batch;
 import dev.varve.model.Datom;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.Schema;
-import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.Rpc;
-import dev.varve.runtime.Unit;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Storage as a peer sees it when a relay runs on its machine: the short reads of its runs go
@@ -35,32 +25,12 @@ import org.slf4j.LoggerFactory;
  * share what they fetch. Whatever the relay fails to answer is read from storage. Thread-safe.
  */
 public final class LocalRelay implements StoredDatabase, HistorySource {
-  private static final Logger LOG = LoggerFactory.getLogger(LocalRelay.class);
-
-  /** How many times longer than a silent relay a busy one is waited for. */
-  private static final int BUSY_PATIENCES = 20;
-
-  private final Host host;
-  private final Address address;
+  private final RelayLink link;
   private final StoredDatabase stored;
-  private final Duration patience;
-  private final LongAdder relayed;
-  private final LongAdder failures;
 
-  /** While the relay is shunned, it is probed beside the reads, so that none waits to find out. */
-  private volatile boolean shunned;
-
-  private final AtomicLong nextProbeNs;
-
-  private LocalRelay(Host host, Address address, StoredDatabase stored, Duration patience) {
-    this.host = host;
-    this.address = address;
+  private LocalRelay(RelayLink link, StoredDatabase stored) {
+    this.link = link;
     this.stored = stored;
-    this.patience = patience;
-    this.relayed = host.metrics().counter("relayed_reads", "Batches of reads sent to a relay");
-    this.failures =
-        host.metrics().counter("relayed_read_failures", "Of those, the ones made again on storage");
-    this.nextProbeNs = new AtomicLong(host.nowNs());
   }
 
   /** Finds the relay on this machine. It would only add a hop if all of storage were here too. */
@@ -78,7 +48,7 @@ public final class LocalRelay implements StoredDatabase, HistorySource {
 
   /** Reads through a relay, wherever it is. */
   public static LocalRelay at(Address relay, StoredDatabase stored, Host host, FeedConfig config) {
-    return new LocalRelay(host, relay, stored, config.patience());
+    return new LocalRelay(new RelayLink(host, relay, config.patience()), stored);
   }
 
   @Override
@@ -100,62 +70,8 @@ public final class LocalRelay implements StoredDatabase, HistorySource {
 
   @Override
   public CompletableFuture<Parcel> histories(Parcel.Order order) {
-    return ask(
+    return link.ask(
         RunsProtocol.HISTORIES, order, () -> CompletableFuture.completedFuture(Parcel.EMPTY));
-  }
-
-  private <Q, R> CompletableFuture<R> ask(
-      Rpc<Q, R> rpc, Q request, Supplier<CompletableFuture<R>> direct) {
-    if (shunned) {
-      probe();
-      return direct.get();
-    }
-    relayed.increment();
-    return call(rpc, request, patience)
-        .exceptionallyCompose(failure ->
-            isOnlyBusy(VarveException.from(failure))
-                .thenCompose(busy ->
-                    busy
-                        ? call(rpc, request, patience.multipliedBy(BUSY_PATIENCES))
-                        : CompletableFuture.failedFuture(failure)))
-        .exceptionallyCompose(failure -> {
-          LOG.debug(
-              "Reading past the relay at {}: {}",
-              address,
-              VarveException.from(failure).getMessage());
-          failures.increment();
-          return host.spawn(direct::get).thenCompose(read -> read);
-        });
-  }
-
-  private <Q, R> CompletableFuture<R> call(Rpc<Q, R> rpc, Q request, Duration timeout) {
-    return host.network().call(address, rpc, request, timeout);
-  }
-
-  /**
-   * Tells whether a relay that has failed a call is worth waiting for, and shuns one that is gone.
-   * A relay is mostly slow because storage or the machine is, and each of its peers reading for
-   * itself would make both slower still.
-   */
-  private CompletableFuture<Boolean> isOnlyBusy(VarveException failure) {
-    boolean slow =
-        failure.code() == ErrorCode.UNKNOWN_OUTCOME || failure.code() == ErrorCode.OVERLOADED;
-    if (!slow && failure.code() != ErrorCode.UNAVAILABLE) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return call(RunsProtocol.PROBE, Unit.UNIT, patience.dividedBy(2))
-        .handle((_, silence) -> {
-          shunned = silence != null;
-          return slow && silence == null;
-        });
-  }
-
-  private void probe() {
-    long dueNs = nextProbeNs.get();
-    long nowNs = host.nowNs();
-    if (nowNs - dueNs >= 0 && nextProbeNs.compareAndSet(dueNs, nowNs + patience.toNanos())) {
-      call(RunsProtocol.PROBE, Unit.UNIT, patience).thenRun(() -> shunned = false);
-    }
   }
 
   /** Long scans, and all that a manifest can answer, stay with the peer's own runs. */
@@ -168,7 +84,7 @@ public final class LocalRelay implements StoredDatabase, HistorySource {
 
     @Override
     public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
-      return ask(
+      return link.ask(
               RunsProtocol.FETCH,
               new RunsProtocol.Fetch(reads, maxDatoms),
               () -> own.fetch(reads, maxDatoms).thenApply(RunsProtocol.Reply::new))
@@ -177,7 +93,7 @@ public final class LocalRelay implements StoredDatabase, HistorySource {
 
     @Override
     public CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
-      return ask(
+      return link.ask(
               RunsProtocol.LATEST,
               new RunsProtocol.Latest(seeks, upToT),
               () -> own.latest(seeks, upToT).thenApply(RunsProtocol.Datoms::new))
@@ -186,17 +102,17 @@ public final class LocalRelay implements StoredDatabase, HistorySource {
 
     @Override
     public boolean makesLists() {
-      return !shunned;
+      return !link.isShunned();
     }
 
     @Override
     public CompletableFuture<Listing.Found> list(Listing listing) {
-      return ask(RunsProtocol.LIST, listing, () -> own.list(listing));
+      return link.ask(RunsProtocol.LIST, listing, () -> own.list(listing));
     }
 
     @Override
     public CompletableFuture<Long> tAt(long instantMicros) {
-      return ask(
+      return link.ask(
           RunsProtocol.DATE,
           new RunsProtocol.Date(instantMicros, indexedT()),
           () -> own.tAt(instantMicros));

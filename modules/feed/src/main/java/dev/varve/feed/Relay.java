@@ -7,6 +7,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.Objects;
@@ -57,7 +58,7 @@ public final class Relay implements AutoCloseable {
             "t",
             "The last transaction that this node holds",
             () -> Objects.requireNonNullElse(relay.position, Position.start(false)).t());
-    RunsServer.start(host, stored, relay.roots, config);
+    RunsServer.start(host, cluster.nodes(Role.RELAY), stored, relay.roots, config);
     relay.loop.execute(relay::step);
     return relay;
   }

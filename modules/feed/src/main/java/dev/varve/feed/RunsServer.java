@@ -8,9 +8,11 @@ import dev.varve.index.run.Listing;
 import dev.varve.index.run.Runs;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -48,7 +50,8 @@ public final class RunsServer {
   }
 
   /** Takes a loop on which to look for new roots, so that it mostly has one before its peers do. */
-  public static void start(Host host, StoredDatabase stored, Loop loop, FeedConfig config) {
+  public static void start(
+      Host host, List<Cluster.Node> relays, StoredDatabase stored, Loop loop, FeedConfig config) {
     RunsServer server = new RunsServer(host, stored);
     host.network().serve(RunsProtocol.FETCH, (_, request) -> server.fetch(request));
     host.network()
@@ -60,7 +63,10 @@ public final class RunsServer {
                     .thenApply(t -> Math.min(t, date.upToT())));
     host.network().serve(RunsProtocol.PROBE, (_, _) -> Unit.done());
     host.network().serve(RunsProtocol.LATEST, (_, request) -> server.latest(request));
-    host.network().serve(RunsProtocol.LIST, (_, listing) -> server.list(listing));
+    ListHomes homes = new ListHomes(host, relays, config);
+    host.network()
+        .serve(RunsProtocol.LIST, (_, listing) -> homes.list(listing, () -> server.list(listing)));
+    host.network().serve(RunsProtocol.OWN_LIST, (_, listing) -> server.list(listing));
     loop.every(
         config.rootPace().dividedBy(4),
         () -> {

@@ -37,7 +37,7 @@ class LocalRelayTest {
 
   LocalRelayTest() {
     Host relay = world.host("r1", Role.RELAY, RELAY);
-    RunsServer.start(relay, relays, relay.newLoop("roots"), FeedConfig.defaults());
+    RunsServer.start(relay, List.of(), relays, relay.newLoop("roots"), FeedConfig.defaults());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.varve.node;
 
+import dev.varve.feed.Manifests;
 import dev.varve.feed.Relay;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.StoredDatabase;
@@ -58,13 +59,14 @@ public final class Nodes {
                 config.indexer())
             ::close;
       }
-      case RELAY ->
-          Relay.start(
-                  host,
-                  cluster,
-                  stored(host, cluster, RunConfig.forRelay(host.heapBytes())),
-                  config.feed())
-              ::close;
+      case RELAY -> {
+        TailClient tail = new TailClient(host, cluster);
+        SegmentClient segments = new SegmentClient(host, cluster, tail);
+        Manifests.serve(host, segments);
+        StoredReader stored =
+            new StoredReader(host, tail, tail, segments, RunConfig.forRelay(host.heapBytes()));
+        yield Relay.start(host, cluster, stored, config.feed())::close;
+      }
       case PEER, ADMIN ->
           throw new IllegalArgumentException(
               role.label() + " is not a role that runs as a node of its own");

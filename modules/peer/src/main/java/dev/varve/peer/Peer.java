@@ -15,6 +15,7 @@ import dev.varve.db.TieredDb;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.LocalRelay;
+import dev.varve.feed.Manifests;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.root.StoredReader;
 import dev.varve.model.DatabaseInfo;
@@ -32,6 +33,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Timer;
+import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.TxRules;
 import java.time.Duration;
@@ -78,8 +80,15 @@ public final class Peer implements Connection {
     this.tail = new TailClient(host, cluster);
     Address beside = LocalRelay.find(host, cluster).orElse(null);
     this.stored =
-        StoredReader.of(
-            host, cluster, tail, beside == null ? config.runs() : config.runs().besideRelay());
+        beside == null
+            ? StoredReader.of(host, cluster, tail, config.runs())
+            : new StoredReader(
+                host,
+                tail,
+                tail,
+                Manifests.through(
+                    beside, new SegmentClient(host, cluster, tail), host, config.feed()),
+                config.runs().besideRelay());
     LocalRelay relay = beside == null ? null : LocalRelay.at(beside, stored, host, config.feed());
     StoredDatabase near = relay == null ? stored : relay;
     StoredDatabase.Opened root = openRoot(near, config.connectTimeout());

@@ -29,7 +29,8 @@ final class RelayedStore implements AutoCloseable {
     Runs opened =
         relay.await(
             new RunOpener(relay, segments, RunConfig.forRelay(relay.heapBytes())).open(runs));
-    RunsServer.start(relay, new Fixed(opened), relay.newLoop("roots"), FeedConfig.defaults());
+    RunsServer.start(
+        relay, List.of(), new Fixed(opened), relay.newLoop("roots"), FeedConfig.defaults());
   }
 
   /** Returns a peer's own runs, with their short reads sent to the relay. */

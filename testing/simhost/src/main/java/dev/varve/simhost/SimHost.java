@@ -192,7 +192,7 @@ public final class SimHost implements Host {
   /** A cache takes other paths once it is large, so half of the names get a large heap. */
   @Override
   public long heapBytes() {
-    return name().hashCode() % 2 == 0 ? 8 << 20 : 2L << 30;
+    return name().hashCode() % 2 == 0 ? 8 << 20 : 4L << 30;
   }
 
   @Override

@@ -45,6 +45,7 @@ class CallsTest {
             "ref.peek",
             "runs.date",
             "runs.fetch",
+            "runs.manifest",
             "runs.probe",
             "runs.histories",
             "runs.latest",

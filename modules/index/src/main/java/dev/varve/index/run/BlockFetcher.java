@@ -25,7 +25,7 @@ final class BlockFetcher {
     this.host = host;
     this.reader = reader;
     this.cache = new BlockCache(cacheBytes);
-    this.wholes = new Residents(host, cacheBytes / 3, WholeExtents.BYTES_PER_MISS, cache::lend);
+    this.wholes = new Residents(host, cacheBytes / 2, WholeExtents.BYTES_PER_MISS, cache::lend);
     this.requests = host.metrics().counter("run_fetches", "Batches of block requests sent");
     this.blocks = host.metrics().counter("run_fetched_blocks", "Blocks fetched from storage");
     this.bytes = host.metrics().counter("run_fetched_bytes", "Bytes of the blocks fetched");

@@ -78,15 +78,8 @@ record Manifest(
 
   private static CompletableFuture<byte[]> fetch(
       SegmentReader reader, SegmentId.Job job, int firstBlock, ByteWriter out) {
-    BlockRequest request =
-        new BlockRequest(
-            scattered(job, 0),
-            Key.stored(Key.MANIFEST, Key.LOWEST),
-            Key.stored(Key.MANIFEST, Key.HIGHEST),
-            firstBlock,
-            4 * PAGE_BYTES);
     return reader
-        .read(List.of(request), SegmentReader.Priority.SHORT)
+        .read(List.of(page(job, firstBlock)), SegmentReader.Priority.SHORT)
         .thenCompose(replies -> {
           BlockRequest.Reply reply = replies.getFirst();
           reply.blocks().forEach(block -> out.writeRaw(block.payload()));
@@ -94,6 +87,15 @@ record Manifest(
               ? fetch(reader, job, reply.blocks().getLast().number() + 1, out)
               : CompletableFuture.completedFuture(out.toArray());
         });
+  }
+
+  static BlockRequest page(SegmentId.Job job, int firstBlock) {
+    return new BlockRequest(
+        scattered(job, 0),
+        Key.stored(Key.MANIFEST, Key.LOWEST),
+        Key.stored(Key.MANIFEST, Key.HIGHEST),
+        firstBlock,
+        4 * PAGE_BYTES);
   }
 
   static Manifest decode(byte[] bytes) {

@@ -52,7 +52,7 @@ public record RunConfig(
 
   /** Returns the limits of a relay, which keeps blocks for all the peers on its machine. */
   public static RunConfig forRelay(long heapBytes) {
-    return defaults().withCaches(Math.min(8L << 30, heapBytes / 4), heapBytes / 16);
+    return defaults().withCaches(Math.min(8L << 30, heapBytes / 7), heapBytes / 16);
   }
 
   /** Returns smaller caches, for a peer that reads for itself only while its relay is away. */

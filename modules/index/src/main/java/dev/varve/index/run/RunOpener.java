@@ -3,6 +3,7 @@ package dev.varve.index.run;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import java.util.ArrayList;
@@ -59,6 +60,11 @@ public final class RunOpener {
           serving = true;
           return new TiledRuns(host, open, schemaOf(open), filters, config);
         });
+  }
+
+  /** Returns the request by which a run is opened, from one block of its manifest on. */
+  public static BlockRequest manifestPage(SegmentId.Job job, int firstBlock) {
+    return Manifest.page(job, firstBlock);
   }
 
   /** Lists every segment of a run. */
