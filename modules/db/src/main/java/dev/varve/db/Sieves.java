@@ -2,7 +2,6 @@ package dev.varve.db;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Policy;
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
@@ -60,7 +59,7 @@ final class Sieves {
   private final TieredDb source;
   private final long eraBytes;
   private final long leastDatoms;
-  private final Cache<Key, Tenures> kept;
+  private final FifoCache<Key, Tenures> kept;
   private final Cache<Key, Demand> demands =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(1024).build();
   private final Cache<Key, Demand> doubts =
@@ -80,29 +79,24 @@ final class Sieves {
     rosters = new FifoCache<>(maxBytes / 4, Spans.Roster::heapBytes, (_, _) -> {});
     leastDatoms = config.maxLookupDatoms() / 32;
     kept =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(maxBytes)
-            .<Key, Tenures>weigher(
-                (_, holders) -> Math.clamp(holders.heapBytes(), 0, Integer.MAX_VALUE))
-            .build();
+        new FifoCache<>(
+            maxBytes, held -> Math.clamp(held.heapBytes(), 0, Integer.MAX_VALUE), (_, _) -> {});
     scanned = metrics.counter("db_spans", "Common values whose whole history was scanned");
     fetchTime = metrics.timer("db_sieve", "Time to fetch the holders of a common value");
-    Policy.Eviction<Key, Tenures> eviction = kept.policy().eviction().orElseThrow();
     metrics.gauge(
         "db_sieve_bytes",
         "Heap taken by the holders of common values",
-        () -> (double) (eviction.weightedSize().orElseThrow() + rosters.bytes()));
+        () -> (double) (kept.bytes() + rosters.bytes()));
   }
 
   /** As {@link Db#sieve}, at a t that has been committed. */
   Sieve of(Key key, long t, int candidates) {
-    Tenures tenures = kept.getIfPresent(key);
+    Tenures tenures = kept.get(key);
     if (tenures instanceof Spans spans) {
       if (spans.canReach(t) && !isFarBehind(spans, t)) {
         return caughtUp(key, spans, t).at(t);
       }
-      kept.invalidate(key);
+      kept.remove(key);
     }
     Holders known = tenures instanceof Holders holders ? holders : null;
     if (known != null && candidates > 0) {
@@ -239,7 +233,7 @@ final class Sieves {
               // A long scan ends far behind a busy log.
               long laterT = source.tiers().t();
               spans.fill(source.scanner.history(scan(key), t, laterT, List.of(), _ -> {}), laterT);
-              kept.put(key, spans);
+              kept.merge(key, spans, (_, newer) -> newer);
               scanned.increment();
               return spans;
             })
@@ -254,11 +248,7 @@ final class Sieves {
   }
 
   private boolean hasRoomForSpans() {
-    long taken =
-        kept.asMap().values().stream()
-            .filter(Spans.class::isInstance)
-            .mapToLong(Tenures::heapBytes)
-            .sum();
+    long taken = kept.values().filter(Spans.class::isInstance).mapToLong(Tenures::heapBytes).sum();
     return taken + Spans.heapBytesFor(source.tiers().lastFamily()) <= eraBytes;
   }
 
@@ -274,7 +264,7 @@ final class Sieves {
       long bytesBefore = spans.heapBytes();
       spans.extend(changes(key, afterT, t), t);
       if (spans.heapBytes() != bytesBefore) {
-        kept.put(key, spans);
+        kept.merge(key, spans, (_, newer) -> newer);
       }
     }
     return spans;
@@ -294,7 +284,7 @@ final class Sieves {
   }
 
   private Holders keep(Key key, Holders holders) {
-    kept.asMap().merge(key, holders, (old, next) -> old instanceof Spans ? old : next);
+    kept.merge(key, holders, (old, next) -> old instanceof Spans ? old : next);
     return holders;
   }
 

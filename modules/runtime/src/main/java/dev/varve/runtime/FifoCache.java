@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +147,11 @@ public final class FifoCache<K, V> {
 
   public synchronized long bytes() {
     return probation.bytes + main.bytes;
+  }
+
+  /** Streams the values in no order, without counting as uses. */
+  public Stream<V> values() {
+    return nodes.values().stream().map(node -> node.value);
   }
 
   public int size() {
