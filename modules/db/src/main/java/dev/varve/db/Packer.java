@@ -28,6 +28,7 @@ final class Packer {
   private static final int MOST_FAMILY_DATOMS = 1 << 15;
   private static final int MOST_SHARED_FAMILIES = 16;
   private static final int MOST_SHARED_DATOMS = 64;
+  private static final long MOST_BYTES_PER_DATOM = 256;
 
   private final HistoryCache cache;
   private final Tiers now;
@@ -124,7 +125,9 @@ final class Packer {
 
   /** A cached history may have grown past the parcel's t, and the asker would add that again. */
   private boolean add(Key key, @Nullable History history, int mostDatoms) {
-    if (history == null || history.datoms() > mostDatoms) {
+    if (history == null
+        || history.datoms() > mostDatoms
+        || history.heapBytes() > mostDatoms * MOST_BYTES_PER_DATOM) {
       return false;
     }
     packed.put(key, history.upTo(now.t()));

@@ -104,6 +104,21 @@ class ParcelTest {
     assertThat(named).isPositive();
   }
 
+  @Test
+  void aPartyWithALargeValueIsNotSentWithEachOfItsClaims() {
+    long party = Ids.of(1, 0);
+    long claim = Ids.of(2, 0);
+    ledger.set(party, Ledger.BODY, "x".repeat(100_000)).set(claim, Ledger.PARTY, party).commit();
+    storage.index(ledger.t());
+    Host host = new SimWorld(1).host("peer", Role.PEER);
+    TieredDb relay = storage.open(host, DbConfig.defaults());
+    Db peer = storage.open(host, order -> send(relay, order), DbConfig.defaults()).latest();
+
+    assertThat(peer.facts(claim)).hasSize(1);
+    assertThat(parcels.getFirst().histories.keySet()).containsExactly(Key.holding(claim));
+    assertThat(peer.facts(party)).isEqualTo(relay.latest().facts(party));
+  }
+
   private CompletableFuture<Parcel> send(TieredDb relay, Parcel.Order order) {
     return relay
         .pack(Parcel.Order.CODEC.decode(Parcel.Order.CODEC.encode(order)))
