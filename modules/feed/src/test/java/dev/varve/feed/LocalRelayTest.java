@@ -7,22 +7,25 @@ import dev.varve.index.run.Listing;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Batch;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimWorld;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class LocalRelayTest {
-  private static final Address RELAY = new Address("r1", 1);
   private static final List<Datom> DATOMS =
       List.of(
           new Datom(9, 70, "open", 3, true),
@@ -33,11 +36,12 @@ class LocalRelayTest {
   private final Storage relays = new Storage();
   private final Storage own = new Storage();
   private Host host;
+  private Address relay = new Address("r1", 1);
   private Address keeper = new Address("s9", 1);
 
   LocalRelayTest() {
-    Host relay = world.host("r1", Role.RELAY, RELAY);
-    RunsServer.start(relay, List.of(), relays, relay.newLoop("roots"), FeedConfig.defaults());
+    Host server = world.host("r1", Role.RELAY, relay);
+    RunsServer.start(server, List.of(), relays, server.newLoop("roots"), FeedConfig.defaults());
   }
 
   @Test
@@ -116,9 +120,48 @@ class LocalRelayTest {
   @Test
   void aRelayThatIsOnlySlowIsWaitedFor() {
     Runs runs = open("p1");
-    relays.ready = host.delay(Duration.ofSeconds(3));
+    CompletableFuture<Unit> later = host.delay(Duration.ofSeconds(3));
+    relays.ready = () -> later;
     assertThat(fetch(runs).getFirst().datoms()).isEqualTo(DATOMS);
     assertThat(own.reads).isZero();
+  }
+
+  @Test
+  void aRelayThatCannotReachStorageIsNotWaitedForUntilItCan() {
+    Runs runs = open("p1");
+    relays.ready =
+        () ->
+            host.delay(Duration.ofSeconds(6))
+                .thenCompose(_ ->
+                    CompletableFuture.failedFuture(
+                        new VarveException(ErrorCode.UNAVAILABLE, "cut off")));
+    fetch(runs);
+    fetch(runs);
+    for (int i = 0; i < 10; i++) {
+      long startNs = host.nowNs();
+      assertThat(fetch(runs).getFirst().datoms()).isEqualTo(DATOMS);
+      assertThat(host.nowNs() - startNs).isLessThan(1_000_000);
+      world.runFor(Duration.ofSeconds(1));
+    }
+
+    relays.ready = Unit::done;
+    for (int i = 0; i < 10; i++) {
+      world.runFor(Duration.ofSeconds(1));
+      fetch(runs);
+    }
+    assertThat(relays.reads).isPositive();
+  }
+
+  @Test
+  void aRelayOfAReleaseThatMadeNoReadsCostsNoWait() {
+    relay = new Address("r2", 1);
+    world.host("r2", Role.RELAY, relay);
+    Runs runs = open("p2");
+    long startNs = host.nowNs();
+    assertThat(fetch(runs).getFirst().datoms()).isEqualTo(DATOMS);
+    fetch(runs);
+    assertThat(host.nowNs() - startNs).isLessThan(50_000_000);
+    assertThat(host.metrics().counts()).containsEntry("relayed_reads", 1L);
   }
 
   private Runs open(String peer) {
@@ -127,10 +170,10 @@ class LocalRelayTest {
         new Cluster(
             new UUID(1, 1),
             List.of(
-                new Cluster.Node("r1", Role.RELAY, RELAY, RELAY, false, false),
+                new Cluster.Node("r1", Role.RELAY, relay, relay, false, false),
                 new Cluster.Node("s", Role.STORAGE, keeper, keeper, true, true)));
     return LocalRelay.find(host, cluster)
-        .<StoredDatabase>map(relay -> LocalRelay.at(relay, own, host, FeedConfig.defaults()))
+        .<StoredDatabase>map(found -> LocalRelay.at(found, own, host, FeedConfig.defaults()))
         .orElse(own)
         .newest()
         .join()
@@ -146,7 +189,7 @@ class LocalRelayTest {
   private static final class Storage implements StoredDatabase {
     long indexedT = 10;
     int reads;
-    CompletableFuture<?> ready = CompletableFuture.completedFuture(null);
+    Supplier<CompletableFuture<?>> ready = Unit::done;
 
     @Override
     public CompletableFuture<Opened> newest() {
@@ -173,7 +216,7 @@ class LocalRelayTest {
                                   new Runs.Fetched(List.of(), false)));
                         }
                       });
-      return ready.thenApply(_ -> new Opened(null, runs));
+      return ready.get().thenApply(_ -> new Opened(null, runs));
     }
 
     @Override
