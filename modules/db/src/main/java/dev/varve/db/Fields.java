@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +43,6 @@ final class Fields {
   /** About twice what the whole family costs. */
   private static final int COST_BEFORE_FETCHING = 6 * SEARCH_COST;
 
-  private static final int COUNT_BITS = 7;
-
   record Field(long e, int a) {
     @Override
     public int hashCode() {
@@ -64,19 +61,14 @@ final class Fields {
   private final Supplier<Tiers> tiers;
   private final NewestRuns runs;
   private final KnownValues known;
-
-  /** Each has part of a family's number, and what it has cost since it took the place. */
-  private final AtomicIntegerArray costs;
-
+  private final FamilyCosts costs;
   private final LongAdder searched;
 
   Fields(Supplier<Tiers> tiers, NewestRuns runs, DbConfig config, Metrics metrics) {
     this.tiers = tiers;
     this.runs = runs;
     known = new KnownValues(config.cacheBytes() / SHARE_OF_CACHE);
-    costs =
-        new AtomicIntegerArray(
-            Math.clamp(config.cacheBytes() / CACHE_BYTES_PER_COUNTER, 1, 1 << 22));
+    costs = new FamilyCosts(config.cacheBytes() / CACHE_BYTES_PER_COUNTER);
     searched =
         metrics.counter("db_searched_entities", "Entities of which only some values were fetched");
   }
@@ -110,7 +102,7 @@ final class Fields {
               && canBeSearched(e)
               && attribute != null
               && !attribute.everMany()
-              && !(cacheHasRoom && costOf(Ids.family(e)) >= COST_BEFORE_FETCHING);
+              && !(cacheHasRoom && costs.of(Ids.family(e)) >= COST_BEFORE_FETCHING);
       entityOf.merge(
           Ids.family(e), single ? e : Ids.NONE, (x, y) -> x.equals(y) ? x : (Long) Ids.NONE);
     }
@@ -119,8 +111,8 @@ final class Fields {
       long family = Ids.family(scan.firstE());
       boolean narrow = entityOf.getOrDefault(family, Ids.NONE) != Ids.NONE;
       (narrow ? split.narrow : split.whole).add(scan);
-      if (!narrow && costOf(family) >= COST_BEFORE_FETCHING) {
-        costs.setPlain(counterOf(family), 0);
+      if (!narrow && costs.of(family) >= COST_BEFORE_FETCHING) {
+        costs.forget(family);
       }
     }
     return split;
@@ -144,13 +136,13 @@ final class Fields {
       Known kept = recent == null ? known.kept(field, sweptT) : null;
       if (kept == null || kept.reaches(sweptT, runs.get())) {
         found.put(field, holding(kept != null ? kept.last : recent));
-        charge(Ids.family(e), 1);
+        costs.charge(Ids.family(e), 1);
         continue;
       }
       wanted.put(field, kept);
       if (e != lastSearched) {
         lastSearched = e;
-        charge(Ids.family(e), SEARCH_COST);
+        costs.charge(Ids.family(e), SEARCH_COST);
         searched.increment();
         for (int a : soon) {
           Known other = known.kept(new Field(e, a), sweptT);
@@ -175,23 +167,5 @@ final class Fields {
 
   static List<Datom> holding(@Nullable Datom last) {
     return last != null && last.added() ? List.of(last) : List.of();
-  }
-
-  private int counterOf(long family) {
-    return (int) (family % costs.length());
-  }
-
-  private int costOf(long family) {
-    int counter = costs.getPlain(counterOf(family));
-    return counter >>> COUNT_BITS == ((int) family << COUNT_BITS) >>> COUNT_BITS
-        ? counter & ((1 << COUNT_BITS) - 1)
-        : 0;
-  }
-
-  /** A race may lose a count, which does no harm. */
-  private void charge(long family, int cost) {
-    costs.setPlain(
-        counterOf(family),
-        (int) family << COUNT_BITS | Math.min(costOf(family) + cost, COST_BEFORE_FETCHING));
   }
 }

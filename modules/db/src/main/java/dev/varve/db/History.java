@@ -175,7 +175,7 @@ final class History {
 
   /** Streams what holds at t for a scan's entities and attribute, in EAVT order. */
   Iterator<Datom> facts(Scan scan, Sieve sieve, long t, Schema schema) {
-    int[] places = placesOf(scan.firstE());
+    Passing[] places = placesOf(scan.firstE(), sieve);
     List<Datom> facts = new ArrayList<>(1);
     return new Datoms.Source() {
       private int taken;
@@ -183,7 +183,6 @@ final class History {
       @Override
       @Nullable Datom advance() {
         while (taken == facts.size()) {
-          leap(places, sieve);
           Layer.Groups groups = nextEntity(places, scan.lastE());
           if (groups == null) {
             return null;
@@ -200,7 +199,7 @@ final class History {
   /** Returns the datoms of a scan's entities and attribute in a stretch of time, in any order. */
   List<Datom> changes(Scan scan, long afterT, long upToT) {
     List<Datom> out = new ArrayList<>();
-    int[] places = placesOf(scan.firstE());
+    Passing[] places = placesOf(scan.firstE(), Sieve.OPEN);
     for (Layer.Groups newest; (newest = nextEntity(places, scan.lastE())) != null; ) {
       for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
         for (; groups.a != Layer.Groups.END; groups.next()) {
@@ -229,38 +228,23 @@ final class History {
     return last;
   }
 
-  private int[] placesOf(long firstE) {
-    int[] places = new int[layers.length];
+  private Passing[] placesOf(long firstE, Sieve sieve) {
+    Passing[] places = new Passing[layers.length];
     for (int i = 0; i < layers.length; i++) {
-      places[i] = layers[i].ceiling(firstE);
+      places[i] = new Passing(layers[i], sieve, firstE);
     }
     return places;
   }
 
-  /** Moves each place on to an entity that a sieve lets through. */
-  private void leap(int[] places, Sieve sieve) {
-    for (int i = 0; i < layers.length; i++) {
-      places[i] = sieve.leap(layers[i].entities, places[i]);
-    }
-  }
-
-  /**
-   * Opens the lowest entity at a place in any layer, and moves the places past it. A sieve may have
-   * stopped it in other layers, which are read all the same, since they may undo what this one has.
-   */
-  private Layer.@Nullable Groups nextEntity(int[] places, long lastE) {
+  /** Opens the lowest entity at a place in any layer, and moves the places past it. */
+  private static Layer.@Nullable Groups nextEntity(Passing[] places, long lastE) {
     long e = Long.MAX_VALUE;
-    for (int i = 0; i < layers.length; i++) {
-      e = Math.min(e, layers[i].entityAt(places[i]));
+    for (Passing place : places) {
+      e = Math.min(e, place.entity());
     }
     Layer.Groups groups = null;
-    for (int i = 0; i < layers.length && e <= Math.min(lastE, Ids.LIMIT); i++) {
-      if (layers[i].entityAt(places[i]) == e) {
-        groups = layers[i].groups(places[i]++, groups);
-      } else if (places[i] > 0 && layers[i].entities[places[i] - 1] >= e) {
-        int place = layers[i].find(e);
-        groups = place < 0 ? groups : layers[i].groups(place, groups);
-      }
+    for (int i = 0; i < places.length && e <= Math.min(lastE, Ids.LIMIT); i++) {
+      groups = places[i].open(e, groups);
     }
     return groups;
   }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * right verdict, or none.
  *
  * <p>The words of a long list lie far apart, and most are of entities that lost the value long ago.
- * So a list keeps a {@link Roster} of them side by side, and only those that pass are looked up.
+ * So a list that is asked about often keeps a {@link Roster} of its spans, and only the words of
+ * those near the date are looked up.
  */
 final class Spans implements Tenures {
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
@@ -35,27 +36,36 @@ final class Spans implements Tenures {
 
   private static final int LONG_LIST = 256;
 
+  /** Each layer of a history is four times the next, so none has more long ones. */
+  private static final int MOST_LAYERS = 16;
+
+  /** About what indexing a list costs, in passes over it. */
+  static final int PASSES_BEFORE_INDEX = 4;
+
   /**
-   * A list's words as they were at some t. They rule out as the table does, until a later change to
-   * a word that was not blank lets more through.
+   * A list's spans as they were at some t. They rule out all that the table would, until a later
+   * change to a word that was not blank lets more through. At first it only counts passes.
    */
   static final class Roster {
     private final Object table;
     private final long[] entities;
     private final long coversT;
 
-    /** The first and last tick in which each may hold the value. */
-    private final int[] ticks;
+    /** The ticks in which each may hold the value. */
+    private final @Nullable Intervals ticks;
 
-    private Roster(Object table, long[] entities, long coversT) {
+    /** A race may lose a count, which does no harm. */
+    private int passes;
+
+    private Roster(Object table, long[] entities, long coversT, @Nullable Intervals ticks) {
       this.table = table;
       this.entities = entities;
       this.coversT = coversT;
-      this.ticks = new int[2 * entities.length];
+      this.ticks = ticks;
     }
 
     int heapBytes() {
-      return 160 + 2 * Long.BYTES * entities.length;
+      return 160 + Long.BYTES * entities.length + (ticks == null ? 0 : ticks.heapBytes());
     }
   }
 
@@ -173,6 +183,31 @@ final class Spans implements Tenures {
     return (int) (word < 0 || Sieve.alwaysPasses(e) ? NEVER : word & NEVER);
   }
 
+  /** The places of a list that a sieve lets through. */
+  private static final class Admitted {
+    private final long[] entities;
+    private final int[] places;
+    private final int count;
+    private int at;
+
+    Admitted(long[] entities, int[] places, int count) {
+      this.entities = entities;
+      this.places = places;
+      this.count = count;
+    }
+
+    /** Is fastest for places that rise. */
+    int ceiling(int from) {
+      if (at > 0 && places[at - 1] >= from) {
+        at = 0;
+      }
+      while (at < count && places[at] < from) {
+        at++;
+      }
+      return at < count ? places[at] : entities.length;
+    }
+  }
+
   private final class Cut implements Sieve {
     // In this order, so that the pages hold all that is covered.
     private final long seenT = coversT;
@@ -185,7 +220,10 @@ final class Spans implements Tenures {
     /** The ticks above this one are wholly after t. */
     private final int last;
 
-    private @Nullable Roster roster;
+    /** The last few long lists that were sieved, such as the layers of one history. */
+    private final @Nullable Admitted[] lists = new Admitted[MOST_LAYERS];
+
+    private int sieved;
 
     Cut(long t) {
       this.t = t;
@@ -196,7 +234,7 @@ final class Spans implements Tenures {
     @Override
     public boolean admits(long e) {
       long word = word(e);
-      return firstTick(e, word) <= last && lastTick(e, word) >= begun;
+      return ((last - firstTick(e, word)) | (lastTick(e, word) - begun)) >= 0;
     }
 
     @Override
@@ -206,49 +244,66 @@ final class Spans implements Tenures {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public int leap(long[] entities, int from) {
       if (entities.length < LONG_LIST) {
         return Sieve.super.leap(entities, from);
       }
-      int[] ticks = rosterOf(entities).ticks;
-      for (int place = from; place < entities.length; place++) {
-        if (((last - ticks[2 * place]) | (ticks[2 * place + 1] - begun)) >= 0
-            && admits(entities[place])) {
-          return place;
+      for (Admitted known : lists) {
+        if (known != null && known.entities == entities) {
+          return known.ceiling(from);
         }
       }
-      return entities.length;
+      Admitted admitted = admitted(entities);
+      lists[sieved++ & (MOST_LAYERS - 1)] = admitted;
+      return admitted.ceiling(from);
+    }
+
+    /**
+     * Looks up all candidates in one loop, so that their misses in the processor's cache overlap.
+     */
+    private Admitted admitted(long[] entities) {
+      Intervals ticks = ticksOf(entities);
+      int[] near = ticks == null ? null : ticks.near(last);
+      int[] places = new int[near == null ? entities.length : near.length];
+      int count = 0;
+      for (int i = 0; i < places.length; i++) {
+        int place = near == null ? i : near[i];
+        places[count] = place;
+        count += admits(entities[place]) ? 1 : 0;
+      }
+      return new Admitted(entities, places, count);
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private Roster rosterOf(long[] entities) {
-      Roster known = roster;
-      if (known != null && known.entities == entities) {
-        return known;
-      }
+    private @Nullable Intervals ticksOf(long[] entities) {
       long name =
           BitMixer.mix64(entities[0] * 31 + entities[entities.length - 1]) + entities.length;
-      known = rosters.get(name);
-      if (known == null
-          || known.table != identity
-          || known.entities != entities
-          || Math.min(t, lastRegainT) > known.coversT) {
-        known = newRoster(entities);
-        rosters.merge(name, known, (_, newer) -> newer);
+      Roster known = rosters.get(name);
+      Intervals ticks = null;
+      if (known != null
+          && known.table == identity
+          && known.entities == entities
+          && Math.min(t, lastRegainT) <= known.coversT) {
+        if (known.ticks != null || ++known.passes < PASSES_BEFORE_INDEX) {
+          return known.ticks;
+        }
+        ticks = index(entities);
       }
-      roster = known;
-      return known;
+      rosters.merge(name, new Roster(identity, entities, seenT, ticks), (_, newer) -> newer);
+      return ticks;
     }
 
-    private Roster newRoster(long[] entities) {
-      Roster made = new Roster(identity, entities, seenT);
+    private Intervals index(long[] entities) {
+      int[] firsts = new int[entities.length];
+      int[] lasts = new int[entities.length];
       for (int place = 0; place < entities.length; place++) {
         long e = entities[place];
         long word = word(e);
-        made.ticks[2 * place] = firstTick(e, word);
-        made.ticks[2 * place + 1] = word == 0 ? (int) NEVER : lastTick(e, word);
+        firsts[place] = firstTick(e, word);
+        lasts[place] = word == 0 ? Intervals.ENDLESS : lastTick(e, word);
       }
-      return made;
+      return new Intervals(firsts, lasts);
     }
 
     /** A transaction's is blank, since it lies beyond every family. */

@@ -8,11 +8,13 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.runtime.FifoCache;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,12 +98,72 @@ class SpansTest {
       spans.extend(changes, changes.getFirst().t());
     }
     Scan scan = Scan.value(130, "open");
-    assertThat(list.facts(scan, spans.at(3), 3, schema).next().e()).isEqualTo(Ids.of(300, 0));
+    for (int pass = 0; pass <= Spans.PASSES_BEFORE_INDEX; pass++) {
+      assertThat(list.facts(scan, spans.at(3), 3, schema).next().e()).isEqualTo(Ids.of(300, 0));
+    }
 
     spans.extend(List.of(change(e, 4, true)), 4);
     rosters.resize(rosters.bytes() - 1);
     rosters.resize(1 << 20);
     assertThat(list.facts(scan, spans.at(3), 3, schema).next().e()).isEqualTo(Ids.of(300, 0));
+  }
+
+  @Test
+  void anIndexedListShowsClaimsThatOpenCloseAndReopenLater() {
+    long[] list = LongStream.rangeClosed(1, 1000).map(i -> Ids.of(i, 0)).toArray();
+    Spans spans = new Spans(2000, rosters);
+    for (int t = 1; t <= 999; t++) {
+      List<Datom> changes = new ArrayList<>(List.of(change(list[t - 1], t, true)));
+      if (t > 2) {
+        changes.add(change(list[t - 3], t, false));
+      }
+      spans.extend(changes, t);
+    }
+    assertThat(passing(spans.at(999), list)).containsExactly(997, 998);
+    long unindexedBytes = rosters.bytes();
+    for (int t = 2; t <= 999; t++) {
+      assertThat(passing(spans.at(t), list)).containsExactly(t - 2, t - 1);
+    }
+    assertThat(rosters.bytes()).isGreaterThan(unindexedBytes);
+
+    spans.extend(List.of(change(list[997], 1000, false), change(list[999], 1000, true)), 1000);
+    assertThat(passing(spans.at(1000), list)).containsExactly(998, 999);
+    spans.extend(List.of(change(list[5], 1001, true)), 1001);
+    for (int pass = 0; pass < 2 * Spans.PASSES_BEFORE_INDEX; pass++) {
+      assertThat(passing(spans.at(1001), list)).containsExactly(5, 998, 999);
+      assertThat(passing(spans.at(6), list)).containsExactly(4, 5);
+    }
+  }
+
+  @Test
+  void aSieveLeapsThroughManyListsFromAnyPlace() {
+    Random random = new Random(1);
+    Spans spans = new Spans(1, rosters);
+    spans.extend(
+        random.longs(1000, 1, 8000).mapToObj(i -> change(Ids.of(i, 0), 1, true)).toList(), 1);
+    long[][] lists = new long[20][];
+    Arrays.setAll(
+        lists,
+        _ -> random.longs(400, 1, 8000).distinct().sorted().map(i -> Ids.of(i, 0)).toArray());
+    Sieve sieve = spans.at(1);
+    for (int i = 0; i < 5000; i++) {
+      long[] list = lists[random.nextInt(lists.length)];
+      int from = random.nextInt(list.length + 1);
+      assertThat(sieve.leap(list, from))
+          .isEqualTo(
+              IntStream.range(from, list.length)
+                  .filter(place -> sieve.admits(list[place]))
+                  .findFirst()
+                  .orElse(list.length));
+    }
+  }
+
+  private static List<Integer> passing(Sieve sieve, long[] list) {
+    List<Integer> places = new ArrayList<>();
+    for (int i = sieve.leap(list, 0); i < list.length; i = sieve.leap(list, i + 1)) {
+      places.add(i);
+    }
+    return places;
   }
 
   private static Datom change(long e, long t, boolean added) {
