@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One peer of a {@link Portfolio}, which asks for open claims and checks every answer. */
@@ -34,7 +35,11 @@ final class Asker implements AutoCloseable {
   record Case(long adjuster, long t, List<Long> expected) {}
 
   /** What answering took: a wait, the asking thread's processor time, and reads of storage. */
-  record Cost(double waitMicros, double cpuMicros, double roundTrips, double kibibytes) {}
+  record Cost(double waitMicros, double cpuMicros, double roundTrips, double kibibytes) {
+    static double median(List<Cost> costs, ToDoubleFunction<Cost> figure) {
+      return Growth.percentile(costs.stream().mapToDouble(figure).toArray(), 50);
+    }
+  }
 
   final Host host = new LocalNetwork().host("peer", Role.PEER, new Address("peer", 0), null);
   private final Portfolio portfolio;

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,9 +22,6 @@ import picocli.CommandLine.Option;
 public final class DatalogBench {
   private static final String QUERY = Asker.query(Asker.CLAUSES);
   private static final int ROUNDS = 7;
-  private static final int COLD_QUERIES = 100;
-  private static final int FEW = 3;
-  private static final int FIRST_COLD_ADJUSTER = 100;
 
   /** The planner's own way to test the status, and the others. */
   enum Join implements Steering {
@@ -69,74 +65,39 @@ public final class DatalogBench {
   @Option(names = "--warm", description = "Adjusters in the warm rounds.")
   int warm = 50;
 
-  /** A peer to time, its cases, and what they have cost. Trials take turns, to share any noise. */
-  private static final class Trial {
-    final String name;
-    final Portfolio portfolio;
-    final Join join;
-    final Asker asker;
-    final List<Asker.Case> warmCases;
-    final List<Asker.Case> coldCases;
-    final List<Asker.Cost> warm = new ArrayList<>();
-    final List<Asker.Cost> cold = new ArrayList<>();
-    final List<Asker.Cost> fresh = new ArrayList<>();
-
-    Trial(String name, Portfolio portfolio, Join join, int warmAdjusters, long firstT) {
-      this.name = name;
-      this.portfolio = portfolio;
-      this.join = join;
-      asker = new Asker(portfolio, join);
-      warmCases = Asker.cases(portfolio, 0, join == Join.WALK ? FEW : warmAdjusters, firstT);
-      coldCases = Asker.cases(portfolio, FIRST_COLD_ADJUSTER, COLD_QUERIES, firstT);
-      warmed(asker, QUERY, warmCases);
-    }
-
-    void askCold(int index) {
-      List<Asker.Case> one = List.of(coldCases.get(index));
-      cold.add(asker.ask(QUERY, one));
-      try (Asker newcomer = new Asker(portfolio, join)) {
-        fresh.add(newcomer.ask(QUERY, one));
-      }
-    }
-  }
+  @Option(names = "--turns", description = "Timed turns of each store, after as many untimed.")
+  int turns = 150;
 
   @Command(description = "Time it as closed claims grow: now and in the past, warm and cold.")
   void growth() {
     System.out.println(
-        "Warm: processor time, median of rounds. Cold: an adjuster that the peer has not read. Fresh: a peer's first query.");
+        """
+        warm:  processor time, and its ratio to the first store's: the median of the turns (10th to 90th percentile)
+        equal: the same, for adjusters picked to have as many rows in each store
+        cold:  the median wait for an adjuster that the peer has not read
+        fresh: that for a new peer's first query\
+        """);
     for (Portfolio.Layout layout : layouts) {
-      List<Trial> trials = new ArrayList<>();
-      for (int count : closed) {
-        Portfolio portfolio = portfolio(layout, count);
-        for (Join join : joins) {
-          String name = String.format(Locale.ROOT, "%-11s %,10d closed %-7s ", layout, count, join);
-          trials.add(new Trial(name + "now ", portfolio, join, warm, portfolio.lastT));
-          trials.add(
-              new Trial(
-                  name + "past", portfolio, join, warm, Portfolio.openedAt(Math.min(open, count))));
-        }
-      }
-      for (int round = 0; round < ROUNDS; round++) {
-        trials.forEach(trial -> trial.warm.add(warmed(trial.asker, QUERY, trial.warmCases)));
-      }
-      for (int i = 0; i < COLD_QUERIES; i++) {
-        for (Trial trial : trials) {
-          if (i < FEW || trial.join.uses(Steering.Method.SIEVE, true)) {
-            trial.askCold(i);
+      List<Portfolio> portfolios = closed.stream().map(count -> portfolio(layout, count)).toList();
+      for (Join join : joins) {
+        for (boolean past : new boolean[] {false, true}) {
+          List<Growth.Store> stores = new ArrayList<>();
+          for (Portfolio portfolio : portfolios) {
+            int count = closed.get(stores.size());
+            stores.add(
+                new Growth.Store(
+                    String.format(
+                        Locale.ROOT,
+                        "%-11s %-7s %-4s %,10d closed",
+                        layout,
+                        join,
+                        past ? "past" : "now",
+                        count),
+                    portfolio,
+                    past ? Portfolio.openedAt(Math.min(open, count)) : portfolio.lastT));
           }
+          new Growth(stores, join, warm, turns).print();
         }
-      }
-      for (Trial trial : trials) {
-        System.out.printf(
-            Locale.ROOT,
-            "%s %3.0f rows | warm %,7.0f us | cold %s | fresh %s | sieve %,.0f KiB%n",
-            trial.name,
-            trial.warmCases.stream().mapToInt(one -> one.expected().size()).average().orElseThrow(),
-            percentile(trial.warm, Asker.Cost::cpuMicros, 50),
-            medians(trial.cold),
-            medians(trial.fresh),
-            trial.asker.sieveBytes() / 1024);
-        trial.asker.close();
       }
     }
   }
@@ -165,16 +126,16 @@ public final class DatalogBench {
       }
       DoubleSummaryStatistics medians =
           costs.values().stream()
-              .mapToDouble(rounds -> percentile(rounds, Asker.Cost::cpuMicros, 50))
+              .mapToDouble(rounds -> Asker.Cost.median(rounds, Asker.Cost::cpuMicros))
               .summaryStatistics();
-      double best = Math.min(medians.getMin(), percentile(byHand, Asker.Cost::cpuMicros, 50));
+      double best = Math.min(medians.getMin(), Asker.Cost.median(byHand, Asker.Cost::cpuMicros));
       System.out.printf(
           Locale.ROOT,
           "%d orders, planned: %.0f to %.0f us. The best order, as written: %.0f us. The worst planned order is %.2fx the best of all.%n",
           medians.getCount(),
           medians.getMin(),
           medians.getMax(),
-          percentile(byHand, Asker.Cost::cpuMicros, 50),
+          Asker.Cost.median(byHand, Asker.Cost::cpuMicros),
           medians.getMax() / best);
       List<String> statusFirst = new ArrayList<>(Asker.CLAUSES);
       Collections.swap(statusFirst, 1, 2);
@@ -192,15 +153,6 @@ public final class DatalogBench {
     }
   }
 
-  private static String medians(List<Asker.Cost> costs) {
-    return String.format(
-        Locale.ROOT,
-        "p50 %5.1f ms %3.0f fetches %,6.0f KiB",
-        percentile(costs, Asker.Cost::waitMicros, 50) / 1000,
-        percentile(costs, Asker.Cost::roundTrips, 50),
-        percentile(costs, Asker.Cost::kibibytes, 50));
-  }
-
   /** Repeats cases for a fifth of a second, and returns the cost of the last time. */
   private static Asker.Cost warmed(Asker asker, String query, List<Asker.Case> cases) {
     long endNs = System.nanoTime() + 200_000_000;
@@ -208,14 +160,6 @@ public final class DatalogBench {
       asker.ask(query, cases);
     } while (System.nanoTime() < endNs);
     return asker.ask(query, cases);
-  }
-
-  private static double percentile(
-      List<Asker.Cost> costs, ToDoubleFunction<Asker.Cost> figure, int percent) {
-    return costs.stream()
-        .mapToDouble(figure)
-        .sorted()
-        .toArray()[Math.ceilDiv(costs.size() * percent, 100) - 1];
   }
 
   private static void permute(List<String> first, List<String> rest, Consumer<List<String>> out) {
