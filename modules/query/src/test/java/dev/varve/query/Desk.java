@@ -128,7 +128,11 @@ final class Desk {
               relayConfig,
               new KnownValues(1 << 16));
     }
-    Lister relay = lister;
+    return listedBy(lister, own, host);
+  }
+
+  /** Returns runs whose lists a relay makes. */
+  static Runs listedBy(Lister relay, Runs own, Host host) {
     return (Runs)
         Proxy.newProxyInstance(
             Runs.class.getClassLoader(),

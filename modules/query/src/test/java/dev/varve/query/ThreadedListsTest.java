@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.db.HistorySource;
+import dev.varve.db.KnownValues;
+import dev.varve.db.Lister;
 import dev.varve.db.TieredDb;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.RunWriter;
+import dev.varve.index.run.Runs;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
@@ -37,15 +41,19 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +63,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ThreadedListsTest {
   private static final int CLAIMS = 400;
+  private static final int READERS = 3;
   private static final int TRANSACTIONS = 900;
   private static final List<String> ATTRIBUTES =
       List.of("status", "queue", "tags", "desk", "days", "amount");
@@ -95,8 +104,49 @@ class ThreadedListsTest {
   @ParameterizedTest
   @ValueSource(ints = {48 << 10, 160 << 10})
   void everyListIsTheLogs(int cacheBytes) throws Exception {
-    Random random = new Random(cacheBytes);
     TieredDb live = TieredDb.empty(host, new DbConfig(cacheBytes, 1 << 20, 96, 128, 64, 80 << 20));
+    readWhileWriting(new Random(cacheBytes), List.of(live), live::append, live::adopt);
+    assertThat(host.metrics().counts().get("db_searched_entities")).isGreaterThan(500);
+  }
+
+  @Test
+  void soIsEveryListOfPeersThatShareARelayAndAdoptDifferentRoots() throws Exception {
+    Random random = new Random(1);
+    Runs none = host.await(opener.open(List.of()));
+    Supplier<CompletableFuture<Runs>> never = () -> CompletableFuture.completedFuture(none);
+    DbConfig small = new DbConfig(48 << 10, 1 << 20, 96, 1024, 64, 80 << 20);
+    DbConfig roomy = small.withCacheBytes(16 << 20);
+    TieredDb relay = TieredDb.empty(host, roomy);
+    Lister lister = new Lister(host, none, never, roomy, new KnownValues(1 << 16));
+    HistorySource nearby = order -> host.spawn(() -> host.await(relay.pack(order)));
+    List<TieredDb> peers =
+        Stream.generate(() -> new TieredDb(host, none, never, nearby, small))
+            .limit(READERS)
+            .toList();
+    List<Frame> late = new ArrayList<>();
+    readWhileWriting(
+        random,
+        peers,
+        frame -> {
+          late.add(frame);
+          if (random.nextInt(3) == 0) {
+            late.stream().filter(next -> next.t() > relay.latest().t()).forEach(relay::append);
+            late.clear();
+          }
+          peers.forEach(peer -> peer.append(frame));
+        },
+        newest -> {
+          relay.adopt(newest);
+          peers.stream()
+              .filter(_ -> random.nextBoolean())
+              .forEach(peer -> peer.adopt(Desk.listedBy(lister, newest, host)));
+        });
+    assertThat(host.metrics().counts().get("db_relayed_lists")).isGreaterThan(100);
+  }
+
+  private void readWhileWriting(
+      Random random, List<TieredDb> peers, Consumer<Frame> append, Consumer<Runs> adopt)
+      throws Exception {
     TieredDb own = TieredDb.empty(host, DbConfig.defaults());
     List<Frame> unindexed = new ArrayList<>();
     Consumer<String> transact =
@@ -104,14 +154,16 @@ class ThreadedListsTest {
           unindexed.add(frame(own.latest(), edn));
           own.append(unindexed.getLast());
           log.add(unindexed.getLast().datoms());
-          live.append(unindexed.getLast());
+          append.accept(unindexed.getLast());
         };
     transact.accept(SCHEMA);
     transact.accept("[{:c/number 0} {:c/number 1} {:c/number 2}]");
-    Datalog datalog = new Datalog(host, () -> live.latest().allowance(), 3, Steering.NONE);
-    try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
+    Datalog datalog =
+        new Datalog(host, () -> peers.getFirst().latest().allowance(), READERS, Steering.NONE);
+    try (ExecutorService threads = Executors.newFixedThreadPool(READERS)) {
       List<Future<?>> readers = new ArrayList<>();
-      for (long seed : random.longs(3).toArray()) {
+      for (long seed : random.longs(READERS).toArray()) {
+        TieredDb live = peers.get(readers.size() % peers.size());
         readers.add(threads.submit(() -> read(datalog, live, new Random(seed))));
       }
       try {
@@ -126,7 +178,7 @@ class ThreadedListsTest {
                     i % 8 == 7 ? turnOver(random, own.latest()) : change(random, own.latest());
               });
           if (random.nextInt(40) == 0) {
-            index(unindexed, live, random);
+            adopt.accept(index(unindexed, own.latest().schema(), random));
           }
           while (asked.get() < i && readers.stream().noneMatch(Future::isDone)) {
             Thread.sleep(1);
@@ -141,11 +193,9 @@ class ThreadedListsTest {
     }
     runs.forEach(opener::verify);
     assertThat(sieved).hasValueGreaterThan(100);
-    assertThat(host.metrics().counts().get("db_searched_entities")).isGreaterThan(500);
   }
 
-  private void index(List<Frame> unindexed, TieredDb live, Random random) {
-    Schema schema = live.latest().schema();
+  private Runs index(List<Frame> unindexed, Schema schema, Random random) {
     runs.add(writer.write(new SegmentId.Job(1, ++jobs), List.copyOf(unindexed), schema));
     unindexed.clear();
     if (runs.size() > 4 && random.nextBoolean()) {
@@ -157,7 +207,7 @@ class ThreadedListsTest {
       merged.clear();
       merged.add(run);
     }
-    live.adopt(host.await(opener.open(List.copyOf(runs))));
+    return host.await(opener.open(List.copyOf(runs)));
   }
 
   private void read(Datalog datalog, TieredDb live, Random random) {
