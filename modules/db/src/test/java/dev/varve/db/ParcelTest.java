@@ -2,6 +2,7 @@ package dev.varve.db;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
@@ -117,6 +118,21 @@ class ParcelTest {
     assertThat(peer.facts(claim)).hasSize(1);
     assertThat(parcels.getFirst().histories.keySet()).containsExactly(Key.holding(claim));
     assertThat(peer.facts(party)).isEqualTo(relay.latest().facts(party));
+  }
+
+  @Test
+  void aRelayThatHasNotHeardOfAnIndexSendsNoListByIt() {
+    storage.index(ledger.set(Ids.of(1, 0), Ledger.NAME, "Ada").commit().t());
+    Host host = new SimWorld(1).host("peer", Role.PEER);
+    TieredDb relay = storage.open(host, DbConfig.defaults());
+    TieredDb peer = storage.open(host, order -> send(relay, order), DbConfig.defaults());
+    ledger.set(Ids.of(2, 0), Ledger.NAME, "Ada").commit();
+    ledger.feed(relay);
+    ledger.set(Ledger.NAME, BuiltIns.INDEX, true).commit();
+
+    assertThat(Ledger.list(ledger.feed(peer).scan(Scan.value(Ledger.NAME, "Ada"))))
+        .map(Datom::e)
+        .containsExactly(Ids.of(1, 0), Ids.of(2, 0));
   }
 
   private CompletableFuture<Parcel> send(TieredDb relay, Parcel.Order order) {
