@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +55,8 @@ final class RelayLink {
             isOnlyBusy(VarveException.from(failure))
                 .thenCompose(busy ->
                     busy
-                        ? call(rpc, request, patience.multipliedBy(BUSY_PATIENCES))
+                        ? untilShunned(
+                            call(rpc, request, patience.multipliedBy(BUSY_PATIENCES)).copy())
                         : CompletableFuture.failedFuture(failure)))
         .exceptionallyCompose(failure -> {
           LOG.debug(
@@ -92,11 +94,30 @@ final class RelayLink {
         });
   }
 
+  /** Goes on probing during a long wait, and ends it if the relay proves to be more than busy. */
+  private <R> CompletableFuture<R> untilShunned(CompletableFuture<R> reply) {
+    Timer timer =
+        host.schedule(
+            patience.dividedBy(2),
+            () -> {
+              if (shunned) {
+                reply.completeExceptionally(
+                    new VarveException(ErrorCode.UNAVAILABLE, "it has failed a probe"));
+              } else {
+                probe();
+                untilShunned(reply);
+              }
+            });
+    reply.whenComplete((_, _) -> timer.cancel());
+    return reply;
+  }
+
   private void probe() {
     long dueNs = nextProbeNs.get();
     long nowNs = host.nowNs();
     if (nowNs - dueNs >= 0 && nextProbeNs.compareAndSet(dueNs, nowNs + patience.toNanos())) {
-      call(RunsProtocol.PROBE, Unit.UNIT, patience).thenRun(() -> shunned = false);
+      call(RunsProtocol.PROBE, Unit.UNIT, patience)
+          .whenComplete((_, failure) -> shunned = failure != null);
     }
   }
 }

@@ -39,7 +39,6 @@ public final class RunsServer {
   private final LongConsumer serviceTimes;
   private volatile @Nullable Runs newest;
   private volatile boolean asked;
-  private volatile boolean lastLookFailed;
   private CompletableFuture<?> opening = Unit.done();
   private @Nullable Lister lister;
 
@@ -62,7 +61,8 @@ public final class RunsServer {
                 server
                     .read(date.upToT(), runs -> runs.tAt(date.instantMicros()))
                     .thenApply(t -> Math.min(t, date.upToT())));
-    host.network().serve(RunsProtocol.PROBE, (_, _) -> server.probe());
+    StorageWatch watch = new StorageWatch(host, stored, config.patience().multipliedBy(3));
+    host.network().serve(RunsProtocol.PROBE, (_, _) -> watch.probe());
     host.network().serve(RunsProtocol.LATEST, (_, request) -> server.latest(request));
     ListHomes homes = new ListHomes(host, relays, config);
     host.network()
@@ -75,15 +75,6 @@ public final class RunsServer {
             server.open();
           }
         });
-  }
-
-  /** Fails while storage is out of reach, or others would wait for this relay on every read. */
-  private CompletableFuture<Unit> probe() {
-    asked = true;
-    if (lastLookFailed) {
-      throw new VarveException(ErrorCode.UNAVAILABLE, host.name() + " cannot read storage");
-    }
-    return Unit.done();
   }
 
   private CompletableFuture<RunsProtocol.Reply> fetch(RunsProtocol.Fetch request) {
@@ -158,11 +149,7 @@ public final class RunsServer {
 
   private synchronized CompletableFuture<?> open() {
     if (opening.isDone()) {
-      opening =
-          stored
-              .newest()
-              .thenAccept(opened -> newest = opened.runs())
-              .whenComplete((_, failure) -> lastLookFailed = failure != null);
+      opening = stored.newest().thenAccept(opened -> newest = opened.runs());
     }
     return opening;
   }

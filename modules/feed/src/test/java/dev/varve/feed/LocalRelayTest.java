@@ -120,8 +120,7 @@ class LocalRelayTest {
   @Test
   void aRelayThatIsOnlySlowIsWaitedFor() {
     Runs runs = open("p1");
-    CompletableFuture<Unit> later = host.delay(Duration.ofSeconds(3));
-    relays.ready = () -> later;
+    relays.ready = host.delay(Duration.ofSeconds(3));
     assertThat(fetch(runs).getFirst().datoms()).isEqualTo(DATOMS);
     assertThat(own.reads).isZero();
   }
@@ -129,14 +128,15 @@ class LocalRelayTest {
   @Test
   void aRelayThatCannotReachStorageIsNotWaitedForUntilItCan() {
     Runs runs = open("p1");
-    relays.ready =
+    relays.reached =
         () ->
             host.delay(Duration.ofSeconds(6))
                 .thenCompose(_ ->
                     CompletableFuture.failedFuture(
                         new VarveException(ErrorCode.UNAVAILABLE, "cut off")));
+    long cutNs = host.nowNs();
     fetch(runs);
-    fetch(runs);
+    assertThat(Duration.ofNanos(host.nowNs() - cutNs)).isLessThan(Duration.ofMillis(2500));
     for (int i = 0; i < 10; i++) {
       long startNs = host.nowNs();
       assertThat(fetch(runs).getFirst().datoms()).isEqualTo(DATOMS);
@@ -144,12 +144,22 @@ class LocalRelayTest {
       world.runFor(Duration.ofSeconds(1));
     }
 
-    relays.ready = Unit::done;
+    relays.reached = Unit::done;
     for (int i = 0; i < 10; i++) {
       world.runFor(Duration.ofSeconds(1));
       fetch(runs);
     }
     assertThat(relays.reads).isPositive();
+  }
+
+  @Test
+  void aBusyRelayThatFallsSilentIsNotWaitedForToTheEnd() {
+    Runs runs = open("p1");
+    relays.ready = new CompletableFuture<>();
+    world.schedule(Duration.ofSeconds(1), () -> world.network().isolate("r1"));
+    long startNs = host.nowNs();
+    assertThat(fetch(runs).getFirst().datoms()).isEqualTo(DATOMS);
+    assertThat(Duration.ofNanos(host.nowNs() - startNs)).isLessThan(Duration.ofMillis(2500));
   }
 
   @Test
@@ -189,7 +199,8 @@ class LocalRelayTest {
   private static final class Storage implements StoredDatabase {
     long indexedT = 10;
     int reads;
-    Supplier<CompletableFuture<?>> ready = Unit::done;
+    CompletableFuture<?> ready = Unit.done();
+    Supplier<CompletableFuture<?>> reached = Unit::done;
 
     @Override
     public CompletableFuture<Opened> newest() {
@@ -216,12 +227,12 @@ class LocalRelayTest {
                                   new Runs.Fetched(List.of(), false)));
                         }
                       });
-      return ready.get().thenApply(_ -> new Opened(null, runs));
+      return reached.get().thenCompose(_ -> ready).thenApply(_ -> new Opened(null, runs));
     }
 
     @Override
     public CompletableFuture<Position> indexed() {
-      throw new UnsupportedOperationException();
+      return reached.get().thenApply(_ -> Position.start(true));
     }
 
     @Override

@@ -53,7 +53,7 @@ final class RelayedStore implements AutoCloseable {
 
     @Override
     public CompletableFuture<Position> indexed() {
-      throw new UnsupportedOperationException();
+      return CompletableFuture.completedFuture(Position.start(true));
     }
 
     @Override
