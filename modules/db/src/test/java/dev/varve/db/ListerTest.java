@@ -38,8 +38,8 @@ class ListerTest {
     }
     // Bitmaps leave a part in doubt, which repays the scan for spans.
     ledger.set(PART, Ledger.PARTY, PARTY).set(PART, Ledger.STATUS, OPEN).commit();
-    long closedT = ledger.set(CLOSED_CLAIM, Ledger.STATUS, CLOSED).commit().t();
-    Runs older = storage.index(closedT);
+    ledger.set(CLOSED_CLAIM, Ledger.STATUS, CLOSED).commit();
+    Runs older = storage.index(ledger.commit().t());
     Lister lister =
         new Lister(
             host,
