@@ -51,7 +51,7 @@ start() {
   nodes | while read -r name role; do
     # A relay shares its machine with peers, which would all wait while it was given new memory.
     heap=
-    [[ $role == relay ]] && heap="-Xms13g -Xmx13g -XX:+AlwaysPreTouch"
+    [[ $role == relay ]] && heap="-Xms13g -Xmx13g -XX:+AlwaysPreTouch -XX:ZCollectionIntervalMinor=4"
     VARVE_JAVA_OPTS="$heap ${VARVE_JAVA_OPTS:-}" "$here/bin/varve" "$role" --dir "$cluster" --name "$name" --data "$work/$name" \
       --pid-file "$work/$name.pid" >>"$work/logs/$name.log" 2>&1 </dev/null &
   done
