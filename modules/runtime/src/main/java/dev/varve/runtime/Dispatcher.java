@@ -32,8 +32,12 @@ public final class Dispatcher {
       return handler
           .handle(caller, rpc.request().decode(request))
           .thenApply(reply -> {
-            ByteWriter out = new ByteWriter();
+            ByteWriter out = SCRATCH.get();
+            out.truncate(0);
             rpc.reply().write(out.writeByte(OK), reply);
+            if (out.size() > MOST_SCRATCH_BYTES) {
+              SCRATCH.remove();
+            }
             if (out.size() > Network.MAX_MESSAGE) {
               throw new VarveException(
                   ErrorCode.TOO_LARGE,
@@ -44,6 +48,10 @@ public final class Dispatcher {
     }
   }
 
+  /** Growing a new buffer for each reply was a fifth of all that a relay allocated. */
+  private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
+
+  private static final int MOST_SCRATCH_BYTES = 1 << 20;
   private static final int OK = 0;
   private static final int FAILED = 1;
   private static final Codec<Failure> FAILURE = Codec.of(Failure.class);
@@ -73,9 +81,8 @@ public final class Dispatcher {
   }
 
   /** Completes a caller's future with an outcome that {@link #dispatch} encoded. */
-  public static <R> void complete(CompletableFuture<R> call, Rpc<?, R> rpc, byte[] outcome) {
+  public static <R> void complete(CompletableFuture<R> call, Rpc<?, R> rpc, ByteReader in) {
     try {
-      ByteReader in = new ByteReader(outcome);
       if (in.readByte() == OK) {
         call.complete(rpc.reply().read(in));
         return;

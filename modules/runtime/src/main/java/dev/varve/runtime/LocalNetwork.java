@@ -2,6 +2,7 @@ package dev.varve.runtime;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -72,7 +73,8 @@ public final class LocalNetwork {
           target
               .dispatcher
               .dispatch(self, rpc.name(), bytes)
-              .thenAcceptAsync(outcome -> Dispatcher.complete(reply, rpc, outcome), inbox));
+              .thenAcceptAsync(
+                  outcome -> Dispatcher.complete(reply, rpc, new ByteReader(outcome)), inbox));
       return reply;
     }
 

@@ -42,7 +42,7 @@ final class Outbound extends Wire {
       this.timeout = timeout;
     }
 
-    void complete(byte[] outcome) {
+    void complete(ByteReader outcome) {
       timeout.cancel(false);
       Dispatcher.complete(reply, rpc, outcome);
     }
@@ -127,7 +127,7 @@ final class Outbound extends Wire {
     expecting = false;
     Call<?> call = calls.remove(id);
     if (call != null) {
-      call.complete(body.readRaw(body.remaining()));
+      call.complete(body);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.varve.simhost;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Dispatcher;
 import dev.varve.runtime.Network;
@@ -149,7 +150,7 @@ public final class SimNetwork {
         onReply =
             (callee, outcome) -> {
               CompletableFuture<R> reply = new CompletableFuture<>();
-              Dispatcher.complete(reply, rpc, outcome);
+              Dispatcher.complete(reply, rpc, new ByteReader(outcome));
               if (!reply.isCompletedExceptionally()) {
                 watcher.saw(
                     new Message(callee, caller.name(), rpc.name(), true), sent, reply.join());
@@ -183,7 +184,10 @@ public final class SimNetwork {
           .thenAccept(outcome -> {
             if (callee.unanswered.remove(hangUp)) {
               onReply.accept(callee.host.name(), outcome);
-              answer(callee.host.name(), outcome, () -> Dispatcher.complete(result, rpc, outcome));
+              answer(
+                  callee.host.name(),
+                  outcome,
+                  () -> Dispatcher.complete(result, rpc, new ByteReader(outcome)));
             }
           });
     }

@@ -21,7 +21,7 @@ record Lookup(OpenRun run, BlockCache cache, Scan scan) {
   /** Notes that the read goes to storage, and tells whether to fetch the next few blocks too. */
   boolean missed(Extent extent) {
     boolean amongMany = isAmongMany(extent);
-    if (cache.isLarge() && (amongMany || run.ref.datoms() <= SMALL_RUN_DATOMS)) {
+    if (cache.isLarge() && (amongMany || isForAList() || run.ref.datoms() <= SMALL_RUN_DATOMS)) {
       run.wholes.missed(extent, leadingAttribute());
     }
     // Neighbours spare a cold peer most of its messages, and waste at most one cacheful. A large
@@ -39,6 +39,18 @@ record Lookup(OpenRun run, BlockCache cache, Scan scan) {
             && !Ids.isTransaction(scan.lastE())
             && hasSmallFamilies(extent)
         : scan.index() == Index.AVET && scan.soleValue() != null && run.filter(scan.a()) != null;
+  }
+
+  /**
+   * Tells whether it is for an entity's referrers, or for the name of one. A list asks every run
+   * for those, and all of them together are a small part of the store.
+   */
+  private boolean isForAList() {
+    return scan.index() == Index.VAET
+        ? scan.soleValue() != null
+        : scan.index() == Index.AEVT
+            && scan.firstE() == scan.lastE()
+            && run.filter(scan.a()) != null;
   }
 
   private boolean hasSmallFamilies(Extent extent) {
