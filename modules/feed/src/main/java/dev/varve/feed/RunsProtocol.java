@@ -70,7 +70,7 @@ final class RunsProtocol {
   static final Rpc<Listing, Listing.Found> LIST =
       new Rpc<>("runs.list", EnumSet.allOf(Role.class), Codec.of(Listing.class), FOUND);
 
-  /** Asks a list's {@link ListHomes home}, which passes it on to nobody. */
+  /** Asks a list's {@link Homes home}, which passes it on to nobody. */
   static final Rpc<Listing, Listing.Found> OWN_LIST =
       new Rpc<>("runs.own-list", EnumSet.of(Role.RELAY), LIST.request(), FOUND);
 

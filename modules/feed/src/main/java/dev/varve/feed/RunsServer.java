@@ -8,10 +8,12 @@ import dev.varve.index.run.Listing;
 import dev.varve.index.run.Runs;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -31,6 +33,8 @@ public final class RunsServer {
 
   /** A batch of up to so many reads is quick enough to make on the network thread. */
   private static final int FEW_READS = 8;
+
+  private static final Codec<Listing.Value> VALUE = Codec.of(Listing.Value.class);
 
   private final Host host;
   private final StoredDatabase stored;
@@ -64,9 +68,16 @@ public final class RunsServer {
     StorageWatch watch = new StorageWatch(host, stored, config.patience().multipliedBy(3));
     host.network().serve(RunsProtocol.PROBE, (_, _) -> watch.probe());
     host.network().serve(RunsProtocol.LATEST, (_, request) -> server.latest(request));
-    ListHomes homes = new ListHomes(host, relays, config);
+    Homes homes = new Homes(host, relays, config);
     host.network()
-        .serve(RunsProtocol.LIST, (_, listing) -> homes.list(listing, () -> server.list(listing)));
+        .serve(
+            RunsProtocol.LIST,
+            (_, listing) ->
+                homes.ask(
+                    Arrays.hashCode(VALUE.encode(listing.of())),
+                    RunsProtocol.OWN_LIST,
+                    listing,
+                    () -> server.list(listing)));
     host.network().serve(RunsProtocol.OWN_LIST, (_, listing) -> server.list(listing));
     loop.every(
         config.rootPace().dividedBy(4),
