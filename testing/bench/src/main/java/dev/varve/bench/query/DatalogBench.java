@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -21,7 +23,7 @@ import picocli.CommandLine.Option;
 @Command(name = "datalog", description = "Time an adjuster's open claims, in one process.")
 public final class DatalogBench {
   private static final String QUERY = Asker.query(Asker.CLAUSES);
-  private static final int ROUNDS = 7;
+  private static final int ROUNDS = 61;
 
   /** The planner's own way to test the status, and the others. */
   enum Join implements Steering {
@@ -109,6 +111,8 @@ public final class DatalogBench {
     List<Asker.Case> cases = Asker.cases(portfolio, 0, warm, portfolio.lastT);
     Map<String, List<Asker.Cost>> costs = new LinkedHashMap<>();
     permute(List.of(), Asker.CLAUSES, order -> costs.put(Asker.query(order), new ArrayList<>()));
+    List<String> queries = new ArrayList<>(costs.keySet());
+    SplittableRandom random = new SplittableRandom(1);
     List<Asker.Cost> byHand = new ArrayList<>();
     Steering asWritten =
         new Steering() {
@@ -121,7 +125,10 @@ public final class DatalogBench {
         Asker written = new Asker(portfolio, asWritten)) {
       warmed(planned, QUERY, cases);
       for (int round = 0; round < ROUNDS; round++) {
-        costs.forEach((query, rounds) -> rounds.add(planned.ask(query, cases)));
+        // Otherwise a slow spell of the machine that recurs would always hit the same orders.
+        Collections.shuffle(queries, random);
+        queries.forEach(
+            query -> Objects.requireNonNull(costs.get(query)).add(planned.ask(query, cases)));
         byHand.add(warmed(written, QUERY, cases));
       }
       DoubleSummaryStatistics medians =
