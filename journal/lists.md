@@ -61,7 +61,7 @@ and 30 for the list.
 
 The warm query's growth was first blamed on an overloaded machine, and then on testing each closed claim. It is real, and the tests are
 only part of it. The warm figure of `bin/bench datalog growth` varies up to 1.7 times between runs, which hides small gains. So a
-[harness](experiments/closed-claims/README.md) gave the two sizes 60 short turns each. Its times still vary twofold between processes, but its ratios
+harness, since folded into the benchmark, gave the two sizes 60 short turns each. Its times still vary twofold between processes, but its ratios
 mostly hold. It stays warmer than the benchmark, and shows less growth. Each cell is how many times slower the query is at ten times
 the closed claims: now, then in the past. The machine was shared.
 
@@ -73,7 +73,7 @@ the closed claims: now, then in the past. The machine was shared.
 | The loop, and 32 bits a holder in an era's table, not 6 | 2 | 1.0; 1.2 | 1.11 to 1.12; 1.54 to 1.57 | 1.32 to 1.48; 1.51 to 1.63 |
 | *Statuses read in the past, at each size* | | 65, 109 | 53, 82 | 22, 13 |
 
-None was kept, and [spans](#spans) came later. The loop gains under a tenth, and three runs of the benchmark itself, at a load average of up to 37, could not show it: they gave up
+[None was kept](experiments/closed-claims/README.md), and [spans](#spans) came later. The loop gains under a tenth, and three runs of the benchmark itself, at a load average of up to 37, could not show it: they gave up
 to 1.45 now and 1.9 in the past. Larger tables take heap from the eras.
 
 As of now no status is read. In the past the sieve cannot vouch for a claim that changed in the era of the basis, and in two layouts the larger store has
@@ -102,10 +102,40 @@ The same harness, three runs of each version, side by side. Each cell is how man
 | Spans and rosters | 1.04 to 1.06; 1.12 to 1.14 | 1.13 to 1.17; 1.27 to 1.41 | 1.14 to 1.15; 1.00 to 1.02 |
 | *Rows, larger over smaller* | 1.01; 1.01 | 1.08; 1.19 | 1.01; 0.91 |
 
-No status is read now, and a cold query in the past went from 9.4 to 13.1 ms down to 7.6 to 10.1. **The target is still missed.** The benchmark itself gives
+No status is read now, and a cold query in the past went from 9.4 to 13.1 ms down to 7.6 to 10.1. **The target was still missed.** The benchmark itself gave
 up to 1.4 now and 1.6 in the past, where the old code gave 1.4 and 1.5 in the same hour, and 1.3 and 2.6 earlier: its noise hides the gain. Profiles of
-the two sizes have the same shape, with the sieve at 6% and 8%. The cause of the rest was not found. The warm query of the smaller store as of now did not get faster, and
+the two sizes have the same shape, with the sieve at 6% and 8%. The cause of the rest was [found later](#the-rest-of-the-growth). The warm query of the smaller store as of now did not get faster, and
 with the newest claims open it was 7% to 28% slower.
+
+## The rest of the growth
+
+Both sizes were profiled in one process, in alternating turns, with the samples split by size. Each figure is the larger store's extra time, as a share of
+the smaller store's query, over three of the six cases.
+
+| Cause | Extra | Remedy |
+| --- | --- | --- |
+| More rows in the larger store's answers | Up to 19% more rows | None is due. The benchmark also compares cases of equal rows |
+| The linear pass over the roster | 1% to 5% | The roster is an interval index: windows of time, each listing at most twice the claims open in it, plus 16 |
+| Misses in the table of spans, one after another | 2% to 5% | All of a window's words are looked up in one loop, so the misses overlap |
+| Misses in the list's own bytes | 1% to 4% | They are touched 64 members ahead |
+| Families that shared a cost counter, and so were never fetched whole | 1% to 2% | A family has a choice of two counters |
+
+An index is built on a list's fifth pass, so lists that are read rarely, or made stale by reopened claims, do not pay for one. Each cell is how
+many times slower the warm query is at ten times the closed claims, at equal rows: now, then in the past.
+
+| Version | Adjusters | Runs | The newest | With stragglers | Of any age |
+| --- | --- | --- | --- | --- | --- |
+| Flat rosters (`626f77d`, `18bf601`) | 30 | 2 | 1.01 to 1.02; 1.07 to 1.12 | 1.05; 1.07 to 1.10 | 1.08 to 1.18; 1.07 to 1.08 |
+| Interval index (`5e6a3be`) | 30 | 3 | 0.98 to 1.01; 1.03 to 1.04 | 1.01 to 1.03; 1.02 to 1.04 | 1.02 to 1.10; 1.01 to 1.04 |
+| Flat rosters | 400 | 1 | Not run | 1.57; 2.21 | 2.62; stopped after ten minutes, for a cause not looked into |
+| Interval index | 400 | 1 | Not run | 1.34; 1.53 | 1.31; 1.60 |
+
+With 30 adjusters, what is left in the profile is about 3% of overlapped misses in the table and the list. With 400 the rosters fill their 3 MiB, which
+is the likely cause there, but no profile was taken. A roster is charged 8 bytes a member for its list, which the cache holds anyway. Sparing that is the next thing to try.
+
+A worklist through the relay did not change: 0.40 ms now and 0.81 in the past, against 0.39 and 0.83 side by side.
+
+The clause-order benchmark once gave 1.96 times from seven rounds in a fixed order. With 61 shuffled rounds the same code gives 1.04 to 1.05.
 
 ## Lists made by the relay
 
