@@ -64,6 +64,28 @@ class RepairTest {
   }
 
   @Test
+  void aMendedCopyIsReadInPlaceOfTheDamagedOneThatWasStillOpen() {
+    SegmentWorld w = new SegmentWorld(1, 2);
+    SegmentId id = w.fill(1).getFirst();
+    w.world.network().isolate("s1");
+    flip(w, "s0", id, 50);
+    assertThat(w.failure(w.client, id)).isNotNull();
+
+    // Reads of the sound blocks open the damaged file again while its replacement is written.
+    w.world.disk("s0").slow(20);
+    w.world.network().heal();
+    w.world.network().cut("indexer", "s1");
+    var start = new BlockRequest(id, SegmentWorld.FIRST, SegmentWorld.key(100), 0, 1 << 20);
+    while (w.total("segment_repairs") == 0) {
+      assertThat(w.world.elapsed()).isLessThan(Duration.ofMinutes(2));
+      w.check(w.client, List.of(start), SegmentReader.Priority.SHORT);
+    }
+
+    w.check(w.client, id);
+    assertThat(w.total("segment_damage_found")).isEqualTo(1);
+  }
+
+  @Test
   void theClientChecksBlocksItself() {
     SegmentWorld w = new SegmentWorld(3, 2);
     SegmentId id = w.fill(1).getFirst();

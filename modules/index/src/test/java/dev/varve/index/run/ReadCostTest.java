@@ -10,12 +10,15 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.ValueType;
 import dev.varve.storage.Block;
+import dev.varve.storage.BlockRequest;
+import dev.varve.storage.SegmentReader;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -108,6 +111,23 @@ final class ReadCostTest {
     shelf.host.await(opener.open(shelf.runs));
     shelf.host.await(opener.open(shelf.runs));
     assertThat(shelf.host.metrics().values()).containsEntry("run_whole_extent_bytes", 0.0);
+  }
+
+  @Test
+  void ofALargeRunALargeCacheKeepsWholeTheReferrersAndTheNamesThatListsAskFor() {
+    int party = history.define(ValueType.REF, false);
+    history.commit();
+    addClaims(4000);
+    for (int i = 1; i <= claims; i++) {
+      history.set(claim(i), party, claim(claims + i));
+    }
+    history.commit();
+    Runs runs = openAsIfLarge(shelf.flush(history), SMALL.withCaches(1L << 30, 1 << 20));
+
+    assertThat(costAfterMisses(runs, i -> Scan.refsTo(claim(claims + i), party)))
+        .isEqualTo(new Cost(0, 0));
+    assertThat(costAfterMisses(runs, i -> byEntity(number, i))).isEqualTo(new Cost(0, 0));
+    assertThat(costAfterMisses(runs, i -> byEntity(amount, i)).roundTrips()).isPositive();
   }
 
   @Test
@@ -382,6 +402,51 @@ final class ReadCostTest {
       }
       history.commit();
     }
+  }
+
+  /** Overstates a run's count of datoms, since all of a small run would be kept whole. */
+  private Runs openAsIfLarge(RunRef run, RunConfig config) {
+    long datoms = 1_000_000_000;
+    Manifest real = shelf.host.await(Manifest.fetch(shelf.store, run));
+    Manifest large =
+        new Manifest(
+            real.afterT(),
+            real.lastT(),
+            datoms,
+            real.digest(),
+            real.firstInstantMicros(),
+            real.lastInstantMicros(),
+            real.schemaDatoms(),
+            real.attributes(),
+            real.extents(),
+            real.families(),
+            real.zones(),
+            real.commonValues());
+    SegmentReader reader =
+        (requests, priority) ->
+            requests.getFirst().fromKey()[0] == Key.MANIFEST
+                ? CompletableFuture.completedFuture(
+                    List.of(new BlockRequest.Reply(large.toBlocks(0), false)))
+                : shelf.store.read(requests, priority);
+    RunRef ref =
+        new RunRef(run.job(), run.afterT(), run.lastT(), datoms, run.digest(), run.bytes());
+    return shelf.host.await(new RunOpener(shelf.host, reader, config).open(List.of(ref)));
+  }
+
+  /** Misses on the last claim, and then returns the cost of reads from all over. */
+  private Cost costAfterMisses(Runs runs, IntFunction<Scan> scan) {
+    IntConsumer read =
+        i ->
+            assertThat(shelf.fetch(runs, all(scan.apply(i))))
+                .hasSize(1)
+                .isEqualTo(history.answer(all(scan.apply(i)), history.schema));
+    read.accept(claims);
+    shelf.world.runFor(Duration.ofSeconds(1));
+    return cost(() -> IntStream.iterate(1, i -> i < claims, i -> i + 97).forEach(read));
+  }
+
+  private static Scan byEntity(int a, int family) {
+    return Scan.attribute(a).entities(claim(family), claim(family));
   }
 
   private static long claim(long family) {
