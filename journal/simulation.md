@@ -82,6 +82,20 @@ copies the record again. Random storms did not produce it. The log's own `Restar
 
 A storm always ends, so a system that merely waits for the broken node would pass every one. That is why outages last until the rest have served.
 
+## Reads through relays
+
+The seeds missed the two wrong answers that 0767a68 mends, and miss a `Packer` that does not cut a history at its parcel's t.
+A relay sieves a value only from 1,024 datoms on, and keeps a roster only for a list of 256. Neither size is a setting, and the model
+goes through every fact for each answer, so the seeds keep their dozen claims. `RelayRaceTest` scripts the cases instead, one of them on 1,200 claims.
+
+| Edit | Caught |
+| --- | --- |
+| `Lister`: a spared entity is added only if the sieve stops it when asked again | Yes, past answers |
+| `Packer`: a history is sent as it is cached | Yes, past answers |
+| `Passing`: an entity is not read from a layer in which the sieve stopped it | No. It takes a list with two long layers, and the eviction of only the older one's roster. `SpansTest` scripts that |
+
+So rosters meet no storm in the simulation.
+
 ## The sweep
 
 Seeds 1 to 10,000 at 169f7e1 broke no invariant. They took 974 s on 12 threads of a shared 32-core machine.

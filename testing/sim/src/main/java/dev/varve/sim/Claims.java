@@ -1,9 +1,11 @@
 package dev.varve.sim;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** The schema, and requests that contend for a few claims. */
 final class Claims {
@@ -36,6 +38,25 @@ final class Claims {
 
   static List<Object> swap(int number, long from, long to) {
     return List.of(List.of("db/cas", claim(number), "claim/reserve", from, to));
+  }
+
+  /** Creates the claims if need be, and gives them all one party and status. */
+  static List<Object> file(IntStream numbers, long party, String status) {
+    List<Object> data = new ArrayList<>(List.of(map("db/id", "party", "party/id", party)));
+    numbers.forEach(number ->
+        data.add(
+            map(
+                "db/id",
+                "claim" + number,
+                "claim/number",
+                "C-" + number,
+                "claim/party",
+                "party",
+                "claim/status",
+                status,
+                "claim/reserve",
+                (long) number)));
+    return data;
   }
 
   /** Returns a request that never conflicts, given a serial number that no other has. */

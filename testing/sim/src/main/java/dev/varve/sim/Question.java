@@ -90,7 +90,7 @@ record Question(
         (model, t) -> canonical(model.pull(t, pattern, entity)));
   }
 
-  private static Question history(List<Object> claim) {
+  static Question history(List<Object> claim) {
     return new Question(
         "history of " + claim,
         db ->
@@ -135,7 +135,7 @@ record Question(
   }
 
   /** A peer that has a relay asks it for this list. */
-  private static Question claimsOfParty(long party, String status) {
+  static Question claimsOfParty(long party, String status) {
     String query =
         "[:find ?number ?reserve :where [?p :party/id "
             + party

@@ -100,6 +100,8 @@ record Setup(
             SegmentConfig.defaults()
                 .withUpkeep(Duration.ofSeconds(3), Duration.ofSeconds(2), Duration.ofSeconds(4)));
     config = Parts.with(config, "segments.directoryCacheBytes", 1L << 20);
+    config = Parts.with(config, "segments.preloadBytes", 1L << 30);
+    config = Parts.with(config, "segments.openFiles", 1 << 16);
     config =
         Parts.with(config, "transactor", TransactorConfig.defaults().withMemory(1 << 20, 16 << 20));
     return Parts.with(config, "transactorRuns", RunConfig.defaults().withPreloadedFilters());

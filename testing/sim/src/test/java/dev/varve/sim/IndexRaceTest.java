@@ -104,7 +104,7 @@ class IndexRaceTest {
     Stage.play(stage -> {
       stage.world.runFor(Duration.ofSeconds(2));
       // This peer has no relay on its machine, and so fetches for itself.
-      Rig.Client cold = restart(stage, "p3");
+      Rig.Client cold = stage.restart("p3");
       Database before = cold.peer().db();
       List<Object> claim = Claims.claim(0);
       // Looks up the claim's number, so that the fetch which is held is that of its family.
@@ -133,7 +133,7 @@ class IndexRaceTest {
     Stage.play(stage -> {
       stage.changeClaims(60);
       stage.until(() -> stage.indexedT() == stage.rig.ledger.shownT());
-      Database db = restart(stage, "p1").peer().db();
+      Database db = stage.restart("p1").peer().db();
       Iterator<Fact> scan = db.history().datoms(Index.EAVT).iterator();
       List<Fact> facts = new ArrayList<>(List.of(scan.next()));
 
@@ -150,7 +150,7 @@ class IndexRaceTest {
   @Test
   void aPeerIsPausedForLongerThanTheGracePeriod() {
     Stage.play(stage -> {
-      Rig.Client sleeper = restart(stage, "p1");
+      Rig.Client sleeper = stage.restart("p1");
       Database held = sleeper.peer().db();
       sleeper.host().pause();
       stage.changeClaims(60);
@@ -167,11 +167,5 @@ class IndexRaceTest {
       assertThat(stage.rig.figure("p1", "db_resumed_reads")).isPositive();
       assertThat(stage.answers("p1", Basis.NEWEST.synced())).isTrue();
     });
-  }
-
-  private static Rig.Client restart(Stage stage, String peer) {
-    stage.rig.start(peer);
-    stage.until(() -> stage.rig.isConnected(peer));
-    return stage.rig.client(peer);
   }
 }

@@ -104,7 +104,18 @@ final class Stage {
 
   /** Reads claim 0, checks any answer, and tells whether there was one. */
   boolean answers(String peer, Basis basis) {
-    return trial.readers.read("in a race", rig.client(peer), basis, Question.claim(0));
+    return answers(peer, basis, Question.claim(0));
+  }
+
+  boolean answers(String peer, Basis basis, Question question) {
+    return trial.readers.read("in a race", rig.client(peer), basis, question);
+  }
+
+  /** Gives a peer empty caches. */
+  Rig.Client restart(String peer) {
+    rig.start(peer);
+    until(() -> rig.isConnected(peer));
+    return rig.client(peer);
   }
 
   void until(BooleanSupplier done) {
