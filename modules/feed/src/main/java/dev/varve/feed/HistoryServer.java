@@ -4,13 +4,9 @@ import dev.varve.db.DbConfig;
 import dev.varve.db.Parcel;
 import dev.varve.db.TieredDb;
 import dev.varve.index.root.StoredDatabase;
-import dev.varve.model.ErrorCode;
-import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class HistoryServer implements AutoCloseable {
-  private static final int MOST_IN_FLIGHT = 1024;
   private static final long MOST_CACHE_BYTES = 16L << 30;
 
   private record Following(TieredDb db, Follower follower) {}
@@ -29,8 +24,7 @@ final class HistoryServer implements AutoCloseable {
   private final Cluster cluster;
   private final StoredDatabase stored;
   private final FeedConfig config;
-  private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
-  private final LongConsumer serviceTimes;
+  private final ReadGate gate;
   private volatile @Nullable CompletableFuture<Following> following;
 
   HistoryServer(Host host, Cluster cluster, StoredDatabase stored, FeedConfig config) {
@@ -38,8 +32,8 @@ final class HistoryServer implements AutoCloseable {
     this.cluster = cluster;
     this.stored = stored;
     this.config = config;
-    this.serviceTimes = host.metrics().timer("relay_histories", "Time to fill a peer's order");
-    host.network().serve(RunsProtocol.HISTORIES, (_, order) -> fill(order));
+    this.gate = new ReadGate(host, "relay_histories", "Time to fill a peer's order");
+    host.network().serve(RunsProtocol.HISTORIES, (_, order) -> gate.pass(() -> fill(order)));
   }
 
   @Override
@@ -51,17 +45,9 @@ final class HistoryServer implements AutoCloseable {
   }
 
   private CompletableFuture<Parcel> fill(Parcel.Order order) {
-    if (!room.tryAcquire()) {
-      throw new VarveException(ErrorCode.OVERLOADED, "too many reads are waiting");
-    }
-    long startNs = host.nowNs();
     CompletableFuture<Following> started = following;
     return (started == null || started.isCompletedExceptionally() ? start() : started)
-        .thenCompose(both -> both.db().pack(order))
-        .whenComplete((_, _) -> {
-          room.release();
-          serviceTimes.accept(host.nowNs() - startNs);
-        });
+        .thenCompose(both -> both.db().pack(order));
   }
 
   private synchronized CompletableFuture<Following> start() {

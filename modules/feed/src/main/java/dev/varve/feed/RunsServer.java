@@ -16,9 +16,7 @@ import dev.varve.runtime.Unit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * goes back to the peer, which then reads storage itself. Thread-safe.
  */
 public final class RunsServer {
-  private static final int MOST_IN_FLIGHT = 1024;
-
   /** Room for the values that lists show, of about half a million entities. */
   private static final long MOST_VALUE_BYTES = 256L << 20;
 
@@ -38,9 +34,8 @@ public final class RunsServer {
 
   private final Host host;
   private final StoredDatabase stored;
-  private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
   private final KnownValues known;
-  private final LongConsumer serviceTimes;
+  private final ReadGate gate;
   private volatile @Nullable Runs newest;
   private volatile boolean asked;
   private CompletableFuture<?> opening = Unit.done();
@@ -50,7 +45,7 @@ public final class RunsServer {
     this.known = new KnownValues(Math.min(MOST_VALUE_BYTES, host.heapBytes() / 16));
     this.host = host;
     this.stored = stored;
-    this.serviceTimes = host.metrics().timer("relay_read", "Time to make a peer's short reads");
+    this.gate = new ReadGate(host, "relay_read", "Time to make a peer's short reads");
   }
 
   /** Takes a loop on which to look for new roots, so that it mostly has one before its peers do. */
@@ -133,16 +128,7 @@ public final class RunsServer {
   }
 
   private <T> CompletableFuture<T> read(long upToT, Function<Runs, CompletableFuture<T>> read) {
-    if (!room.tryAcquire()) {
-      throw new VarveException(ErrorCode.OVERLOADED, "too many reads are waiting");
-    }
-    long startNs = host.nowNs();
-    return reaching(upToT, 2)
-        .thenCompose(read)
-        .whenComplete((_, _) -> {
-          room.release();
-          serviceTimes.accept(host.nowNs() - startNs);
-        });
+    return gate.pass(() -> reaching(upToT, 2).thenCompose(read));
   }
 
   /** A look that is under way may have begun before the peer's root existed, so it takes two. */
