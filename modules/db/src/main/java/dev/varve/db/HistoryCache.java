@@ -143,7 +143,6 @@ final class HistoryCache {
 
   /** Extends what is cached from the novelty up to {@code indexedT}, so that it can be dropped. */
   void sweep(Tiers now) {
-
     for (Chunk chunk : now.novelty().chunks()) {
       chunk.forEachHash(
           topics,

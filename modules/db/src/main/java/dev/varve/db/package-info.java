@@ -8,6 +8,9 @@
  *
  * <p>A list of many families goes round the cache: {@code Sieves} tell which of them hold a common
  * value, and {@code Fields} fetches single values.
+ *
+ * <p>Beside a relay, the cache is filled by {@link dev.varve.db.Parcel}s that the relay's {@code
+ * Packer} makes, and {@code Lists} has its {@link dev.varve.db.Lister} make the lists.
  */
 @NullMarked
 package dev.varve.db;

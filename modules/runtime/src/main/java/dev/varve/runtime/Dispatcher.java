@@ -48,7 +48,7 @@ public final class Dispatcher {
     }
   }
 
-  /** Growing a new buffer for each reply was a fifth of all that a relay allocated. */
+  /** Growing a new buffer for each reply would be a fifth of all that a relay allocates. */
   private static final ThreadLocal<ByteWriter> SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
 
   private static final int MOST_SCRATCH_BYTES = 1 << 20;

@@ -29,7 +29,8 @@
  * <p>Datoms move as {@code Rows} under a {@code Cursor}, and become objects only when they are
  * returned. To write, {@code RunBuilder} merges {@code Source}s into {@code SectionWriter}s, while
  * {@code Audit} and {@code Census} watch what comes out. To read, {@code ReadPlan} picks the
- * sections that can hold an answer and merges a {@code BlockStream} from each.
+ * sections that can hold an answer and merges a {@code BlockStream} from each. {@code Lookup}
+ * decides what a short read brings into memory besides its own blocks.
  */
 @NullMarked
 package dev.varve.index.run;
