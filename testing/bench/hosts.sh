@@ -95,7 +95,7 @@ import json, sys
 for index, driver in enumerate(json.load(open(sys.argv[1]))["drivers"]):
     if driver.rsplit(":", 1)[0] == sys.argv[2]:
         print(index)' "$results/$run/plan.json" "$address"); do
-    VARVE_JAVA_OPTS="$crowded ${VARVE_JAVA_OPTS:-}" "$here/bin/bench" drive \
+    VARVE_JAVA_OPTS="@$here/conf/beside-relay.options $crowded ${VARVE_JAVA_OPTS:-}" "$here/bin/bench" drive \
       "${access[@]}" --out "$results/$run" --index "$index" >"$work/logs/$run-$index.log" 2>&1 &
   done
   wait
