@@ -93,7 +93,7 @@ final class EpochWriter implements LogWriter {
   private final List<Call> unconfirmed = new ArrayList<>();
   private Group group;
   private Mark last;
-  private @Nullable Mark committed;
+  private volatile @Nullable Mark committed;
   private Position told = Position.start(false);
   private long appended;
   private int stalledTicks;
@@ -212,9 +212,19 @@ final class EpochWriter implements LogWriter {
       failed = List.copyOf(unanswered);
       unanswered.clear();
     }
+    announceLastCommit();
     QuorumLog.release(electorate, claim);
     failed.forEach(done -> done.future.completeExceptionally(reason));
     loop.execute(loop::close);
+  }
+
+  /**
+   * A successor can take promises before the members have compared their logs. They could then not
+   * prove this writer's last commits, and no one could read those until a successor had committed.
+   */
+  private void announceLastCommit() {
+    Beat beat = new Beat(claim, committed, false);
+    electorate.view().group().everyone().forEach(m -> electorate.call(m, Protocol.BEAT, beat));
   }
 
   private Collection<Link> links() {

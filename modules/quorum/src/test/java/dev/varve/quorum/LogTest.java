@@ -116,6 +116,21 @@ class LogTest {
   }
 
   @Test
+  void aWritersLastCommitIsReadableThoughItsSuccessorDiesWithThePromises() {
+    Rig rig = Rig.of(3);
+    LogWriter old = rig.writer("a");
+    rig.write(old, 1, 1);
+    old.close();
+    rig.world.network().hold(SimNetwork.requests("log.append"));
+    rig.client("b", Role.TRANSACTOR).log().acquire("b", true);
+    rig.run(100);
+    rig.host("b").kill();
+    rig.run(1000);
+    assertThat(rig.figure("s1", "log_epoch")).isEqualTo(old.epoch() + 1);
+    assertThat(rig.read(0)).containsExactly("x");
+  }
+
+  @Test
   void aRecordOnAMinorityIsNeverReadAndIsDisplaced() {
     Rig rig = Rig.of(3);
     LogWriter old = rig.writer("a");
