@@ -2,7 +2,7 @@
 
 The simulation checks the protocol. These runs check what it cannot: threads, sockets, TLS, real disks
 and a cold JVM under the full load. No run showed a lost transaction or a wrong answer. They found one
-false promise in the Javadoc and three ways for a new writer to drown, and left one hang unexplained, which has not come back.
+false promise in the Javadoc, three ways for a new writer to drown and one for disks to fill, and left one hang unexplained, which has not come back.
 
 ## How the checker is built
 
@@ -92,6 +92,40 @@ It, the old disk and the flipped log were each followed by a kill of the writer 
 
 The check was clean, on 1,783,267 transactions and 832,000 reads. No process exited, no call hung and every peer worked at the end.
 Writes stopped for at most 27 s on the embedded peers, and 55 s on the HTTP peer, whose process was among those killed.
+
+## Twenty minutes with reads through relays
+
+`8821361`, on 3 storage nodes (2 cores, 8 GiB of disk), 2 transactors (4), 2 indexers (3), 2 HTTP peers (3) and the clients (8). The last three
+machines each had a relay, whose metrics showed at least 580,000 orders for histories and 35,000 calls to each other. The HTTP peers got at least
+12,000 lists from them. No metric counts manifests alone. About 290 faults came in 20 minutes, from three seeded lists. It took 18 core-hours.
+
+| Fault | Times |
+| --- | --- |
+| Killed; paused. Every role had both | 72; 66 |
+| Of those, relays | 21; 17 |
+| A relay alone, and not its machine, cut off from storage; the transactors; the other relays | 22; 14; 20 |
+| Partitions, of which one-way; loss with delay | 29, 11; 9 |
+| Power lost on one storage node; on all | 7; 3 |
+| A full disk; a slow one; a clock jump | 9; 9; 18 |
+| A byte flipped in 8 segments; in the log | 3; 3 |
+| An empty disk; an old one | 2; 2 |
+
+The writer was killed 2 s after each start on a flipped log or an old disk, and after one empty disk. After the other, none was writing.
+The node reported only two damaged segments and no damaged log, so this run says little about repair.
+
+**The check was clean**, on 3,309,096 transactions and 1.7 million answered reads, 132,000 of them Datalog. No process exited, no call hung
+and every peer worked at the end.
+
+**But writes stopped for 366 s, and this is not fixed.** The next longest stop was 32 s. The 5 minutes for which a replaced run is kept start again with each
+indexer's term. Nine terms began within seven minutes, so nothing was deleted, and all three disks filled. The last term's collector then
+freed two thirds of each, and writes resumed with no operator. In four minutes of that stop no read of the newest basis failed. The 20 kills of the writer
+that were to follow fell within it, so failover was not measured. A shorter wait for jobs that are already dead when a term begins should help, and was not tried.
+
+**The simulation broke promise 4** in one of seeds 1 to 10,000 on the same commit, seed 388. A writer stopped just after a commit, and its successor took
+promises within 20 ms and was cut off. All five members held the transaction and none could prove it committed, so a read of the log failed after 5 s
+without a writer. A writer now tells the members of its last commit as it ends. A test of that order of events fails without the change, and with it the 10,000 seeds
+pass on `4658c18`. The gap remains for a writer that dies or is cut off at the moment of a forced takeover. Closing it needs a new field in the members' reports,
+which a rolling upgrade would have to allow for. With the change, on `9430987`, `bin/faults run` passed its three rounds and 707,190 transactions.
 
 ## The first hour
 
