@@ -21,11 +21,15 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * <p>Neither step drops a copy of a transaction until the stretch that now holds it has all its
  * copies. The grace period is only a kindness to readers, who can also go on from a newer root, so
- * it is kept in memory and starts again in a new term.
+ * it is kept in memory. Jobs that are dead when a term begins get only a little of it: a whole one
+ * for each term would let them fill the disks while indexers keep failing.
  */
 final class Collector {
-  /** When a job was first seen dead, and where the sealed log then ended. */
-  private record Death(long atNs, long sealedT) {}
+  private static final int SWEEPS_PER_GRACE = 8;
+  private static final int INHERITED_SHARE = 30;
+
+  /** When a dead job may go, and where the sealed log ended when it was first seen dead. */
+  private record Death(long dueNs, long sealedT) {}
 
   private final Host host;
   private final Term term;
@@ -36,7 +40,8 @@ final class Collector {
   private final Set<Stretch> copied = new HashSet<>();
   private final Map<SegmentId.Job, Death> deaths = new LinkedHashMap<>();
   private long trimmedT;
-  private long sweptNs;
+  private long nextSweepNs;
+  private boolean swept;
 
   Collector(Host host, Term term, LogStore log, SegmentStore store, Duration grace) {
     this.host = host;
@@ -45,15 +50,18 @@ final class Collector {
     this.store = store;
     this.grace = grace;
     collected = host.metrics().counter("indexer_collected_jobs", "Dead jobs deleted");
-    sweptNs = host.nowNs();
+    nextSweepNs = host.nowNs();
   }
 
   void step() {
     Catalog catalog = term.catalog();
     long copiedT = copiedT(catalog.log());
-    if (host.nowNs() - sweptNs >= grace.toNanos() / 8) {
-      sweptNs = host.nowNs();
-      sweep(catalog, copiedT);
+    if (host.nowNs() - nextSweepNs >= 0) {
+      long graceNs = swept ? grace.toNanos() : grace.toNanos() / INHERITED_SHARE;
+      long nowNs = host.nowNs();
+      nextSweepNs = nowNs + Math.min(graceNs, grace.toNanos() / SWEEPS_PER_GRACE);
+      sweep(catalog, copiedT, nowNs, graceNs);
+      swept = true;
     }
     if (copiedT > trimmedT) {
       host.await(log.trim(copiedT));
@@ -73,14 +81,14 @@ final class Collector {
     return sealed.lastT();
   }
 
-  private void sweep(Catalog catalog, long copiedT) {
+  private void sweep(Catalog catalog, long copiedT, long nowNs, long graceNs) {
     List<SegmentId.Job> dead = catalog.dead(host.await(store.jobs()));
-    long nowNs = host.nowNs();
     deaths.keySet().retainAll(new HashSet<>(dead));
     List<SegmentId.Job> due = new ArrayList<>();
     for (SegmentId.Job job : dead) {
-      Death death = deaths.computeIfAbsent(job, _ -> new Death(nowNs, catalog.log().lastT()));
-      if (nowNs - death.atNs() >= grace.toNanos()
+      Death death =
+          deaths.computeIfAbsent(job, _ -> new Death(nowNs + graceNs, catalog.log().lastT()));
+      if (nowNs - death.dueNs() >= 0
           && (Term.Kind.of(job) == Term.Kind.RUN || copiedT >= death.sealedT())) {
         due.add(job);
       }

@@ -143,6 +143,22 @@ class IndexerTest {
   }
 
   @Test
+  void aReplacedRunIsDeletedThoughNoIndexerLastsForTheGracePeriod() {
+    SimHost indexer = rig.start("a").host();
+    trickle(1);
+    SegmentId.Job job = rig.catalog().root().runs().getFirst().job();
+    while (rig.listed().contains(job)) {
+      trickle(1);
+    }
+    for (int i = 0; i < 6; i++) {
+      indexer.close();
+      indexer = rig.start("successor-" + i).host();
+      world.runFor(Duration.ofMillis(1900));
+    }
+    assertThat(rig.segments.jobs().join()).doesNotContain(job);
+  }
+
+  @Test
   void whatStorageGarblesIsNotPublished() {
     for (Term.Kind kind : Term.Kind.values()) {
       Rig garbling = new Rig(1, false);
