@@ -37,6 +37,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The read path](read-path.md) | What a miss costs, family cache against block cache, HTTP and the collector |
 | [Sharing a cache](shared-cache.md) | Family cache against block cache, with and without one shared by a machine's peers |
 | [Many peers on few cores](crowded-peers.md) | What a message costs, reading through a relay, the collector, and a cache that turned new claims away |
+| [The full size](full-size.md) | 5 billion facts and 500 peers: histories shared by a relay, homes for lists, a fallback that made overload permanent, and why the p99 was missed |
 | [The fetch storm](fetch-storm.md) | New roots and cold starts at full scale, a comparison that misled, and reading around |
 | [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |

@@ -25,12 +25,12 @@ final class Plot {
             + "<rect width='100%%' height='100%%' fill='white'/>%n",
         LEFT + WIDTH + 20, 3 * PANEL + 20);
     for (Measure measure : List.of(Measure.CLAIM, Measure.COMMIT)) {
-      plot.panel(
+      plot.waits(
           measure.label() + ", p99 of each " + report.windowSeconds() + " s, ms",
           report.windows().size(),
           window -> report.windows().get(window).of(measure).p99Ms());
     }
-    plot.panel(
+    plot.counts(
         "unindexed facts, most on any peer",
         report.unindexedFacts().length,
         second -> (double) report.unindexedFacts()[second]);
@@ -41,21 +41,40 @@ final class Plot {
     return plot.out.toString();
   }
 
+  /** Each line of the grid is ten times the one below, from 1 ms. */
+  private void waits(String title, int points, IntToDoubleFunction ms) {
+    int decades = (int) Math.ceil(Math.log10(Math.max(10, most(points, ms))));
+    panel(
+        title,
+        IntStream.rangeClosed(0, decades).mapToDouble(line -> Math.pow(10, line)).toArray(),
+        points,
+        i -> Math.log10(Math.max(1, ms.applyAsDouble(i))) / decades);
+  }
+
   /** The scale ends at the highest value. */
-  private void panel(String title, int points, IntToDoubleFunction value) {
-    double most = Math.max(1, IntStream.range(0, points).mapToDouble(value).max().orElse(0));
+  private void counts(String title, int points, IntToDoubleFunction count) {
+    double most = Math.max(1, most(points, count));
+    panel(title, new double[] {0, most / 2, most}, points, i -> count.applyAsDouble(i) / most);
+  }
+
+  private static double most(int points, IntToDoubleFunction value) {
+    return IntStream.range(0, points).mapToDouble(value).max().orElse(0);
+  }
+
+  /** Takes the labels of evenly spaced lines, and each point's height from 0 to 1. */
+  private void panel(String title, double[] lines, int points, IntToDoubleFunction height) {
     out.format("<text x='%d' y='%d'>%s</text>%n", LEFT, top - 10, title);
-    for (int half = 0; half <= 2; half++) {
-      int y = top + HEIGHT - half * HEIGHT / 2;
+    for (int line = 0; line < lines.length; line++) {
+      int y = top + HEIGHT - line * HEIGHT / (lines.length - 1);
       out.format(
           "<path d='M%d %dh%d' stroke='#ccc'/><text x='%d' y='%d' text-anchor='end'>%,.0f</text>%n",
-          LEFT, y, WIDTH, LEFT - 6, y + 4, most * half / 2);
+          LEFT, y, WIDTH, LEFT - 6, y + 4, lines[line]);
     }
     out.format("<polyline fill='none' stroke='#1f5f8b' points='");
     for (int i = 0; i < points; i++) {
       out.format(
           "%.1f,%.1f ",
-          LEFT + WIDTH * (i + 0.5) / points, top + HEIGHT * (1 - value.applyAsDouble(i) / most));
+          LEFT + WIDTH * (i + 0.5) / points, top + HEIGHT * (1 - height.applyAsDouble(i)));
     }
     out.format("'/>%n");
     top += PANEL;
