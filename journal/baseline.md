@@ -49,3 +49,46 @@ each change helped is not known.
 The three places to look first are the peer's single network thread, which carries the feed, commits
 and block reads alike; the bytes in a cold read, which averaged 42 KB a request; and young
 collections, which took 10 ms at the median in a JVM that saw 32 cores.
+
+## Timed against it at `6f026fc`
+
+`bin/bench run --facts 2000000 --warmup 35 --seconds 25` has 8 peers, 3,000 tx/s and 1,280 reads/s, here on an otherwise idle 32-core AMD EPYC
+virtual machine. Each pair of commits ran alternately. Each cell has the p99 of three runs, in ms and in the order run. No timed call failed, no answer was
+wrong and every audit passed.
+
+| | `6f026fc` | `d7c420f`, of 0.1.0 | `0b2dfe4` | Baseline, `8cf5bf9` | Aim |
+| --- | --- | --- | --- | --- | --- |
+| Whole claim | 5.41, 4.90, 5.15 | 7.74, 5.57, 5.18 | 6.82, 5.82, 5.66 | 7.71, 5.44, 5.70 | 5 |
+| Read on this peer before | 4.13, 3.82, 3.97 | 6.82, 4.67, 4.35 | 3.92, 3.31, 3.49 | 5.92, 4.13, 4.29 | 1 |
+| New to this peer | 5.73, 4.99, 5.34 | 8.10, 5.47, 5.31 | 8.00, 6.66, 6.40 | 8.90, 6.62, 6.30 | 10 |
+| Own write on another peer | 7.01, 6.94, 6.72 | 9.92, 7.49, 6.91 | 8.70, 7.26, 6.75 | 10.6, 6.56, 7.71 | 20 |
+| Datalog | 14.9, 15.7, 15.0 | 20.4, 14.3, 12.7 | 16.8, 13.3, 13.6 | Not built | 50 |
+| History | 11.6, 10.4, 11.7 | 18.7, 13.5, 11.3 | 13.1, 9.02, 8.90 | 14.7, 12.2, 11.4 | 50 |
+| Commit | 12.7, 10.8, 12.1 | 31.2, 14.9, 12.5 | 13.4, 9.98, 9.86 | 20.0, 11.7, 12.5 | 15 |
+
+`0b2dfe4` differs from `6f026fc` only in reading through the relay though storage is on the same machine. The whole claim is level with both older
+commits, within the noise, and the first two rows **miss** their aims at the median. On so small a store Datalog's p50 is about a fifth slower than in 0.1.0.
+
+Loopback is much quicker than a network, and 1,000 open claims are few. In the baseline, whole-claim reads took Datalog's share.
+The first runs of `d7c420f`, the baseline and `6f026fc` waited 139, 23 and 17 s in all for the host's cores, and the others under 4 s each.
+
+## Timed against it at `8821361`
+
+[The p99s](../docs/performance.md#on-one-machine) are lower than the baseline's, but two figures are worse. The commit's p99.9 was 56, 62 and 53 ms against
+35, 44 and 51. A driver peaked at 614 to 619 MiB resident against 486 to 517, with a rewritten driver and with Datalog reads.
+
+`bin/rivals varve` ran alternately with `e25b40c`, three times each, on an idle 32-core machine. The first runs waited 19 and 85 s in all for the host's cores.
+
+| | `e25b40c` | `8821361` |
+| --- | --- | --- |
+| Java, small claim now, thousands a CPU-second | 159, 164, 175 | 132, 197, 153 |
+| Java, large claim now | 19.0, 20.8, 21.1 | 15.6, 21.5, 16.8 |
+| Java, worklist | 56, 70, 69 | 59, 59, 52 |
+| The same, thousands a second on one thread | 77, 79, 71 | 65, 63, 65 |
+| HTTP, small claim now, thousands a CPU-second | 6.6, 6.8, 7.0 | 7.1, 7.6, 7.3 |
+| HTTP, worklist | 6.1, 5.7, 6.0 | 5.6, 5.7, 5.8 |
+| Thousand tx/s | 30.2, 38.0, 38.0 | 35.9, 37.5, 38.2 |
+| Commit p99 at 3,000 tx/s, ms | 10.4, 7.6, 7.7 | 7.3, 7.2, 7.4 |
+| A follower, % of a core | 11.2, 11.6, 10.4 | 10.0, 10.0, 9.8 |
+
+The embedded worklist is about 15% slower. In one profile, 13% of its samples were under `PatternJoin.joinedAsList`.
