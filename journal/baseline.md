@@ -91,4 +91,5 @@ The first runs of `d7c420f`, the baseline and `6f026fc` waited 139, 23 and 17 s 
 | Commit p99 at 3,000 tx/s, ms | 10.4, 7.6, 7.7 | 7.3, 7.2, 7.4 |
 | A follower, % of a core | 11.2, 11.6, 10.4 | 10.0, 10.0, 9.8 |
 
-The embedded worklist is about 15% slower. In one profile, 13% of its samples were under `PatternJoin.joinedAsList`.
+The embedded worklist is about 15% slower. In one profile, 13% of its samples were under `PatternJoin.joinedAsList`, which since `4f4d7a0`
+works out on every query what to ask of a list. Under a fifth of those were in getting the list itself. No remedy has been tried.
