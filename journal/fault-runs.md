@@ -116,16 +116,24 @@ The node reported only two damaged segments and no damaged log, so this run says
 **The check was clean**, on 3,309,096 transactions and 1.7 million answered reads, 132,000 of them Datalog. No process exited, no call hung
 and every peer worked at the end.
 
-**But writes stopped for 366 s, and this is not fixed.** The next longest stop was 32 s. The 5 minutes for which a replaced run is kept start again with each
+**But writes stopped for 366 s.** The next longest stop was 32 s. The 5 minutes for which a replaced run is kept started again with each
 indexer's term. Nine terms began within seven minutes, so nothing was deleted, and all three disks filled. The last term's collector then
 freed two thirds of each, and writes resumed with no operator. In four minutes of that stop no read of the newest basis failed. The 20 kills of the writer
-that were to follow fell within it, so failover was not measured. A shorter wait for jobs that are already dead when a term begins should help, and was not tried.
+that were to follow fell within it, so failover was not measured. Since `bb0d053`, jobs that are already dead when a term begins wait only 10 s.
 
 **The simulation broke promise 4** in one of seeds 1 to 10,000 on the same commit, seed 388. A writer stopped just after a commit, and its successor took
 promises within 20 ms and was cut off. All five members held the transaction and none could prove it committed, so a read of the log failed after 5 s
 without a writer. A writer now tells the members of its last commit as it ends. A test of that order of events fails without the change, and with it the 10,000 seeds
 pass on `4658c18`. The gap remains for a writer that dies or is cut off at the moment of a forced takeover. Closing it needs a new field in the members' reports,
 which a rolling upgrade would have to allow for. With the change, on `9430987`, `bin/faults run` passed its three rounds and 707,190 transactions.
+
+**The repeat on `bb0d053` was clean, and writes stopped for at most 20 s**, on 4,146,910 transactions and 1.8 million answered reads. It had the same
+sizes of machine, load and seeded faults. The first ten minutes' list of network, power and slow-disk faults had not been kept, so it was rebuilt from the counts above
+and the nodes' logs, with one more loss of power. The second ten minutes' list was replayed 8 s late. Eight indexer terms began within nine minutes. The nodes' data reached 3.4 GiB of each 8 GiB
+disk during the faults, and 5.2 GiB when the load ended, five minutes into the last term. Seeds 1 to 10,000 pass, and the collector's new test fails without the change. It took 17 core-hours.
+
+**But 9 of the 20 kills of the writer that followed missed 2 s**, with a median of 1.7 s and a worst of 3.5 s on the slowest of four peers. No read failed. There were 30
+takeovers: ten times the restarted transactor replaced a live successor, 4 to 8 s after that had begun to write. Seven of the nine long stops were at those. This is not fixed, and its cause was not established.
 
 ## The first hour
 
