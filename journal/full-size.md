@@ -73,7 +73,8 @@ list has 50 ms to spend and a claim has 5, so it was left out.
 
 A peer beside a relay needs no large cache of blocks, and the room went to a young generation in which unindexed facts die. Pauses fell from about 0.6% of the time to 0.4%.
 Those flags were first made the default. On a peer that reads storage itself, with full caches, they brought a full collection every half minute, so they are a file of
-their own. Beside a relay a mixed collection still ran out of room about once in six minutes, and stopped the peer for 100 ms or more.
+their own. Beside a relay a mixed collection still ran out of room about once in six minutes, and stopped the peer for 100 ms or more. In the second run twelve machines marked sooner
+and moved fewer old regions at once. Their 25 peers had 1 to 7 full collections in twelve minutes, and 20 on one that was overloaded, against 37 to 69 on the other eight. Those flags ship.
 
 ## Wrong guesses
 
