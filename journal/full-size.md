@@ -27,6 +27,7 @@ import took 55 minutes and could be paid for once. The steps at 50 peers ran bes
 | Seven of the machines exchanged; 200 s | | 4.2 to 6.8 | 38 |
 | A home for each busy family too; 57 s | | 4.7 to 7.4 | 56 |
 | Without that (`8821361`); 30 minutes | | | 13,400. Nineteen of the machines: 63 |
+| Three more exchanged; 8 minutes | | | 1,790. Eighteen of the machines: 28 |
 
 The rows for 50 peers leave out own-write reads.
 
@@ -62,6 +63,10 @@ handshakes on one-core nodes is the likely reason why first reads took over 4 s.
 Twenty-six JVMs take turns on each core's caches, so the work is bound by memory. A loop of random look-ups, run on 28 machines at once, differed by four times between the
 slowest and the fastest, and a machine's p99 followed it: 9 ms at a score of 2,000, 15 to 20 at 1,300, and collapse below 950. With any peer at random, one slow machine in
 twenty has 5% of the reads, and so sets the p99 of all.
+
+**A collapse may feed itself.** On a machine that fell behind in the second run, the time stolen by its host had risen sixfold and the relay's major collections took 25 to 40 s, not 10. Its peers' logs
+also show them reading from keepers. A starved relay fails its 200 ms probe, so the fallback that was meant for a dead relay still fires on a starved machine. That is the first thing to
+look into, by slowing one machine on purpose. Losing a relay has the same shape: 25 cold readers cannot do its work in the time that the machine has.
 
 ## Homes for families
 
