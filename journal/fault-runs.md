@@ -134,6 +134,9 @@ disk during the faults, and 5.2 GiB when the load ended, five minutes into the l
 
 **But 9 of the 20 kills of the writer that followed missed 2 s**, with a median of 1.7 s and a worst of 3.5 s on the slowest of four peers. No read failed. There were 30
 takeovers: ten times the restarted transactor replaced a live successor, 4 to 8 s after that had begun to write. Seven of the nine long stops were at those. This is not fixed, and its cause was not established.
+Each came within about 4 s of the restarted transactor's start. One lead, from reading and not tested: a hail whose TLS handshake outlasts its 500 ms, as a new JVM's may,
+fails as `unavailable`, just as a refused one does. `Lookout` then reports the writer gone, which cuts its lease from 700 ms to 233 until it next renews. The other is that a successor
+only seconds old stalls for a whole lease, which does no harm until there is a standby again.
 
 ## The first hour
 
