@@ -85,10 +85,9 @@ public final class LocalRelay implements StoredDatabase, HistorySource {
     @Override
     public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
       return link.ask(
-              RunsProtocol.FETCH,
-              new RunsProtocol.Fetch(reads, maxDatoms),
-              () -> own.fetch(reads, maxDatoms).thenApply(RunsProtocol.Reply::new))
-          .thenApply(RunsProtocol.Reply::results);
+          RunsProtocol.FETCH,
+          new RunsProtocol.Fetch(reads, maxDatoms),
+          () -> own.fetch(reads, maxDatoms));
     }
 
     @Override

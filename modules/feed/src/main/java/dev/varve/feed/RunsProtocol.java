@@ -30,23 +30,21 @@ final class RunsProtocol {
   record Datoms(List<Datom> datoms) {}
 
   /** A result for each read. */
-  record Reply(List<Runs.Fetched> results) {}
-
-  private static final Codec<Reply> REPLY =
+  private static final Codec<List<Runs.Fetched>> RESULTS =
       new Codec<>() {
         @Override
-        public void write(ByteWriter out, Reply reply) {
-          out.writeVarLong(reply.results().size());
-          reply.results().forEach(result -> writeFetched(out, result));
+        public void write(ByteWriter out, List<Runs.Fetched> results) {
+          out.writeVarLong(results.size());
+          results.forEach(result -> writeFetched(out, result));
         }
 
         @Override
-        public Reply read(ByteReader in) {
-          Reply reply = new Reply(new ArrayList<>());
+        public List<Runs.Fetched> read(ByteReader in) {
+          List<Runs.Fetched> results = new ArrayList<>();
           for (int left = in.readLength(); left > 0; left--) {
-            reply.results().add(readFetched(in));
+            results.add(readFetched(in));
           }
-          return reply;
+          return results;
         }
       };
 
@@ -74,8 +72,8 @@ final class RunsProtocol {
   static final Rpc<Listing, Listing.Found> OWN_LIST =
       new Rpc<>("runs.own-list", EnumSet.of(Role.RELAY), LIST.request(), FOUND);
 
-  static final Rpc<Fetch, Reply> FETCH =
-      new Rpc<>("runs.fetch", EnumSet.allOf(Role.class), Codec.of(Fetch.class), REPLY);
+  static final Rpc<Fetch, List<Runs.Fetched>> FETCH =
+      new Rpc<>("runs.fetch", EnumSet.allOf(Role.class), Codec.of(Fetch.class), RESULTS);
 
   static final Rpc<Parcel.Order, Parcel> HISTORIES =
       new Rpc<>("runs.histories", EnumSet.allOf(Role.class), Parcel.Order.CODEC, Parcel.CODEC);

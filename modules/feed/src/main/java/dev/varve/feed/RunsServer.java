@@ -83,7 +83,7 @@ public final class RunsServer {
         });
   }
 
-  private CompletableFuture<RunsProtocol.Reply> fetch(RunsProtocol.Fetch request) {
+  private CompletableFuture<List<Runs.Fetched>> fetch(RunsProtocol.Fetch request) {
     long upToT = 0;
     for (Runs.Read read : request.reads()) {
       upToT = Math.max(upToT, read.upToT());
@@ -96,9 +96,9 @@ public final class RunsServer {
                 : host.spawn(() -> fetch(runs, request)).thenCompose(reply -> reply));
   }
 
-  private static CompletableFuture<RunsProtocol.Reply> fetch(
+  private static CompletableFuture<List<Runs.Fetched>> fetch(
       Runs runs, RunsProtocol.Fetch request) {
-    return runs.fetch(request.reads(), request.maxDatoms()).thenApply(RunsProtocol.Reply::new);
+    return runs.fetch(request.reads(), request.maxDatoms());
   }
 
   private CompletableFuture<RunsProtocol.Datoms> latest(RunsProtocol.Latest request) {
