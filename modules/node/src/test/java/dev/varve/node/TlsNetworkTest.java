@@ -11,6 +11,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.LocalNetwork;
+import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
@@ -201,6 +202,36 @@ class TlsNetworkTest {
     server.close();
     assertFails(() -> peer.await(sent), ErrorCode.UNKNOWN_OUTCOME, "no reply to hang");
     assertFails(() -> call(peer, WHO, ""), ErrorCode.UNAVAILABLE, "cannot reach");
+  }
+
+  @Test
+  void aClosedPortIsARefusal() {
+    server.close();
+    assertThat(catchThrowable(() -> call(client(Role.PEER), WHO, ""))).matches(Refusal::caused);
+  }
+
+  @Test
+  void aProxyThatHangsUpIsARefusal() throws IOException {
+    server.close();
+    try (ServerSocket proxy =
+        new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+      Host peer = client(Role.PEER);
+      CompletableFuture<String> sent = peer.network().call(address, WHO, "", PATIENT);
+      proxy.accept().close();
+      assertThat(catchThrowable(() -> peer.await(sent))).matches(Refusal::caused);
+    }
+  }
+
+  @Test
+  void aHandshakeThatIsNeverAnsweredIsNoRefusal() throws IOException {
+    server.close();
+    try (ServerSocket _ = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+      Host peer = client(Role.PEER);
+      assertThatThrownBy(
+              () -> peer.await(peer.network().call(address, WHO, "", Duration.ofMillis(100))))
+          .hasMessageContaining("cannot reach")
+          .matches(failure -> !Refusal.caused(failure));
+    }
   }
 
   @Test

@@ -50,9 +50,7 @@ public final class LocalNetwork {
       Port target = ports.get(to);
       if (target == null || !equals(ports.get(address))) {
         return CompletableFuture.failedFuture(
-            target == null
-                ? new VarveException(ErrorCode.UNAVAILABLE, "nothing listens at " + to)
-                : host.closedError());
+            target == null ? Refusal.failure("nothing listens at " + to) : host.closedError());
       }
       byte[] bytes = rpc.request().encode(request);
       CompletableFuture<R> reply = new CompletableFuture<>();

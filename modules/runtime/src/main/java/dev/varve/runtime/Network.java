@@ -24,8 +24,8 @@ public interface Network {
   /**
    * Makes a call. It fails with {@code UNAVAILABLE} if the request certainly reached no handler,
    * with {@code UNKNOWN_OUTCOME} if it may have and no reply came in time, and otherwise with
-   * whatever {@link dev.varve.model.VarveException} the handler raised. Callbacks run on a network
-   * thread.
+   * whatever {@link dev.varve.model.VarveException} the handler raised. Only a {@link Refusal}
+   * shows that the node is gone. Callbacks run on a network thread.
    */
   <Q, R> CompletableFuture<R> call(Address to, Rpc<Q, R> rpc, Q request, Duration timeout);
 

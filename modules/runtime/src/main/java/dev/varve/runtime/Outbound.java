@@ -6,7 +6,11 @@ import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
+import java.net.ConnectException;
+import java.net.SocketException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,10 +54,7 @@ final class Outbound extends Wire {
     void fail(String reason) {
       timeout.cancel(false);
       reply.completeExceptionally(
-          unsent == null
-              ? Dispatcher.noReply(address, rpc, reason)
-              : new VarveException(
-                  ErrorCode.UNAVAILABLE, "cannot reach " + address + ": " + reason));
+          unsent == null ? Dispatcher.noReply(address, rpc, reason) : unreachable(reason));
     }
   }
 
@@ -62,6 +63,7 @@ final class Outbound extends Wire {
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
   private @Nullable Channel ready;
   private @Nullable String endedBecause;
+  private boolean refused;
   private long endedNs;
   private long nextId;
   private boolean expecting;
@@ -102,9 +104,17 @@ final class Outbound extends Wire {
     }
   }
 
-  void end(String reason) {
+  /** Ends this connection, which was never made. */
+  void notConnected(Throwable failure) {
+    end(
+        reason(failure),
+        failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException));
+  }
+
+  private void end(String reason, boolean byOtherEnd) {
     if (endedBecause == null) {
       endedBecause = reason;
+      refused = byOtherEnd && ready == null;
       endedNs = System.nanoTime();
       List<Call<?>> pending = List.copyOf(calls.values());
       calls.clear();
@@ -132,14 +142,24 @@ final class Outbound extends Wire {
   }
 
   @Override
+  void handshakeFailed(Throwable failure) {
+    end(reason(failure), failure instanceof ClosedChannelException);
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
-    end("the connection closed");
+    end("the connection closed", true);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    end(reason(failure));
+    end(reason(failure), failure instanceof SocketException);
     context.close();
+  }
+
+  private VarveException unreachable(String reason) {
+    String message = "cannot reach " + address + ": " + reason;
+    return refused ? Refusal.failure(message) : new VarveException(ErrorCode.UNAVAILABLE, message);
   }
 
   private void transmit(Channel channel, long id, Call<?> call) {
@@ -162,7 +182,7 @@ final class Outbound extends Wire {
 
   private void dropIfSilent() {
     if (ready != null && expecting && System.nanoTime() - expectingSinceNs > SILENCE_NS) {
-      end("the connection went silent");
+      end("the connection went silent", false);
       ready.close();
     }
   }

@@ -193,7 +193,7 @@ final class TlsNetwork implements SystemHost.Link {
           .connect(address.host(), address.port())
           .addListener(connected -> {
             if (!connected.isSuccess()) {
-              fresh.end(Wire.reason(connected.cause()));
+              fresh.notConnected(connected.cause());
             }
           });
       return fresh;

@@ -15,6 +15,7 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.math.BigInteger;
+import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertPathBuilderException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -60,6 +61,9 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   /** Called once the other end has proved who it is and that it belongs to this database. */
   abstract void greeted(Channel channel, Network.Caller who);
 
+  /** Called before the connection closes for a handshake that failed or timed out. */
+  void handshakeFailed(Throwable failure) {}
+
   abstract void received(Channel channel, Network.Caller from, long id, ByteReader body);
 
   final void install(Channel channel, SslHandler tls) {
@@ -95,7 +99,11 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public final void userEventTriggered(ChannelHandlerContext context, Object event)
       throws SSLPeerUnverifiedException {
-    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+    if (event instanceof SslHandshakeCompletionEvent handshake) {
+      if (!handshake.isSuccess()) {
+        handshakeFailed(handshake.cause());
+        return;
+      }
       serial = certificate(context).getSerialNumber();
       if (revoked.contains(serial)) {
         send(context.channel(), new ByteWriter().writeInt(REVOKED), new byte[0]);
@@ -155,6 +163,9 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   static String reason(Throwable failure) {
     if (failure instanceof CertPathBuilderException) {
       return "the two ends hold credentials from different clusters";
+    }
+    if (failure instanceof ClosedChannelException) {
+      return "the connection closed";
     }
     Throwable cause = failure.getCause();
     return cause != null

@@ -6,6 +6,7 @@ import dev.varve.model.codec.ByteReader;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Dispatcher;
 import dev.varve.runtime.Network;
+import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
@@ -168,7 +169,12 @@ public final class SimNetwork {
     private void arrive(String name) {
       Endpoint callee = listeners.get(to);
       if (callee == null || (!callee.host.alive() && !callee.silent)) {
-        answer(name, NOTHING, () -> fail(ErrorCode.UNAVAILABLE, "was refused"));
+        answer(
+            name,
+            NOTHING,
+            () ->
+                result.completeExceptionally(
+                    Refusal.failure(rpc.name() + " to " + to + " was refused")));
       } else if (callee.host.alive()) {
         Runnable hangUp =
             () -> answer(name, NOTHING, () -> fail(ErrorCode.UNKNOWN_OUTCOME, "was cut short"));
