@@ -1,6 +1,5 @@
 package dev.varve.query;
 
-import dev.varve.db.Db;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ValueCodec;
@@ -134,11 +133,7 @@ final class Arguments {
       named.put(input.name(), tuples(value));
       return Unit.UNIT;
     }
-    named.put(
-        input.name(),
-        value instanceof Source.Facts(Db db, boolean history) && !history
-            ? new Source.Facts(db.forQuery(), false)
-            : value);
+    named.put(input.name(), value);
     return Unit.UNIT;
   }
 

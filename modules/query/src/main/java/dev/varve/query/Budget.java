@@ -2,8 +2,6 @@ package dev.varve.query;
 
 import dev.varve.db.Allowance;
 import dev.varve.db.Db;
-import dev.varve.index.run.Listing;
-import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
@@ -128,11 +126,6 @@ final class Budget implements AutoCloseable {
     Db pinned = await(fetched);
     work((long) STEPS_PER_FETCHED_SCAN * scans.size());
     return pinned;
-  }
-
-  /** Fetches a list, or returns null if it had better be scanned. */
-  @Nullable List<Datom> list(Db db, Listing.Value of, Listing.Wish wish) {
-    return await(db.list(of, wish)).orElse(null);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.varve.query;
 
 import dev.varve.db.Db;
 import dev.varve.db.Sieve;
-import dev.varve.index.run.Listing;
 import dev.varve.model.Attribute;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
@@ -22,6 +21,9 @@ final class Hints {
 
   /** A comparison of the pattern's value with something that is already bound. */
   private record Limit(Term term, boolean lower, boolean included) {}
+
+  /** A value that a test asks of an attribute. */
+  private record Held(int a, Object v) {}
 
   private final Db db;
   private final Clause.Pattern pattern;
@@ -89,7 +91,7 @@ final class Hints {
   Sieve sieve(List<@Nullable Object[]> rows, int candidates) {
     Sieve all = Sieve.OPEN;
     for (Clause.Pattern test : tests) {
-      Listing.Value value = valueOf(test, rows);
+      Held value = valueOf(test, rows);
       Sieve one = value == null ? Sieve.OPEN : db.sieve(value.a(), value.v(), candidates);
       if (!one.equals(Sieve.OPEN)) {
         all = test == pattern ? one.and(all) : all.and(one);
@@ -98,16 +100,7 @@ final class Hints {
     return all;
   }
 
-  /** Returns the tests on which all these rows agree, and which a sieve could make. */
-  List<Listing.Value> tests(List<@Nullable Object[]> rows) {
-    return tests.stream().map(test -> valueOf(test, rows)).filter(Objects::nonNull).toList();
-  }
-
-  boolean isTest(Clause clause) {
-    return clause instanceof Clause.Pattern other && tests.contains(other);
-  }
-
-  private Listing.@Nullable Value valueOf(Clause.Pattern test, List<@Nullable Object[]> rows) {
+  private @Nullable Held valueOf(Clause.Pattern test, List<@Nullable Object[]> rows) {
     Object name = common(test.at(Probe.A), rows);
     Object held = common(test.at(Probe.V), rows);
     Attribute attribute = name == null ? null : Probe.attribute(db, name);
@@ -118,7 +111,7 @@ final class Hints {
                 || !(attribute.indexed() || attribute.isRef())
             ? null
             : Probe.valueIfItFits(db, attribute, held);
-    return attribute == null || value == null ? null : new Listing.Value(attribute.id(), value);
+    return attribute == null || value == null ? null : new Held(attribute.id(), value);
   }
 
   private static @Nullable Object common(Term term, List<@Nullable Object[]> rows) {

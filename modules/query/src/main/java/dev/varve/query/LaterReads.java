@@ -1,9 +1,7 @@
 package dev.varve.query;
 
 import dev.varve.db.Db;
-import dev.varve.index.run.Listing;
 import dev.varve.model.Attribute;
-import dev.varve.model.Scan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,13 +17,11 @@ final class LaterReads {
   private final Stage.Plan plan;
   private final List<Integer> read = new ArrayList<>();
   private boolean onlyReads = true;
-  private int sortedBy = Scan.ANY;
 
   LaterReads(Db db, Clause.Pattern pattern, List<Clause> left, BitSet bound, Stage.Plan plan) {
     this.db = db;
     this.entity = pattern.at(Probe.E);
     this.plan = plan;
-    Page page = plan.page();
     for (Clause clause : left) {
       if (!(clause instanceof Clause.Pattern other
           && other.at(Probe.E).equals(entity)
@@ -38,9 +34,6 @@ final class LaterReads {
           other.source().equals(pattern.source()) ? Probe.attribute(db, name) : null;
       if (attribute != null) {
         read.add(attribute.id());
-        if (page != null && page.isKey(other.at(Probe.V)) && isSingle(attribute.id())) {
-          sortedBy = attribute.id();
-        }
       }
     }
   }
@@ -53,18 +46,6 @@ final class LaterReads {
             .filter(this::isSingle)
             .distinct()
         : IntStream.empty();
-  }
-
-  /** Returns what to ask for with a list of the entities, of any length. */
-  Listing.Wish wish(List<Listing.Value> tests) {
-    Page page = plan.page();
-    long rows = page == null ? Long.MAX_VALUE : page.wanted;
-    return new Listing.Wish(
-        tests,
-        attributes(0).boxed().toList(),
-        (int) Math.min(rows, PatternJoin.FETCH_TOGETHER),
-        onlyReads ? sortedBy : Scan.ANY,
-        page != null && page.descending);
   }
 
   private boolean isSingle(int a) {

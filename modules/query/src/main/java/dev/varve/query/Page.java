@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Page {
   private final Term.Variable key;
   private final Comparator<@Nullable Object> order;
-  final boolean descending;
-  final long wanted;
+  private final long wanted;
   private final Supplier<List<@Nullable Object>> keysFound;
   private long passed;
 
@@ -35,7 +34,6 @@ final class Page {
       Supplier<List<@Nullable Object>> keysFound) {
     this.key = key;
     this.order = descending ? (a, b) -> Ordering.compare(b, a) : Ordering::compare;
-    this.descending = descending;
     this.wanted = wanted;
     this.keysFound = keysFound;
   }
@@ -45,10 +43,6 @@ final class Page {
     return rows / 2 > wanted
         && !left.isEmpty()
         && left.stream().allMatch(Clause.Pattern.class::isInstance);
-  }
-
-  boolean isKey(Term term) {
-    return key.equals(term);
   }
 
   boolean isKeyIn(BitSet slots) {

@@ -2,7 +2,6 @@ package dev.varve.query;
 
 import dev.varve.db.Db;
 import dev.varve.db.Sieve;
-import dev.varve.index.run.Listing;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
@@ -14,7 +13,6 @@ import dev.varve.runtime.Unit;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -168,9 +166,6 @@ final class PatternJoin implements Step {
 
   private void join(List<@Nullable Object[]> rows, Rows.Out out) {
     List<Probe> probes = probes(rows);
-    if (probes.size() == 1 && joinedAsList(probes.getFirst(), out)) {
-      return;
-    }
     Sieve sieve = probes.isEmpty() ? Sieve.OPEN : sieve(rows, probes);
     if (!sieve.equals(Sieve.OPEN)) {
       sieved = true;
@@ -254,43 +249,6 @@ final class PatternJoin implements Step {
             || probes.getFirst().e() == Ids.NONE
         ? new int[0]
         : new LaterReads(db, pattern, left, bound, plan).attributes(probes.size()).toArray();
-  }
-
-  /**
-   * Tries to have the holders of one value listed. Only a query's own body does, and once for each
-   * pattern, since a list that is asked for again and again is better cached.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  private boolean joinedAsList(Probe probe, Rows.Out out) {
-    Attribute attribute = probe.attribute();
-    Object value = probe.v();
-    if (history
-        || firstSought != null
-        || firstWalked != null
-        || plan.pulled() == Stage.Pulled.NOTHING
-        || probe.e() != Ids.NONE
-        || attribute == null
-        || attribute.isUnique()
-        || value == null
-        || !probe.isNarrow()) {
-      return false;
-    }
-    List<Clause> untested =
-        left.stream().filter(clause -> clause != pattern && !hints().isTest(clause)).toList();
-    Listing.Wish wish =
-        new LaterReads(db, pattern, untested, bound, plan)
-            .wish(hints().tests(Collections.singletonList(probe.row())));
-    List<Datom> members =
-        steering.uses(Steering.Method.LIST, !wish.tests().isEmpty() || !wish.shown().isEmpty())
-            ? budget.list(db, new Listing.Value(attribute.id(), value), wish)
-            : null;
-    if (members == null) {
-      return false;
-    }
-    firstSought = probe.scan();
-    sieved = !wish.tests().isEmpty();
-    members.forEach(member -> match(probe, member, out));
-    return true;
   }
 
   private void walk(Scan scan, List<Probe> probes, Sieve sieve, Rows.Out out) {

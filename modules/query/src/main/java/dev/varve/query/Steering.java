@@ -18,9 +18,7 @@ public interface Steering {
     /** Leap over those entities inside a scan. */
     LEAP,
     /** Sort rows as soon as a limited answer's order is known, and stop when it is full. */
-    PAGE,
-    /** Have a relay sieve a list, and send with it the values that will be read next. */
-    LIST
+    PAGE
   }
 
   /** Returns which of the clauses that can run goes next, or -1 to leave it to the planner. */

@@ -69,13 +69,10 @@ class AnyPlanTest {
 
   @ParameterizedTest
   @ValueSource(longs = {4, 5, 6, 7, 8, 9})
-  void noAnswerDependsOnWhoMakesTheLists(long seed) {
+  void noListDependsOnThePlan(long seed) {
     DbConfig roomy = TINY.withCacheBytes(4 << 20);
     Desk desk = new Desk(seed, seed % 2 == 0 ? TINY : roomy);
-    desk.relayLists(roomy);
     askAnyWay(desk, new Random(seed), AnyPlanTest::listOfOneDesk);
-    assertThat(desk.count("db_relayed_lists")).isGreaterThan(50);
-    assertThat(desk.count("db_spans")).isPositive();
   }
 
   private static void askAnyWay(Desk desk, Random random, Function<Random, String> queries) {

@@ -2,10 +2,7 @@ package dev.varve.query;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
-import dev.varve.db.KnownValues;
-import dev.varve.db.Lister;
 import dev.varve.db.TieredDb;
-import dev.varve.index.run.Listing;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.RunRef;
@@ -20,7 +17,6 @@ import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.SegmentId;
 import dev.varve.tx.TxRules;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,8 +47,6 @@ final class Desk {
   private final TxRules rules = new TxRules();
   private final List<Frame> unindexed = new ArrayList<>();
   private final List<RunRef> runs = new ArrayList<>();
-  private @Nullable Lister lister;
-  private @Nullable DbConfig relayConfig;
   TieredDb live;
 
   Desk(long seed, DbConfig dbConfig) {
@@ -60,11 +54,6 @@ final class Desk {
     host = world.host("peer", Role.PEER);
     live = TieredDb.empty(host, dbConfig);
     transact(SCHEMA);
-  }
-
-  /** From the next run on, lists are made as by a relay, which may have newer runs than a peer. */
-  void relayLists(DbConfig dbConfig) {
-    relayConfig = dbConfig;
   }
 
   long count(String metric) {
@@ -115,37 +104,6 @@ final class Desk {
   }
 
   private Runs open() {
-    Runs own = openRuns();
-    if (relayConfig == null) {
-      return own;
-    }
-    if (lister == null) {
-      lister =
-          new Lister(
-              host,
-              own,
-              () -> CompletableFuture.completedFuture(own),
-              relayConfig,
-              new KnownValues(1 << 16));
-    }
-    return listedBy(lister, own, host);
-  }
-
-  /** Returns runs whose lists a relay makes. */
-  static Runs listedBy(Lister relay, Runs own, Host host) {
-    return (Runs)
-        Proxy.newProxyInstance(
-            Runs.class.getClassLoader(),
-            new Class<?>[] {Runs.class},
-            (_, method, args) ->
-                switch (method.getName()) {
-                  case "makesLists" -> true;
-                  case "list" -> host.spawn(() -> relay.list(own, (Listing) args[0]));
-                  default -> method.invoke(own, args);
-                });
-  }
-
-  private Runs openRuns() {
     return host.await(
         new RunOpener(host, segments, config.withCaches(0, 1 << 20)).open(List.copyOf(runs)));
   }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.HistorySource;
-import dev.varve.db.KnownValues;
-import dev.varve.db.Lister;
 import dev.varve.db.TieredDb;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunOpener;
@@ -117,7 +115,6 @@ class ThreadedListsTest {
     DbConfig small = new DbConfig(48 << 10, 1 << 20, 96, 1024, 64, 80 << 20);
     DbConfig roomy = small.withCacheBytes(16 << 20);
     TieredDb relay = TieredDb.empty(host, roomy);
-    Lister lister = new Lister(host, none, never, roomy, new KnownValues(1 << 16));
     HistorySource nearby = order -> host.spawn(() -> host.await(relay.pack(order)));
     List<TieredDb> peers =
         Stream.generate(() -> new TieredDb(host, none, never, nearby, small))
@@ -137,11 +134,8 @@ class ThreadedListsTest {
         },
         newest -> {
           relay.adopt(newest);
-          peers.stream()
-              .filter(_ -> random.nextBoolean())
-              .forEach(peer -> peer.adopt(Desk.listedBy(lister, newest, host)));
+          peers.stream().filter(_ -> random.nextBoolean()).forEach(peer -> peer.adopt(newest));
         });
-    assertThat(host.metrics().counts().get("db_relayed_lists")).isGreaterThan(100);
   }
 
   private void readWhileWriting(

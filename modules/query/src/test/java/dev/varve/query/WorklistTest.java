@@ -14,7 +14,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,31 +52,6 @@ class WorklistTest {
     Desk desk = new Desk(seed, ROOMY);
     askAsClaimsChange(desk, ROOMY, new Random(seed));
     assertThat(desk.count("db_spans")).isPositive();
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void everyPageThatARelayListsIsTheModels(long seed) {
-    Desk desk = new Desk(seed, SMALL);
-    desk.relayLists(seed % 2 == 0 ? ROOMY : SMALL);
-    askAsClaimsChange(desk, SMALL, new Random(seed));
-    assertThat(desk.count("db_relayed_lists")).isGreaterThan(140);
-  }
-
-  @Test
-  void aPageThatARelayListsCostsThePeerNoOtherRead() {
-    Desk desk = new Desk(1, SMALL);
-    desk.relayLists(ROOMY);
-    askAsClaimsChange(desk, SMALL, new Random(1));
-    desk.index();
-    long searched = desk.count("db_searched_entities");
-    long lists = desk.count("db_relayed_lists");
-    assertThat(
-            Desk.ask(desk.datalog(Steering.NONE), desk.cold(SMALL), PAGE_OF_OPEN_CLAIMS, 1)
-                .toList())
-        .hasSize(PAGE);
-    assertThat(desk.count("db_relayed_lists")).isEqualTo(lists + 1);
-    assertThat(desk.count("db_searched_entities")).isEqualTo(searched);
   }
 
   private static void askAsClaimsChange(Desk desk, DbConfig config, Random random) {

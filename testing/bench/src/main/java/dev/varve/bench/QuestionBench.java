@@ -80,16 +80,9 @@ final class QuestionBench implements Callable<Integer> {
   private int rounds = 3;
 
   /** How a peer reaches the runs. A relay stays up, and so gets warmer. */
-  enum Route implements Steering {
+  enum Route {
     DIRECT,
-    RELAY,
-    /** Through a relay that is not asked to make lists. */
-    UNLISTED;
-
-    @Override
-    public boolean uses(Method method, boolean planned) {
-      return planned && (method != Method.LIST || this == RELAY);
-    }
+    RELAY
   }
 
   private final LocalNetwork network = new LocalNetwork();
@@ -172,7 +165,8 @@ final class QuestionBench implements Callable<Integer> {
       @Nullable RelayedStore relay,
       int round) {
     Datalog datalog =
-        new Datalog(host, TieredDb.empty(host, DbConfig.defaults()).latest()::allowance, 1, route);
+        new Datalog(
+            host, TieredDb.empty(host, DbConfig.defaults()).latest()::allowance, 1, Steering.NONE);
     QueryChecker checker = new QueryChecker(load, new Checker(load, _ -> {}), _ -> {});
     long ticks = load.past().ticksAt(runs.getLast().lastT());
     long rows = 0;

@@ -80,8 +80,6 @@ class RelayRaceTest {
               ask(stage, "p1", Basis.NEWEST.asOf(openT), Question.claimsOfParty(party, "open"));
             }
           }
-          assertThat(stage.rig.figure("r1", "db_spans") + stage.rig.figure("r2", "db_spans"))
-              .isPositive();
 
           for (int party = 0; party < Claims.PARTIES; party++) {
             reopen(stage, party);
@@ -103,9 +101,7 @@ class RelayRaceTest {
         .filter(other -> other != party)
         .forEach(other -> ask(stage, "p2", Basis.NEWEST, Question.claimsOfParty(other, "open")));
 
-    double relayed = stage.rig.figure("p1", "db_relayed_lists");
     ask(stage, "p1", Basis.NEWEST.synced(), list);
-    assertThat(stage.rig.figure("p1", "db_relayed_lists")).isGreaterThan(relayed);
     assertThat(roots.caught()).isPositive();
     roots.close();
   }
