@@ -7,11 +7,13 @@ import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
+import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -55,12 +57,18 @@ final class LogIterator implements Iterator<Transaction> {
     }
     Frame frame = fetched.removeFirst();
     afterT = frame.t();
-    Schema then = schema.asOf(frame.t());
-    List<Datom> datoms = frame.datoms();
     return new Transaction(
-        frame.t(),
-        Provenance.of(frame.t(), datoms),
-        datoms.stream().map(datom -> Rows.fact(then, datom)).toList());
+        frame.t(), provenance(frame), LoggedFacts.of(schema.asOf(frame.t()), frame));
+  }
+
+  private static Provenance provenance(Frame frame) {
+    List<Datom> own = new ArrayList<>();
+    for (Frame.Cursor cursor = frame.cursor(); cursor.next(); ) {
+      if (cursor.e() == Ids.transaction(frame.t())) {
+        own.add(cursor.datom());
+      }
+    }
+    return Provenance.of(frame.t(), own);
   }
 
   /** The feed can be ahead of what storage knows to be committed, for a moment. */

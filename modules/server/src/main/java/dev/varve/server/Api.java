@@ -15,12 +15,17 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Index;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.peer.Peer;
 import dev.varve.runtime.Hurry;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -234,9 +239,9 @@ final class Api {
     Database db = db(request, request.moment("to"));
     long next = Math.max(1, firstT(request, from));
     List<Transaction> page = new ArrayList<>();
+    long bytes = 0;
     if (next <= db.t()) {
       long last = next + Math.min(db.t() - next, limit - 1);
-      long bytes = 0;
       for (Iterator<Transaction> log = peer.get().log(next, last).iterator();
           bytes < LOG_PAGE_BYTES && log.hasNext(); ) {
         Transaction transaction = log.next();
@@ -256,10 +261,13 @@ final class Api {
                         "facts",
                         lazily(transaction.facts(), fact -> row(request, db, fact).build()))
                     .build());
-    return reply(db.t())
-        .with("result", result)
-        .withOptional("next", next <= db.t() ? next : null)
-        .build();
+    Object reply =
+        reply(db.t())
+            .with("result", result)
+            .withOptional("next", next <= db.t() ? next : null)
+            .build();
+    // A page ends with a whole transaction, which may have a million facts.
+    return bytes > 2 * LOG_PAGE_BYTES ? new LongReply(reply) : reply;
   }
 
   private Object checkpoint(Request request) {
@@ -333,12 +341,18 @@ final class Api {
   }
 
   private static long roughBytes(Fact fact) {
-    return FACT_BYTES
-        + switch (fact.v()) {
-          case String text -> text.length();
-          case Bytes bytes -> bytes.length();
-          default -> 0;
-        };
+    return FACT_BYTES + fact.a().text().length() + roughValueBytes(fact.v());
+  }
+
+  private static long roughValueBytes(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length();
+      case Bytes bytes -> bytes.length();
+      case Keyword _, Symbol _, URI _, BigInteger _ -> String.valueOf(value).length();
+      case BigDecimal number -> number.precision() + Math.abs((long) number.scale());
+      case List<?> tuple -> tuple.stream().mapToLong(Api::roughValueBytes).sum();
+      case null, default -> 0;
+    };
   }
 
   private static Route write(String path, Function<Request, Object> handler, String... own) {

@@ -101,6 +101,9 @@ final class Calls {
     boolean read = call.route.kind() == Route.Kind.READ;
     try {
       Object data = call.route.handler().apply(call.parse(startNs));
+      if (data instanceof LongReply reply) {
+        return stream(call, reply, Objects.requireNonNull(outlet));
+      }
       Response first = encode(call, data);
       return data instanceof Lines lines && !lines.hasEnded()
           ? stream(call, lines, first, Objects.requireNonNull(outlet))
@@ -121,9 +124,7 @@ final class Calls {
   private Response stream(Call call, Lines lines, Response first, Outlet outlet) {
     if (!streams.tryAcquire()) {
       first.body().close();
-      throw new VarveException(
-          ErrorCode.OVERLOADED,
-          "this peer is sending " + config.maxStreams() + " long streams: try again");
+      throw tooManyStreams();
     }
     try {
       Response part = first;
@@ -137,10 +138,30 @@ final class Calls {
     }
   }
 
+  private Response stream(Call call, LongReply reply, Outlet outlet) {
+    if (!streams.tryAcquire()) {
+      throw tooManyStreams();
+    }
+    try {
+      return reply.send(call.replyFormat, () -> buffer(call), outlet::part);
+    } finally {
+      streams.release();
+    }
+  }
+
+  private VarveException tooManyStreams() {
+    return new VarveException(
+        ErrorCode.OVERLOADED,
+        "this peer is sending " + config.maxStreams() + " long streams: try again");
+  }
+
   private Response encode(Call call, Object data) {
+    return Response.of(HttpResponseStatus.OK, call.replyFormat, data, buffer(call));
+  }
+
+  private ReplyBuffer buffer(Call call) {
     Semaphore budget = call.route.kind() == Route.Kind.READ ? replyBudget : null;
-    ReplyBuffer body = new ReplyBuffer(budget, config.maxReplyBytes());
-    return Response.of(HttpResponseStatus.OK, call.replyFormat, data, body);
+    return new ReplyBuffer(budget, config.maxReplyBytes());
   }
 
   /** Translates the codes that nodes use among themselves. Only a sure refusal says "not saved". */

@@ -6,9 +6,11 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -51,6 +53,8 @@ import org.slf4j.event.Level;
  *
  * <p>A refusal is sent as soon as its cause is known. The rest of that body is then read and
  * dropped, because a client that is still sending would lose the reply if the connection closed.
+ *
+ * <p>A client that closes its sending side still gets a reply to every whole request that it sent.
  */
 final class Exchange extends ChannelInboundHandlerAdapter {
   /** The event that asks a connection to close once its current request is answered. */
@@ -77,6 +81,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private HttpVersion version = HttpVersion.HTTP_1_1;
   private boolean keepAlive;
   private boolean moreToCome;
+  private boolean inputEnded;
 
   Exchange(Map<String, Route> routes, Gate gate, Calls calls) {
     this.routes = routes;
@@ -97,6 +102,11 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       if (running == null && !sending && !moreToCome) {
         context.close();
       }
+    }
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      advance(context);
+      probeLater(context);
     }
     // The first event comes even while a long reply is making progress.
     if (event instanceof IdleStateEvent idle && !idle.isFirst() && (moreToCome || sending)) {
@@ -139,7 +149,38 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       }
     }
     advancing = false;
-    context.channel().config().setAutoRead(backlog.isEmpty());
+    if (!inputEnded) {
+      context.channel().config().setAutoRead(backlog.isEmpty());
+    } else if (running == null && !sending) {
+      context.close();
+    }
+  }
+
+  /**
+   * A client that has gone looks like one that has only finished sending, until something is sent
+   * to it. So a slow read is preceded by interim replies, and is stopped once one of them fails.
+   */
+  private void probeLater(ChannelHandlerContext context) {
+    Running before = running;
+    Runnable probe =
+        () -> {
+          if (before != null
+              && before.equals(running)
+              && before.call().route.kind() == Route.Kind.READ
+              && !streaming
+              && version.isKeepAliveDefault()) {
+            sendContinue(context).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+          }
+          probeLater(context);
+        };
+    if (context.channel().isActive()) {
+      context.executor().schedule(probe, calls.config.grace().toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private static ChannelFuture sendContinue(ChannelHandlerContext context) {
+    return context.writeAndFlush(
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
   }
 
   private void take(ChannelHandlerContext context, HttpObject part) {
@@ -208,8 +249,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     if (waiting) {
       keepAlive = HttpUtil.isKeepAlive(head);
       moreToCome = true;
-      context.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      sendContinue(context);
     }
   }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param access the role that it needs, or null if it needs no token
  * @param fields what its body, or for a GET its query string, may hold
- * @param handler may block, and returns plain data, a {@link Document} or {@link Lines}
+ * @param handler may block, and returns plain data, a {@link Document}, {@link Lines} or a {@link
+ *     LongReply}
  * @param hurried whether the handler is first tried on the network thread, under {@link
  *     dev.varve.runtime.Hurry}
  */

@@ -111,6 +111,7 @@ public final class Server implements AutoCloseable {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
@@ -175,7 +176,9 @@ public final class Server implements AutoCloseable {
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_HEAD_BYTES)
                     .setMaxHeaderSize(MAX_HEAD_BYTES)
-                    .setMaxChunkSize(CHUNK_BYTES)),
+                    .setMaxChunkSize(CHUNK_BYTES),
+                // The exchange stops reading while requests wait, which bounds them by their bytes.
+                Integer.MAX_VALUE),
             new Exchange(routes, gate, calls));
   }
 }

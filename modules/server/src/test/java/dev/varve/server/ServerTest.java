@@ -166,6 +166,26 @@ class ServerTest {
     }
   }
 
+  @Test
+  void aReadIsStoppedOnceItsClientHasGone() throws IOException, InterruptedException {
+    CountDownLatch stopped = new CountDownLatch(1);
+    try (TestServer http =
+        serving(() -> {
+          try {
+            return blocked();
+          } finally {
+            stopped.countDown();
+          }
+        })) {
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
+        String request = http.request("pull", PULL.formatted(3_600_000));
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        entered.await();
+      }
+      assertThat(stopped.await(1, TimeUnit.MINUTES)).isTrue();
+    }
+  }
+
   /** Sends requests on one connection, and reads until the server closes it. */
   private static List<String> statuses(TestServer http, String... requests) throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {

@@ -97,6 +97,12 @@ final class TestServer implements AutoCloseable {
         "POST", "/v1/" + call, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8), headers);
   }
 
+  /** Returns the same request as {@link #post}, as it goes over the wire. */
+  String request(String call, String body) {
+    return "POST /v1/%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(call, token, body.length(), body.replace('\'', '"'));
+  }
+
   Answer ok(String call, String body, String... headers) {
     Answer answer = post(call, body, headers);
     assertThat(answer.status()).as(answer.text()).isEqualTo(200);
