@@ -1,16 +1,17 @@
 package dev.varve.db;
 
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import com.carrotsearch.hppc.LongArrayList;
-import com.carrotsearch.hppc.LongHashSet;
-import com.carrotsearch.hppc.procedures.LongProcedure;
-import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
-import dev.varve.model.Schema;
 import dev.varve.model.Search;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
@@ -19,11 +20,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What changed in an entity and its components, when, and by whom. */
@@ -36,7 +38,6 @@ public final class Changes {
 
   private static final Set<Integer> STAMP =
       Set.of(BuiltIns.TX_INSTANT, BuiltIns.TX_AUTHOR, BuiltIns.TX_USER, BuiltIns.TX_REASON);
-  private static final long TREE_ENTITY_BYTES = 28;
 
   /** Oldest first; then by entity and attribute, retractions before assertions, and by value. */
   public static final Comparator<Datom> ORDER =
@@ -62,7 +63,7 @@ public final class Changes {
    * Lists the assertions and retractions about an entity up to the value's t, in {@link #ORDER}.
    *
    * @param a the only attribute wanted, or {@link Scan#ANY}
-   * @param components whether to include everything that has been a component, at any depth
+   * @param components whether to list the changes to the whole, as {@link WholeHistory} has them
    * @throws VarveException too large, if the page would pass {@link #MAX_ROWS}; or as {@link
    *     Allowance#take} does
    */
@@ -79,32 +80,15 @@ public final class Changes {
   private static Page history(
       Batches batches, long e, int a, boolean components, Start start, int limit) {
     long wanted = 1L + start.skipped() + Math.min(limit, MAX_ROWS);
-    List<Datom> oldest = new ArrayList<>();
-    int[] longest = {0};
-    Tree tree = new Tree(e, batches.allowance);
-    batches.forEach(
-        tree.entities,
-        member -> {
-          Scan scan = Scan.entity(member, components ? Scan.ANY : a);
-          Iterator<Datom> datoms = batches.db.history(scan, components ? -1 : start.t() - 1);
-          while (datoms.hasNext()) {
-            Datom datom = datoms.next();
-            if (components && hasBeenComponent(datom, batches.db.schema())) {
-              tree.add((Long) datom.v());
-            }
-            if (datom.t() >= start.t() && (a == Scan.ANY || a == datom.a())) {
-              oldest.add(datom);
-              if (oldest.size() > longest[0]) {
-                longest[0]++;
-                batches.allowance.take(datom);
-              }
-              if (oldest.size() > 2 * wanted) {
-                keepOldest(oldest, wanted);
-              }
-            }
-          }
-        });
-    keepOldest(oldest, wanted);
+    Supplier<Oldest> listeners = () -> new Oldest(a, start.t(), wanted, batches.allowance);
+    Oldest heard;
+    if (components) {
+      heard = WholeHistory.read(batches, Map.of(e, Periods.ALWAYS), listeners);
+    } else {
+      heard = listeners.get();
+      batches.db.history(Scan.entity(e, a), start.t() - 1).forEachRemaining(heard);
+    }
+    List<Datom> oldest = heard.sorted();
     int from = Math.min(start.skipped(), oldest.size());
     int to = from + Math.min(limit, oldest.size() - from);
     requireFew(to - from);
@@ -118,66 +102,38 @@ public final class Changes {
   }
 
   /**
-   * Returns the net change between two values, in {@link #ORDER}, in an entity and whatever is its
-   * component in either. Each row is the last datom about a fact that holds in only one of them.
+   * Returns what leads from an entity with its components in one value to the same in a later one,
+   * in {@link #ORDER}. Each row is the last in the whole's history about a fact that only one of
+   * them has.
    */
   public static List<Datom> diff(Db earlier, Db later, long e) {
+    return diff(earlier, later, Map.of(e, Periods.ALWAYS));
+  }
+
+  /**
+   * As {@link #diff(Db, Db, long)}, for whichever entity held a unique value at each time.
+   *
+   * @param holders the history of that value, oldest first
+   */
+  public static List<Datom> diffOfHolders(Db earlier, Db later, List<Datom> holders) {
+    return diff(
+        earlier,
+        later,
+        holders.stream()
+            .collect(
+                groupingBy(Datom::e, collectingAndThen(mapping(Datom::t, toList()), Periods::of))));
+  }
+
+  private static List<Datom> diff(Db earlier, Db later, Map<Long, Periods> roots) {
     if (earlier.t() > later.t()) {
       throw VarveException.invalid(
           "a diff goes forward in time, not from t = " + earlier.t() + " to " + later.t());
     }
     try (Allowance allowance = later.allowance()) {
-      return diff(new Batches(earlier, allowance), new Batches(later, allowance), e);
+      return WholeHistory.read(
+              new Batches(later, allowance), roots, () -> new Net(earlier.t(), allowance))
+          .sorted();
     }
-  }
-
-  private static List<Datom> diff(Batches earlier, Batches batches, long e) {
-    Tree both = Tree.of(earlier, e);
-    Tree.of(batches, e).entities.forEach((LongProcedure) both::add);
-    List<Datom> net = new ArrayList<>();
-    int[] longest = {0};
-    batches.forEach(
-        both.entities,
-        member -> {
-          // A fact's datoms alternate, so an even number of them cancels out.
-          Map<List<Object>, Datom> odd = new HashMap<>();
-          batches
-              .db
-              .history(Scan.entity(member, Scan.ANY), earlier.db.t())
-              .forEachRemaining(datom -> {
-                odd.compute(
-                    List.of(datom.a(), Values.key(datom.v())),
-                    (_, before) -> before == null ? datom : null);
-                if (net.size() + odd.size() > longest[0]) {
-                  longest[0]++;
-                  batches.allowance.take(datom);
-                  batches.allowance.take(ROW_BYTES);
-                }
-              });
-          net.addAll(odd.values());
-          requireFew(net.size());
-        });
-    net.sort(ORDER);
-    return Collections.unmodifiableList(net);
-  }
-
-  /**
-   * Returns the last transaction after t that changed an entity or its components, or -1 if none
-   * did. Losing a component is a change to its parent, so today's components are enough.
-   */
-  public static long lastChangeAfter(Db db, long e, long t) {
-    long[] last = {-1};
-    try (Allowance allowance = db.allowance()) {
-      Batches batches = new Batches(db, allowance);
-      batches.forEach(
-          Tree.of(batches, e).entities,
-          member ->
-              batches
-                  .db
-                  .history(Scan.entity(member, Scan.ANY), t)
-                  .forEachRemaining(datom -> last[0] = Math.max(last[0], datom.t())));
-    }
-    return last[0];
   }
 
   /**
@@ -222,19 +178,7 @@ public final class Changes {
     return own;
   }
 
-  /** A ref counts if its attribute is a component now, or was one when the ref came or went. */
-  private static boolean hasBeenComponent(Datom datom, Schema schema) {
-    Attribute now = schema.attributeOf(datom.a());
-    return now.isRef()
-        && (now.component() || schema.asOf(datom.t()).attributeOf(datom.a()).component());
-  }
-
-  private static void keepOldest(List<Datom> datoms, long count) {
-    datoms.sort(ORDER);
-    datoms.subList((int) Math.min(count, datoms.size()), datoms.size()).clear();
-  }
-
-  private static void requireFew(int rows) {
+  static void requireFew(int rows) {
     if (rows > MAX_ROWS) {
       throw new VarveException(
           ErrorCode.TOO_LARGE,
@@ -244,40 +188,80 @@ public final class Changes {
     }
   }
 
-  /** An entity and the components found so far, breadth first, each once. */
-  private static final class Tree {
-    final LongArrayList entities = new LongArrayList();
-    private final LongHashSet seen = new LongHashSet();
+  /** Keeps the oldest of the rows that it hears, from some transaction on. */
+  private static final class Oldest implements Consumer<Datom> {
+    private final List<Datom> rows = new ArrayList<>();
+    private final int a;
+    private final long fromT;
+    private final long wanted;
     private final Allowance allowance;
+    private int longest;
 
-    Tree(long root, Allowance allowance) {
+    Oldest(int a, long fromT, long wanted, Allowance allowance) {
+      this.a = a;
+      this.fromT = fromT;
+      this.wanted = wanted;
       this.allowance = allowance;
-      add(root);
     }
 
-    /** Finds the components that hold. */
-    static Tree of(Batches batches, long root) {
-      Tree tree = new Tree(root, batches.allowance);
-      Schema schema = batches.db.schema();
-      batches.forEach(
-          tree.entities,
-          e -> {
-            for (Datom fact : batches.db.facts(e)) {
-              Attribute attribute = schema.attributeOf(fact.a());
-              if (attribute.component() && attribute.isRef()) {
-                tree.add((Long) fact.v());
-              }
-            }
-          });
-      return tree;
-    }
-
-    void add(long e) {
-      if (seen.add(e)) {
-        allowance.take(TREE_ENTITY_BYTES);
-        entities.add(e);
-        requireFew(entities.size());
+    @Override
+    public void accept(Datom row) {
+      if (row.t() >= fromT && (a == Scan.ANY || a == row.a())) {
+        rows.add(row);
+        if (rows.size() > longest) {
+          longest++;
+          allowance.take(row);
+        }
+        if (rows.size() > 2 * wanted) {
+          trim();
+        }
       }
+    }
+
+    List<Datom> sorted() {
+      trim();
+      return rows;
+    }
+
+    private void trim() {
+      rows.sort(ORDER);
+      rows.subList((int) Math.min(wanted, rows.size()), rows.size()).clear();
+    }
+  }
+
+  /** Keeps the net of the rows after some transaction. */
+  private static final class Net implements Consumer<Datom> {
+    private final Map<List<Object>, Datom> odd = new HashMap<>();
+    private final long afterT;
+    private final Allowance allowance;
+    private int longest;
+
+    Net(long afterT, Allowance allowance) {
+      this.afterT = afterT;
+      this.allowance = allowance;
+    }
+
+    /**
+     * A fact's rows alternate, so an even number of them cancels out. A decimal that comes back
+     * with another scale is another fact here, since a pull shows the scale.
+     */
+    @Override
+    public void accept(Datom row) {
+      if (row.t() > afterT) {
+        odd.compute(
+            List.of(row.e(), row.a(), row.v(), Values.key(row.v())),
+            (_, before) -> before == null ? row : null);
+        if (odd.size() > longest) {
+          longest++;
+          allowance.take(row);
+          allowance.take(ROW_BYTES);
+        }
+      }
+    }
+
+    List<Datom> sorted() {
+      requireFew(odd.size());
+      return odd.values().stream().sorted(ORDER).toList();
     }
   }
 }

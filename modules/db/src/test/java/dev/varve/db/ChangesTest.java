@@ -51,7 +51,7 @@ class ChangesTest {
   }
 
   @Test
-  void aHistoryHasEverythingThatHasBeenAComponentOldestFirst() {
+  void aHistoryHasItsComponentsChangesOldestFirst() {
     assertThat(Changes.history(db, CLAIM, BODY, true, Changes.Start.at(3), 100))
         .isEqualTo(
             new Changes.Page(
@@ -85,13 +85,6 @@ class ChangesTest {
             new Datom(MOVED_IN, BODY, "roof", 5, true));
     assertThatThrownBy(() -> Changes.diff(db, db.asOf(2), CLAIM))
         .hasMessageContaining("forward in time");
-  }
-
-  @Test
-  void aChangeToAComponentCountsAndOneToASharedEntityDoesNot() {
-    assertThat(Changes.lastChangeAfter(db, CLAIM, 2)).isEqualTo(5);
-    assertThat(Changes.lastChangeAfter(db, CLAIM, 4)).isEqualTo(5);
-    assertThat(Changes.lastChangeAfter(db, CLAIM, 5)).isEqualTo(-1);
   }
 
   @Test

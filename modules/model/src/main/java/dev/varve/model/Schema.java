@@ -198,6 +198,11 @@ public final class Schema {
       named(fact(id, slotTypes))
           .forEach(type -> slots.add(Objects.requireNonNull(BuiltIns.type(type))));
     }
+    boolean component = Objects.equals(fact(id, BuiltIns.IS_COMPONENT), true);
+    List<Long> flips = new ArrayList<>(before == null ? List.of() : before.componentFlips());
+    if (component != (before != null && before.component())) {
+      flips.add(t);
+    }
     return new Attribute(
         id,
         Objects.requireNonNull(ident(id)),
@@ -205,7 +210,8 @@ public final class Schema {
         many,
         many || (before != null && before.everMany()),
         uniqueness,
-        Objects.equals(fact(id, BuiltIns.IS_COMPONENT), true),
+        component,
+        List.copyOf(flips),
         unique != null || Objects.equals(fact(id, BuiltIns.INDEX), true),
         sources,
         List.copyOf(slots));

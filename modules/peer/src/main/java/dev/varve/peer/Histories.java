@@ -12,9 +12,11 @@ import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -58,8 +60,21 @@ final class Histories {
         next == null ? null : db.t() + "-" + next.t() + "-" + next.skipped());
   }
 
+  /** A lookup ref whose value has passed to another entity leads from the one to the other. */
   static List<Change> diff(Db earlier, Db later, Object entity) {
-    return changes(later, Changes.diff(earlier, later, subject(later, entity)));
+    long e = subject(later, entity);
+    List<Datom> holders = entity instanceof List<?> ref ? holders(later, ref) : List.of();
+    Set<Long> before = new HashSet<>();
+    for (Datom datom : holders) {
+      if (datom.t() <= earlier.t() && !before.remove(datom.e())) {
+        before.add(datom.e());
+      }
+    }
+    return changes(
+        later,
+        before.isEmpty() || before.contains(e)
+            ? Changes.diff(earlier, later, e)
+            : Changes.diffOfHolders(earlier, later, holders));
   }
 
   /** Resolves an entity. A lookup ref that finds nothing now stands for its value's last holder. */
@@ -68,15 +83,24 @@ final class Histories {
     if (e != Ids.NONE || !(entity instanceof List<?> ref)) {
       return e;
     }
+    return holders(db, ref).stream()
+        .filter(Datom::added)
+        .reduce((_, last) -> last)
+        .map(Datom::e)
+        .orElse(Ids.NONE);
+  }
+
+  /** Returns the history of a lookup ref's value, oldest first. */
+  private static List<Datom> holders(Db db, List<?> ref) {
     Attribute attribute = db.attribute(Objects.requireNonNull(ref.getFirst()));
     Object value =
         attribute == null ? null : db.coerce(attribute, Objects.requireNonNull(ref.getLast()));
-    if (attribute == null || value == null) {
-      return Ids.NONE;
-    }
     List<Datom> holders = new ArrayList<>();
-    db.history(Scan.value(attribute.id(), value), 0).forEachRemaining(holders::add);
-    return holders.stream().max(Changes.ORDER).map(Datom::e).orElse(Ids.NONE);
+    if (attribute != null && value != null) {
+      db.history(Scan.value(attribute.id(), value), 0).forEachRemaining(holders::add);
+    }
+    holders.sort(Changes.ORDER);
+    return holders;
   }
 
   private static List<Change> changes(Db db, List<Datom> datoms) {

@@ -1,9 +1,8 @@
 package dev.varve.oracle.reference;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,43 +54,58 @@ public final class ReferenceDb {
   }
 
   /**
-   * Lists the changes to an entity up to t, oldest first. A component is whatever a ref has led to
-   * whose attribute is a component's at t, or was when the ref came or went.
+   * Lists the changes to an entity up to t, oldest first. With its components, a transaction's
+   * changes are what the whole has after it and not before, or before and not after.
    */
   public List<Datom> history(long t, long e, boolean components) {
-    Snapshot db = asOf(t);
-    Set<Long> tree =
-        Snapshot.reach(
-            e,
-            db.history(),
-            datom ->
-                components
-                    && (db.definition(datom).component()
-                        || asOf(datom.t()).definition(datom).component()));
-    return db.history().stream().filter(datom -> tree.contains(datom.e())).toList();
+    if (!components) {
+      return asOf(t).history().stream().filter(datom -> datom.e() == e).toList();
+    }
+    List<Datom> rows = new ArrayList<>();
+    Set<Fact> before = Set.of();
+    for (long at = 1; at <= t; at++) {
+      Set<Fact> after = whole(at, e);
+      addMissing(before, after, at, false, rows);
+      addMissing(after, before, at, true, rows);
+      before = after;
+    }
+    return rows;
   }
 
-  /** Lists the last datom about each fact of an entity's tree that holds at only one of two ts. */
+  /** Lists the last change to each fact that an entity's whole has at only one of two ts. */
   public List<Datom> diff(long e, long fromT, long toT) {
-    Set<Long> tree = new HashSet<>(asOf(fromT).tree(e));
-    tree.addAll(asOf(toT).tree(e));
-    Map<List<Object>, Datom> last = new LinkedHashMap<>();
-    for (Datom datom : asOf(toT).history()) {
-      if (datom.t() > fromT
-          && tree.contains(datom.e())
-          && holds(fromT, datom) != holds(toT, datom)) {
-        Object v =
-            asOf(toT).definition(datom).type().equals("bigdec")
-                ? new BigDecimal((String) datom.v()).stripTrailingZeros()
-                : datom.v();
-        last.put(List.of(datom.e(), datom.a(), v), datom);
+    Set<Fact> earlier = whole(fromT, e);
+    Set<Fact> later = whole(toT, e);
+    Map<Fact, Datom> last = new LinkedHashMap<>();
+    for (Datom row : history(toT, e, true)) {
+      if (earlier.contains(Fact.of(row)) != later.contains(Fact.of(row))) {
+        last.put(Fact.of(row), row);
       }
     }
     return List.copyOf(last.values());
   }
 
-  private boolean holds(long t, Datom datom) {
-    return asOf(t).values(datom.e(), datom.a()).stream()
-        .anyMatch(v -> asOf(t).definition(datom).same(v, datom.v()));
+  private Set<Fact> whole(long t, long e) {
+    Set<Long> tree = asOf(t).tree(e);
+    Set<Fact> facts = new LinkedHashSet<>();
+    for (Datom datom : asOf(t).facts()) {
+      if (tree.contains(datom.e())) {
+        facts.add(Fact.of(datom));
+      }
+    }
+    return facts;
+  }
+
+  private static void addMissing(
+      Set<Fact> facts, Set<Fact> from, long t, boolean added, List<Datom> rows) {
+    facts.stream()
+        .filter(fact -> !from.contains(fact))
+        .forEach(fact -> rows.add(new Datom(fact.e(), fact.a(), fact.v(), t, added)));
+  }
+
+  private record Fact(long e, String a, Object v) {
+    static Fact of(Datom datom) {
+      return new Fact(datom.e(), datom.a(), datom.v());
+    }
   }
 }
