@@ -32,6 +32,7 @@
     <module>modules/node</module>
     <module>modules/server</module>
     <module>modules/cli</module>
+    <module>libraries</module>
     <module>testing/oracle</module>
     <module>testing/bench</module>
     <module>testing/sim</module>
@@ -135,7 +136,7 @@
       </dependency>
       <dependency>
         <groupId>dev.varve</groupId>
-        <artifactId>varve-peer</artifactId>
+        <artifactId>varve-peer-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -145,7 +146,7 @@
       </dependency>
       <dependency>
         <groupId>dev.varve</groupId>
-        <artifactId>varve-node</artifactId>
+        <artifactId>varve-node-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

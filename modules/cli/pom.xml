@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>dev.varve</groupId>
-      <artifactId>varve-node</artifactId>
+      <artifactId>varve-node-core</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

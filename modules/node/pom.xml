@@ -7,12 +7,12 @@
     <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>varve-node</artifactId>
+  <artifactId>varve-node-core</artifactId>
   <description>Each role put together from its parts, and a whole database in one process.</description>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>
-      <artifactId>varve-peer</artifactId>
+      <artifactId>varve-peer-core</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.varve</groupId>

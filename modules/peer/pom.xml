@@ -7,8 +7,8 @@
     <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>varve-peer</artifactId>
-  <description>The library that applications embed.</description>
+  <artifactId>varve-peer-core</artifactId>
+  <description>The peer. Applications get it as varve-peer, with its libraries relocated.</description>
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>

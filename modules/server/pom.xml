@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>
-      <artifactId>varve-peer</artifactId>
+      <artifactId>varve-peer-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>dev.varve</groupId>
-      <artifactId>varve-node</artifactId>
+      <artifactId>varve-node-core</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

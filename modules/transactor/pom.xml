@@ -25,7 +25,7 @@
     </dependency>
     <dependency>
       <groupId>dev.varve</groupId>
-      <artifactId>varve-peer</artifactId>
+      <artifactId>varve-peer-core</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>
-      <artifactId>varve-node</artifactId>
+      <artifactId>varve-node-core</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

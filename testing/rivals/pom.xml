@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>
-      <artifactId>varve-peer</artifactId>
+      <artifactId>varve-peer-core</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.varve</groupId>
-      <artifactId>varve-node</artifactId>
+      <artifactId>varve-node-core</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.varve</groupId>

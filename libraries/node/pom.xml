@@ -1,0 +1,50 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.varve</groupId>
+    <artifactId>varve-libraries</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>varve-node</artifactId>
+  <description>A whole database in one process. It adds to varve-peer.</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.varve</groupId>
+      <artifactId>varve-node-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.varve</groupId>
+      <artifactId>varve-peer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <configuration>
+          <artifactSet>
+            <includes>
+              <include>dev.varve:*</include>
+              <include>org.bouncycastle:*</include>
+            </includes>
+            <!-- These are in varve-peer. -->
+            <excludes>
+              <exclude>dev.varve:varve-peer</exclude>
+              <exclude>dev.varve:varve-peer-core</exclude>
+              <exclude>dev.varve:varve-model</exclude>
+              <exclude>dev.varve:varve-runtime</exclude>
+              <exclude>dev.varve:varve-storage</exclude>
+              <exclude>dev.varve:varve-index</exclude>
+              <exclude>dev.varve:varve-db</exclude>
+              <exclude>dev.varve:varve-tx</exclude>
+              <exclude>dev.varve:varve-query</exclude>
+              <exclude>dev.varve:varve-feed</exclude>
+            </excludes>
+          </artifactSet>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>
