@@ -120,7 +120,7 @@ final class Members {
       @Mixin Newcomer newcomer,
       @Option(names = "--log", description = "Make it a member of the log group too.") boolean log)
       throws IOException, InterruptedException {
-    Cluster.Node node = ready(option.get(), newcomer);
+    Cluster.Node node = ready(option.get(), newcomer, null);
     try (Admin admin = Admin.of(option.get())) {
       admin.keepers().add(node.name(), node.address());
       if (log) {
@@ -152,7 +152,7 @@ final class Members {
       throw VarveException.invalid(
           "give the replacement a new name, or just start " + name + " with an empty disk");
     }
-    leave(option.get(), old, ready(option.get(), newcomer));
+    leave(option.get(), old, ready(option.get(), newcomer, old));
   }
 
   private static void leave(ClusterDir dir, Cluster.Node old, Cluster.@Nullable Node heir)
@@ -192,11 +192,11 @@ final class Members {
   }
 
   /** Lists the newcomer and, if it belongs on this machine, starts it. */
-  private static Cluster.Node ready(ClusterDir dir, Newcomer newcomer)
+  private static Cluster.Node ready(ClusterDir dir, Newcomer newcomer, Cluster.@Nullable Node old)
       throws IOException, InterruptedException {
     dir.cluster();
     try (LocalNodes local = new LocalNodes(dir)) {
-      Cluster.Node node = listed(dir, newcomer);
+      Cluster.Node node = listed(dir, newcomer, old);
       if (Server.isLoopback(node.address())) {
         Start.start(dir, local, node);
       } else if (!new Client(dir).health(node).isUp()) {
@@ -210,7 +210,8 @@ final class Members {
     }
   }
 
-  private static Cluster.Node listed(ClusterDir dir, Newcomer newcomer) {
+  private static Cluster.Node listed(
+      ClusterDir dir, Newcomer newcomer, Cluster.@Nullable Node old) {
     List<Cluster.Node> nodes = new ArrayList<>(dir.cluster().nodes());
     String name = newcomer.name != null ? newcomer.name : Layout.nextName(nodes, Role.STORAGE);
     if (nodes.stream().anyMatch(node -> node.name().equals(name))) {
@@ -218,8 +219,17 @@ final class Members {
     }
     Address address = newcomer.address;
     Address http;
-    if (address != null) {
+    if (old != null && old.address().place().equals(address)) {
+      if (new Client(dir).health(old).isUp()) {
+        throw VarveException.invalid(
+            "%s is running at %s: give its replacement another address, so that no copy is lost"
+                .formatted(old.name(), address));
+      }
+      address = old.address();
+      http = old.http();
+    } else if (address != null) {
       http = Address.parse(address.host() + ":" + (address.port() + 1));
+      checkFree(dir, List.of(address, http));
     } else if (nodes.stream().allMatch(node -> Server.isLoopback(node.address()))) {
       Ports ports = new Ports(nodes.getFirst().http().port(), nodes);
       http = ports.take();
@@ -232,6 +242,16 @@ final class Members {
     nodes.add(node);
     dir.update(Layout.sorted(nodes));
     return node;
+  }
+
+  private static void checkFree(ClusterDir dir, List<Address> places) {
+    for (Cluster.Node node : dir.nodes()) {
+      for (Address place : places) {
+        if (place.equals(node.address().place()) || place.equals(node.http())) {
+          throw VarveException.invalid(place + " is an address of " + node.name());
+        }
+      }
+    }
   }
 
   private static Cluster.Node storageNode(ClusterDir dir, String name) {

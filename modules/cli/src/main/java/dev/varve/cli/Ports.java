@@ -28,7 +28,7 @@ final class Ports {
       throw VarveException.invalid("--port must be from 0 to 65535");
     }
     next = first == 0 ? ThreadLocalRandom.current().nextInt(10_000, 32_000) : first;
-    existing.forEach(node -> spokenFor.addAll(List.of(node.address(), node.http())));
+    existing.forEach(node -> spokenFor.addAll(List.of(node.address().place(), node.http())));
   }
 
   Address take() {

@@ -179,6 +179,11 @@ class RunNode implements Callable<Integer> {
               + ", not "
               + role.label());
     }
+    if (role != Role.PEER && !self.equals(credentials.holder().name())) {
+      throw VarveException.invalid(
+          "%s holds the credentials of %s, so no node would take this one for %s"
+              .formatted(pemFile, credentials.holder().name(), self));
+    }
     findAddresses(cluster, self);
     Address httpAddress = Objects.requireNonNull(http);
     Path dataDir = role != Role.STORAGE ? null : data != null ? data : dir("--data").data(self);

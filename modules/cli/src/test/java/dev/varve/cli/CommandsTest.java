@@ -203,6 +203,27 @@ class CommandsTest {
   }
 
   @Test
+  @Order(6)
+  void replacesALostStorageNodeAtItsOwnAddress() throws Exception {
+    String address = dir.node("storage-3").address().toString();
+    String[] replacement = {"storage-3", "--name", "heir", "--address", address};
+    assertThat(varve.run("member replace", replacement).err()).contains("storage-3 is running at");
+    assertThat(varve.run("member add", "--address", address).err())
+        .contains("is an address of storage-3");
+    signal("KILL", "storage-3");
+    assertThat(varve.ok("member replace", replacement).out()).contains("heir has taken its place");
+    assertThat(varve.ok("member list").out()).contains("heir").doesNotContain("storage-3");
+  }
+
+  @Test
+  @Order(6)
+  void aNodeDoesNotStartWithAnothersCredentials() throws Exception {
+    String pem = dir.credentials("indexer-1").toString();
+    assertThat(varve.run("indexer", "--name", "indexer-2", "--credentials", pem).err())
+        .contains("holds the credentials of indexer-1");
+  }
+
+  @Test
   @Order(7)
   void reopensAfterEverythingIsKilled() throws Exception {
     List<Cluster.Node> before = dir.nodes();

@@ -57,7 +57,7 @@ class TlsNetworkTest {
   @BeforeEach
   void serve() throws IOException {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", free.getLocalPort());
+      address = new Address("127.0.0.1", free.getLocalPort(), "server");
     }
     server = serve(Role.STORAGE);
   }
@@ -202,6 +202,28 @@ class TlsNetworkTest {
     server.close();
     assertFails(() -> peer.await(sent), ErrorCode.UNKNOWN_OUTCOME, "no reply to hang");
     assertFails(() -> call(peer, WHO, ""), ErrorCode.UNAVAILABLE, "cannot reach");
+  }
+
+  @Test
+  void anotherNodeAtTheAddressIsSentNothing() {
+    Host peer = client(Role.PEER);
+    assertThat(call(peer, WHO, "")).isEqualTo(" client PEER");
+    assertThatThrownBy(
+            () -> peer.await(peer.network().call(address.of("other"), HANG, Unit.UNIT, PATIENT)))
+        .hasMessageContaining("server answers at " + address + ", not other")
+        .matches(failure -> VarveException.from(failure).code() == ErrorCode.UNAVAILABLE)
+        .matches(failure -> !Refusal.caused(failure));
+    assertFails(
+        () -> peer.await(peer.network().call(address.place(), HANG, Unit.UNIT, PATIENT)),
+        ErrorCode.UNAVAILABLE,
+        "must name the node");
+    assertThat(hanging).isNotDone();
+  }
+
+  @Test
+  void aHostNameIsLookedUp() {
+    address = new Address("localhost", address.port(), "server");
+    assertThat(call(client(Role.PEER), WHO, "")).isEqualTo(" client PEER");
   }
 
   @Test

@@ -20,7 +20,11 @@ public record Cluster(UUID database, List<Node> nodes) {
    * @param segments whether this storage node is a founding keeper of segments
    */
   public record Node(
-      String name, Role role, Address address, Address http, boolean log, boolean segments) {}
+      String name, Role role, Address address, Address http, boolean log, boolean segments) {
+    public Node {
+      address = address.of(name);
+    }
+  }
 
   /** Returns the nodes that have a role, in the order listed. */
   public List<Node> nodes(Role role) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -76,6 +77,19 @@ public record Credentials(X509Certificate certificate, X509Certificate authority
   @Override
   public String toString() {
     return "Credentials[" + certificate.getSubjectX500Principal() + "]";
+  }
+
+  /**
+   * Checks that the holder of a certificate, met at an address, may be sent the calls for it. Every
+   * connection between processes passes this before its first request.
+   */
+  static void checkServer(Address meant, Network.Caller holder) {
+    if (holder.role() == Role.PEER) {
+      throw new VarveException(
+          ErrorCode.FORBIDDEN, "it holds a peer's credentials, and peers serve no other node");
+    }
+    Objects.requireNonNull(meant.node(), "a call must name the node that it is for");
+    meant.checkReached(holder);
   }
 
   static Network.Caller holder(X509Certificate certificate) {

@@ -21,8 +21,8 @@ public final class LocalNetwork {
         name,
         dataDir,
         host -> {
-          Port port = new Port(host, new Network.Caller(name, role), address);
-          ports.put(address, port);
+          Port port = new Port(host, new Network.Caller(name, role), address.place());
+          ports.put(address.place(), port);
           return port;
         });
   }
@@ -47,10 +47,15 @@ public final class LocalNetwork {
     @Override
     public <Q, R> CompletableFuture<R> call(
         Address to, Rpc<Q, R> rpc, Q request, Duration timeout) {
-      Port target = ports.get(to);
+      Port target = ports.get(to.place());
       if (target == null || !equals(ports.get(address))) {
         return CompletableFuture.failedFuture(
             target == null ? Refusal.failure("nothing listens at " + to) : host.closedError());
+      }
+      try {
+        to.checkReached(target.self);
+      } catch (VarveException e) {
+        return CompletableFuture.failedFuture(e);
       }
       byte[] bytes = rpc.request().encode(request);
       CompletableFuture<R> reply = new CompletableFuture<>();

@@ -22,17 +22,18 @@ public interface Network {
   }
 
   /**
-   * Makes a call. It fails with {@code UNAVAILABLE} if the request certainly reached no handler,
-   * with {@code UNKNOWN_OUTCOME} if it may have and no reply came in time, and otherwise with
-   * whatever {@link dev.varve.model.VarveException} the handler raised. Only a {@link Refusal}
-   * shows that the node is gone. Callbacks run on a network thread.
+   * Makes a call to the node that an address means, and to no other that may be there. It fails
+   * with {@code UNAVAILABLE} if the request certainly reached no handler, with {@code
+   * UNKNOWN_OUTCOME} if it may have and no reply came in time, and otherwise with whatever {@link
+   * dev.varve.model.VarveException} the handler raised. Only a {@link Refusal} shows that the node
+   * is gone. Callbacks run on a network thread.
    */
   <Q, R> CompletableFuture<R> call(Address to, Rpc<Q, R> rpc, Q request, Duration timeout);
 
   /** Starts answering a kind of call, at this node's address. */
   <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler);
 
-  /** Tells whether an address is on this machine. */
+  /** Tells whether an address is on this machine. It may wait a moment for a name look-up. */
   default boolean isLocal(Address address) {
     return false;
   }

@@ -111,7 +111,7 @@ final class Outbound extends Wire {
         failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException));
   }
 
-  private void end(String reason, boolean byOtherEnd) {
+  void end(String reason, boolean byOtherEnd) {
     if (endedBecause == null) {
       endedBecause = reason;
       refused = byOtherEnd && ready == null;
@@ -124,10 +124,7 @@ final class Outbound extends Wire {
 
   @Override
   void greeted(Channel channel, Network.Caller who) {
-    if (who.role() == Role.PEER) {
-      throw new VarveException(
-          ErrorCode.FORBIDDEN, "it holds a peer's credentials, and peers serve no other node");
-    }
+    Credentials.checkServer(address, who);
     ready = channel;
     new LinkedHashMap<>(calls).forEach((id, call) -> transmit(channel, id, call));
   }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -36,9 +37,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls between processes, over one TCP connection for each address called.
  *
- * <p>Every connection uses mutual TLS, on loopback too. A node is trusted for what the cluster's
- * authority signed, not for its host name, so nodes can move. Netty encrypts with BoringSSL, which
- * is fast from the first byte, while the JDK's cipher is slow until it has been compiled.
+ * <p>Every connection uses mutual TLS, on loopback too. A node is known by the name that the
+ * cluster's authority signed, not by its host name, so nodes can move. A request is sent only if
+ * that is the name which its {@link Address} means. Netty encrypts with BoringSSL, which is fast
+ * from the first byte, while the JDK's cipher is slow until it has been compiled.
  */
 final class TlsNetwork implements SystemHost.Link {
   private static final int CONNECT_TIMEOUT_MS = 900;
@@ -54,6 +56,7 @@ final class TlsNetwork implements SystemHost.Link {
   private final Dispatcher dispatcher;
   private final SslContext clientTls;
   private final EventLoopGroup loops;
+  private final Resolver resolver;
   private final Map<Address, Route> routes = new ConcurrentHashMap<>();
 
   TlsNetwork(
@@ -66,6 +69,7 @@ final class TlsNetwork implements SystemHost.Link {
     this.revoked = revoked;
     this.database = database;
     this.dispatcher = new Dispatcher(host.name());
+    this.resolver = new Resolver(InetAddress::getByName, host.threads("resolver"));
     this.clientTls =
         tls(
             SslContextBuilder.forClient()
@@ -113,14 +117,25 @@ final class TlsNetwork implements SystemHost.Link {
   @Override
   public boolean isLocal(Address address) {
     try {
-      return NetworkInterface.getByInetAddress(InetAddress.getByName(address.host())) != null;
-    } catch (IOException _) {
+      InetAddress ip =
+          resolver
+              .resolve(address.host())
+              .copy()
+              .orTimeout(CONNECT_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+              .join();
+      return NetworkInterface.getByInetAddress(ip) != null;
+    } catch (IOException | CompletionException _) {
       return false;
     }
   }
 
   @Override
   public void close() {
+    resolver.close();
+    // A call that still waits for a look-up has no channel whose closing would fail it.
+    if (!loops.isShuttingDown()) {
+      routes.values().forEach(route -> route.loop.execute(route::abandon));
+    }
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 
@@ -184,19 +199,39 @@ final class TlsNetwork implements SystemHost.Link {
       }
       Outbound fresh = new Outbound(database, revoked, host.metrics(), address, loop);
       current = fresh;
+      resolver
+          .resolve(address.host())
+          .whenCompleteAsync(
+              (ip, failure) -> {
+                if (failure == null) {
+                  connect(fresh, ip);
+                } else {
+                  fresh.notConnected(failure);
+                }
+              },
+              loop);
+      return fresh;
+    }
+
+    void abandon() {
+      if (current != null) {
+        current.end(host.name() + " has been closed", false);
+      }
+    }
+
+    private void connect(Outbound fresh, InetAddress ip) {
       new Bootstrap()
           .group(loop)
           .channel(NioSocketChannel.class)
           .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
           .option(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REQUESTS)
           .handler(initializer(clientTls, () -> fresh))
-          .connect(address.host(), address.port())
+          .connect(ip, address.port())
           .addListener(connected -> {
             if (!connected.isSuccess()) {
               fresh.notConnected(connected.cause());
             }
           });
-      return fresh;
     }
   }
 }

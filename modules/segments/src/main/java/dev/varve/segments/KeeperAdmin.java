@@ -38,7 +38,13 @@ public final class KeeperAdmin {
   }
 
   /** Makes a running storage node a keeper. For a listed one, sets its address and ends a drain. */
-  public Keepers add(String name, Address address) {
+  public Keepers add(String name, Address place) {
+    return add(name, place, name);
+  }
+
+  /** Adds a keeper, which may have the address of the one that it replaces. */
+  private Keepers add(String name, Address place, String replaced) {
+    Address address = place.of(name);
     for (Cluster.Node node : cluster.nodes()) {
       if (node.name().equals(name) && !node.address().equals(address)) {
         throw VarveException.invalid(
@@ -47,11 +53,13 @@ public final class KeeperAdmin {
     }
     if (!answers(address)) {
       throw new VarveException(
-          ErrorCode.UNAVAILABLE, "no storage node answers at " + address + ": start it first");
+          ErrorCode.UNAVAILABLE, name + " does not answer at " + address + ": start it first");
     }
     return change(members -> {
       for (Keeper other : members.values()) {
-        if (other.address().equals(address) && !other.name().equals(name)) {
+        if (other.address().place().equals(address.place())
+            && !other.name().equals(name)
+            && !other.name().equals(replaced)) {
           throw VarveException.invalid(address + " is the address of " + other.name());
         }
       }
@@ -79,7 +87,7 @@ public final class KeeperAdmin {
   /** Adds one node, then drains another if it answers and removes it if not. */
   public Keepers replace(String oldName, String newName, Address address) {
     Keeper old = listed(oldName);
-    Keepers added = add(newName, address);
+    Keepers added = add(newName, address, oldName);
     if (oldName.equals(newName)) {
       return added;
     }

@@ -191,7 +191,7 @@ class RepairTest {
             List.of(new Cluster.Node("s0", Role.STORAGE, moved, moved, false, true)));
     assertThat(new KeeperAdmin(w.indexer, edited, w.refs).list().all())
         .extracting(Keepers.Keeper::address)
-        .containsExactly(moved, address("n"));
+        .containsExactly(moved.of("s0"), address("n").of("n"));
   }
 
   @Test

@@ -161,13 +161,13 @@ public final class SimNetwork {
     }
 
     void send() {
-      Endpoint callee = listeners.get(to);
+      Endpoint callee = listeners.get(to.place());
       String name = callee == null ? to.toString() : callee.host.name();
       transmit(new Message(caller.name(), name, rpc.name(), false), request, () -> arrive(name));
     }
 
     private void arrive(String name) {
-      Endpoint callee = listeners.get(to);
+      Endpoint callee = listeners.get(to.place());
       if (callee == null || (!callee.host.alive() && !callee.silent)) {
         answer(
             name,
@@ -176,6 +176,12 @@ public final class SimNetwork {
                 result.completeExceptionally(
                     Refusal.failure(rpc.name() + " to " + to + " was refused")));
       } else if (callee.host.alive()) {
+        try {
+          to.checkReached(callee.host.identity);
+        } catch (VarveException e) {
+          answer(name, NOTHING, () -> result.completeExceptionally(e));
+          return;
+        }
         Runnable hangUp =
             () -> answer(name, NOTHING, () -> fail(ErrorCode.UNKNOWN_OUTCOME, "was cut short"));
         callee.unanswered.add(hangUp);
@@ -304,7 +310,7 @@ public final class SimNetwork {
   Endpoint attach(SimHost host, @Nullable Address address) {
     Endpoint endpoint = new Endpoint(host);
     if (address != null) {
-      listeners.put(address, endpoint);
+      listeners.put(address.place(), endpoint);
     }
     return endpoint;
   }

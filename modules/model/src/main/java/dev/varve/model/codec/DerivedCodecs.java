@@ -177,7 +177,8 @@ final class DerivedCodecs {
   }
 
   private static final class RecordCodec implements Codec<Object> {
-    private record Field(Method accessor, Codec<Object> codec, boolean nullable) {}
+    private record Field(
+        Method accessor, Codec<Object> codec, boolean nullable, boolean unwritten) {}
 
     private final List<Field> fields = new ArrayList<>();
     private final Constructor<?> constructor;
@@ -191,7 +192,8 @@ final class DerivedCodecs {
             new Field(
                 accessor,
                 derive(component.getGenericType()),
-                component.getAnnotatedType().isAnnotationPresent(Nullable.class)));
+                component.getAnnotatedType().isAnnotationPresent(Nullable.class),
+                component.isAnnotationPresent(Unwritten.class)));
       }
       try {
         constructor =
@@ -206,6 +208,9 @@ final class DerivedCodecs {
     @Override
     public void write(ByteWriter out, Object record) {
       for (Field field : fields) {
+        if (field.unwritten()) {
+          continue;
+        }
         Object value;
         try {
           value = field.accessor().invoke(record);
@@ -226,7 +231,8 @@ final class DerivedCodecs {
       @Nullable Object[] values = new Object[fields.size()];
       for (int i = 0; i < values.length; i++) {
         Field field = fields.get(i);
-        values[i] = field.nullable() && in.readByte() == 0 ? null : field.codec().read(in);
+        boolean absent = field.unwritten() || (field.nullable() && in.readByte() == 0);
+        values[i] = absent ? null : field.codec().read(in);
       }
       try {
         return constructor.newInstance(values);

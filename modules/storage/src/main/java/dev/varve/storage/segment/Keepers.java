@@ -38,7 +38,11 @@ public final class Keepers {
    *
    * @param draining whether it is handing its segments over, and takes no new ones
    */
-  public record Keeper(String name, Address address, boolean draining) {}
+  public record Keeper(String name, Address address, boolean draining) {
+    public Keeper {
+      address = address.of(name);
+    }
+  }
 
   private record Stored(int format, List<Keeper> keepers) {}
 

@@ -17,7 +17,11 @@ import java.util.stream.Stream;
  */
 public record Group(long generation, List<Member> members, List<Member> next) {
   /** A storage node. Its name is its identity. */
-  public record Member(String name, Address address) {}
+  public record Member(String name, Address address) {
+    public Member {
+      address = address.of(name);
+    }
+  }
 
   /** Returns the group that a database starts with. */
   public static Group founding(Cluster cluster) {
