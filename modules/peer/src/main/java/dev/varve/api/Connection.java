@@ -20,7 +20,7 @@ public interface Connection extends AutoCloseable {
 
   /**
    * Returns the database at this peer's newest basis, which includes this connection's acknowledged
-   * writes. It waits only if the feed has stalled just after one of them.
+   * writes. It waits if the last of them has yet to come down the feed.
    */
   Database db();
 
@@ -39,7 +39,8 @@ public interface Connection extends AutoCloseable {
    * connection includes it. Callbacks on the future must not block.
    *
    * <p>After {@code UNKNOWN_OUTCOME} the transaction may have been saved: send it again with its
-   * key. After any other failure this call saved nothing.
+   * key. After any other failure this call saved nothing. After a {@code CONFLICT}, no earlier call
+   * with the key can be saved either.
    *
    * @param onBehalfOf the client that this process authenticated, recorded as part of the author
    */
@@ -53,7 +54,7 @@ public interface Connection extends AutoCloseable {
 
   /**
    * Commits a transaction and waits for it. See {@link #transactAsync(TxRequest, String,
-   * Duration)}.
+   * Duration)}. An interrupt ends the call as its timeout would, and the thread stays interrupted.
    */
   TxResult transact(TxRequest request);
 
@@ -96,6 +97,7 @@ public interface Connection extends AutoCloseable {
   /** Returns how far this peer has got. */
   PeerStatus status();
 
+  /** Fails every write that is unanswered, with {@code UNKNOWN_OUTCOME} if it may be saved. */
   @Override
   void close();
 }

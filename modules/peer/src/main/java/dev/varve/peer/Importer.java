@@ -153,7 +153,11 @@ public final class Importer {
     try {
       loaded = host.await(oldest.reply());
     } catch (VarveException e) {
-      if (!isPassing(e) || Thread.currentThread().isInterrupted()) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new VarveException(
+            ErrorCode.UNKNOWN_OUTCOME, "the import was interrupted. Run it again to go on", e);
+      }
+      if (!isPassing(e)) {
         throw e;
       }
       writer = (writer + (e.code() == ErrorCode.OVERLOADED ? 0 : 1)) % transactors.size();

@@ -32,7 +32,6 @@ import dev.varve.query.Steering;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Timer;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.TxRules;
@@ -49,12 +48,6 @@ import org.slf4j.LoggerFactory;
 public final class Peer implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
   private static final Duration CONNECT_RETRY = Duration.ofMillis(100);
-
-  /**
-   * How long an acknowledgment waits for its transaction to come down the feed, to spare reads that
-   * wait.
-   */
-  private static final Duration OWN_WRITE_PATIENCE = Duration.ofSeconds(1);
 
   /** How long a new peer spends catching up before it reads at whatever basis it has. */
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(3);
@@ -101,7 +94,7 @@ public final class Peer implements Connection {
             relay,
             config.db());
     this.follower = Follower.start(host, cluster, near, root, live, config.feed());
-    this.writer = new WriterClient(host, cluster);
+    this.writer = new WriterClient(host, cluster, this::acknowledged);
     this.exports = new Exports(host, cluster, stored);
     this.bases = new Bases(host, info, follower, writer);
     this.shared =
@@ -161,26 +154,13 @@ public final class Peer implements Connection {
   public CompletableFuture<TxResult> transactAsync(
       TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
     requireOpen();
-    return writer
-        .transact(request, onBehalfOf, timeout)
-        .thenCompose(saved -> {
-          CompletableFuture<Position> visible =
-              follower.when(position -> position.t() >= saved.t());
-          if (!visible.isDone()) {
-            Timer timer =
-                host.schedule(OWN_WRITE_PATIENCE, () -> visible.complete(follower.position()));
-            visible.thenRun(timer::cancel);
-          }
-          return visible.thenApply(_ -> {
-            bases.acknowledged(saved.t());
-            return saved;
-          });
-        });
+    return writer.transact(request, onBehalfOf, timeout);
   }
 
   @Override
   public TxResult transact(TxRequest request) {
-    return host.await(transactAsync(request));
+    requireOpen();
+    return writer.transactAndWait(request, Basis.DEFAULT_TIMEOUT);
   }
 
   @Override
@@ -206,7 +186,7 @@ public final class Peer implements Connection {
   @Override
   public Iterable<Transaction> log(long fromT, long toT) {
     requireOpen();
-    Db newest = follower.view().db();
+    Db newest = bases.reach(Basis.NEWEST).db();
     return () ->
         new LogIterator(
             host, stored, newest.schema(), Math.max(fromT, 1) - 1, Math.min(toT, newest.t()));
@@ -242,9 +222,16 @@ public final class Peer implements Connection {
   @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {
+      writer.close();
       follower.close();
       onClose.run();
     }
+  }
+
+  /** Asks the feed for a write of this peer's own at once, since the next read will wait for it. */
+  private void acknowledged(long t) {
+    bases.acknowledged(t);
+    follower.when(position -> position.t() >= t);
   }
 
   /** Waits a while to reach the end of the log, so that a first read does not start at the root. */

@@ -1,71 +1,203 @@
 package dev.varve.peer;
 
-import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
-import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Rpc;
-import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to whichever transactor is writing, across failovers. Thread-safe.
  *
- * <p>A request that is refused or goes unanswered starts a search for the writer, and is sent again
- * with the same key. Once one attempt may have been saved, no later refusal is passed on as such:
- * the first attempt could still arrive.
+ * <p>Requests leave in the order in which they were made. When another writer or epoch is found,
+ * all that are unanswered leave again in that order, ahead of any new one.
  */
-public final class WriterClient {
+public final class WriterClient implements AutoCloseable {
   private static final int MAX_PENDING = 20_000;
-  private static final Duration SUSPICION = Duration.ofMillis(150);
-  private static final Duration CHECK_PACE = Duration.ofMillis(50);
-  private static final Duration LONGEST_REST = Duration.ofSeconds(1);
-  private static final Duration MIN_ATTEMPT = Duration.ofSeconds(1);
+  private static final String CLOSED = "the connection has been closed";
 
   private final Host host;
   private final WriterSearch search;
-  private final AtomicInteger pending = new AtomicInteger();
+  private final LongConsumer onSaved;
+
+  // Guarded by this. Whichever thread finds nobody sending sends all that is due.
+  private final SequencedSet<Exchange<?>> pending = new LinkedHashSet<>();
+  private final SequencedSet<Exchange<?>> due = new LinkedHashSet<>();
+  private WriterSearch.Route route;
+  private boolean sending;
+  private boolean closed;
 
   public WriterClient(Host host, Cluster cluster) {
+    this(host, cluster, _ -> {});
+  }
+
+  /** Takes who is to hear the number of each saved transaction, before its caller does. */
+  WriterClient(Host host, Cluster cluster, LongConsumer onSaved) {
     this.host = host;
-    this.search = new WriterSearch(host, cluster);
+    this.onSaved = onSaved;
+    this.search = new WriterSearch(host, cluster, this::sendWhatIsDue);
+    this.route = search.finding().route();
   }
 
   /** Commits a transaction, giving it a key if it has none. */
   public CompletableFuture<TxResult> transact(
       TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
-    String key = request.key() == null ? freshKey() : request.key();
-    return new Exchange<>(
-            TxProtocol.TRANSACT,
-            new TxProtocol.Submit(request.withKey(key), onBehalfOf),
-            key,
-            timeout)
-        .start();
+    return start(write(request, onBehalfOf, timeout));
+  }
+
+  /** Commits a transaction and waits for it. An interrupt ends the call, as its timeout would. */
+  TxResult transactAndWait(TxRequest request, Duration timeout) {
+    Exchange<TxResult> write = write(request, null, timeout);
+    CompletableFuture<TxResult> answer = start(write);
+    try {
+      return host.await(answer);
+    } catch (VarveException e) {
+      write.giveUp(e.getMessage());
+      if (answer.isCompletedExceptionally()) {
+        throw VarveException.from(answer.exceptionNow());
+      }
+      return answer.join();
+    }
   }
 
   /** Returns a position that covers everything acknowledged before this call. */
   public CompletableFuture<Position> sync(Duration timeout) {
-    return new Exchange<>(TxProtocol.SYNC, Unit.UNIT, null, timeout).start();
+    return ask(TxProtocol.SYNC, timeout);
   }
 
   /** Ends importing. Needs an operator's credentials. */
   public CompletableFuture<Position> goLive(Duration timeout) {
-    return new Exchange<>(TxProtocol.GO_LIVE, Unit.UNIT, null, timeout).start();
+    return ask(TxProtocol.GO_LIVE, timeout);
+  }
+
+  /** Ends every call. A write that may have reached a transactor has an unknown outcome. */
+  @Override
+  public void close() {
+    List<Exchange<?>> left;
+    synchronized (this) {
+      closed = true;
+      left = List.copyOf(pending);
+    }
+    left.forEach(exchange -> exchange.giveUp(CLOSED));
+  }
+
+  private Exchange<TxResult> write(
+      TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
+    String key = request.key() == null ? freshKey() : request.key();
+    TxProtocol.Submit submit = new TxProtocol.Submit(request.withKey(key), onBehalfOf);
+    return new Exchange<>(
+        host,
+        search,
+        this::send,
+        key,
+        timeout,
+        (finding, waitedNs, limit) ->
+            host.network()
+                .call(
+                    finding.writer(),
+                    TxProtocol.OFFER,
+                    new TxProtocol.Offer(submit, finding.ticket(), waitedNs, limit.toMillis()),
+                    limit)
+                .thenApply(answer -> heard(finding, answer)));
+  }
+
+  private Exchange.Reply<TxResult> heard(WriterSearch.Finding asked, TxProtocol.Answer answer) {
+    search.renew(asked, answer.ticket());
+    if (answer.result() != null) {
+      onSaved.accept(answer.result().t());
+      return new Exchange.Done<>(answer.result());
+    }
+    return answer.refusal() == null
+        ? new Exchange.Again<>()
+        : new Exchange.Refused<>(answer.refusal().toException(""));
+  }
+
+  private <R> CompletableFuture<R> ask(Rpc<Unit, R> rpc, Duration timeout) {
+    return start(
+        new Exchange<R>(
+            host,
+            search,
+            this::send,
+            null,
+            timeout,
+            (finding, _, limit) ->
+                host.network()
+                    .call(finding.writer(), rpc, Unit.UNIT, limit)
+                    .thenApply(Exchange.Done::new)));
+  }
+
+  private <R> CompletableFuture<R> start(Exchange<R> exchange) {
+    if (exchange.isOutOfTime()) {
+      return refusal(
+          ErrorCode.UNAVAILABLE, "a timeout of 0 leaves no time to reach the transactor");
+    }
+    synchronized (this) {
+      if (closed) {
+        return refusal(ErrorCode.UNAVAILABLE, CLOSED);
+      }
+      if (pending.size() == MAX_PENDING) {
+        return refusal(
+            ErrorCode.OVERLOADED,
+            "this peer has " + MAX_PENDING + " requests waiting for the transactor");
+      }
+      pending.add(exchange);
+    }
+    search.keepInTouch();
+    CompletableFuture<R> answer = exchange.start();
+    answer.whenComplete((_, _) -> forget(exchange));
+    return answer;
+  }
+
+  private synchronized void forget(Exchange<?> exchange) {
+    pending.remove(exchange);
+  }
+
+  private void send(Exchange<?> exchange) {
+    synchronized (this) {
+      due.add(exchange);
+    }
+    sendWhatIsDue();
+  }
+
+  private void sendWhatIsDue() {
+    synchronized (this) {
+      if (sending) {
+        return;
+      }
+      sending = true;
+    }
+    while (true) {
+      Exchange<?> next;
+      WriterSearch.Finding finding;
+      synchronized (this) {
+        finding = search.finding();
+        if (!finding.route().equals(route)) {
+          route = finding.route();
+          due.clear();
+          due.addAll(pending);
+        }
+        if (due.isEmpty()) {
+          sending = false;
+          return;
+        }
+        next = due.removeFirst();
+      }
+      next.attempt(finding);
+    }
   }
 
   /**
@@ -82,184 +214,7 @@ public final class WriterClient {
         + Base64.getUrlEncoder().encodeToString(chance);
   }
 
-  /** One request, from its first attempt to its answer. */
-  private final class Exchange<Q, R> {
-    private final Rpc<Q, R> rpc;
-    private final Q request;
-    private final @Nullable String key;
-    private final long deadlineNs;
-    private final CompletableFuture<R> answer = new CompletableFuture<>();
-    private final Set<Address> waitingOn = new HashSet<>();
-    private boolean uncertain;
-
-    /** Set with a verdict, under the lock, since the answer is completed only after leaving it. */
-    private boolean decided;
-
-    /** The transactor that last had no answer for this request, and when to ask it again. */
-    private @Nullable Address struggling;
-
-    /** The finding that led to a transactor which turned this request away. */
-    private WriterSearch.@Nullable Finding refuted;
-
-    private long refutedNs;
-    private long restNs;
-    private long restedNs;
-
-    private String lastFailure = "no transactor answered";
-    private @Nullable Timer timer;
-
-    /**
-     * Takes the key of a request that changes something, and null for one that is harmless to lose.
-     */
-    Exchange(Rpc<Q, R> rpc, Q request, @Nullable String key, Duration timeout) {
-      this.rpc = rpc;
-      this.request = request;
-      this.key = key;
-      this.deadlineNs =
-          host.nowNs() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 4);
-    }
-
-    CompletableFuture<R> start() {
-      answer.whenComplete((_, _) -> finished());
-      if (pending.incrementAndGet() > MAX_PENDING) {
-        answer.completeExceptionally(
-            new VarveException(
-                ErrorCode.OVERLOADED,
-                "this peer has " + MAX_PENDING + " requests waiting for the transactor"));
-      } else if (remainingNs() <= 0) {
-        answer.completeExceptionally(
-            new VarveException(
-                ErrorCode.UNAVAILABLE, "a timeout of 0 leaves no time to reach the transactor"));
-      } else {
-        search.keepInTouch();
-        checkAfter(SUSPICION);
-        attempt();
-      }
-      return answer;
-    }
-
-    private void attempt() {
-      WriterSearch.Finding finding = search.finding();
-      Address target = finding.writer();
-      synchronized (this) {
-        boolean resting =
-            (target.equals(struggling) && host.nowNs() - restedNs < 0)
-                || (finding.equals(refuted) && host.nowNs() - refutedNs < LONGEST_REST.toNanos());
-        if (decided || answer.isDone() || remainingNs() <= 0 || resting || !waitingOn.add(target)) {
-          return;
-        }
-      }
-      Duration limit = Duration.ofNanos(Math.max(MIN_ATTEMPT.toNanos(), remainingNs() / 2));
-      try {
-        host.network()
-            .call(target, rpc, request, limit)
-            .whenComplete((reply, failure) -> {
-              if (failure == null) {
-                answer.complete(reply);
-              } else {
-                failed(finding, VarveException.from(failure));
-              }
-            });
-      } catch (VarveException e) {
-        answer.completeExceptionally(e);
-      }
-    }
-
-    private void failed(WriterSearch.Finding finding, VarveException failure) {
-      Address target = finding.writer();
-      VarveException verdict;
-      synchronized (this) {
-        waitingOn.remove(target);
-        lastFailure = failure.getMessage();
-        if (failure.code() == ErrorCode.UNAVAILABLE) {
-          refuted = finding;
-          refutedNs = host.nowNs();
-          search.doubt(finding);
-        } else {
-          // Asking a busy writer again at once would keep it busy for good.
-          restNs =
-              target.equals(struggling)
-                  ? Math.min(2 * restNs, LONGEST_REST.toNanos())
-                  : CHECK_PACE.toNanos();
-          restedNs = host.nowNs() + restNs / 2 + host.random().nextLong(restNs / 2);
-          struggling = target;
-        }
-        verdict =
-            switch (failure.code()) {
-              case UNAVAILABLE -> null;
-              case UNKNOWN_OUTCOME, FENCED, TIMEOUT -> {
-                uncertain = true;
-                yield null;
-              }
-              case OVERLOADED -> mayBeSaved() ? null : failure;
-              case INTERNAL -> key == null ? failure : unknownOutcome();
-              default -> mayBeSaved() && !isKeyReused(failure) ? unknownOutcome() : failure;
-            };
-        decided |= verdict != null;
-      }
-      if (verdict != null) {
-        answer.completeExceptionally(verdict);
-      } else {
-        search.search();
-        checkAfter(CHECK_PACE.dividedBy(2));
-      }
-    }
-
-    private void check() {
-      if (remainingNs() <= 0) {
-        answer.completeExceptionally(outOfTime());
-        return;
-      }
-      checkAfter(CHECK_PACE);
-      search.search();
-      attempt();
-    }
-
-    private synchronized void checkAfter(Duration delay) {
-      if (timer != null) {
-        timer.cancel();
-      }
-      if (!answer.isDone()) {
-        timer =
-            host.schedule(
-                Duration.ofNanos(Math.clamp(remainingNs(), 0, delay.toNanos())), this::check);
-      }
-    }
-
-    private synchronized void finished() {
-      pending.decrementAndGet();
-      if (timer != null) {
-        timer.cancel();
-      }
-    }
-
-    private synchronized VarveException outOfTime() {
-      return mayBeSaved()
-          ? unknownOutcome()
-          : new VarveException(ErrorCode.UNAVAILABLE, "no transactor is writing: " + lastFailure);
-    }
-
-    private boolean mayBeSaved() {
-      return key != null && (uncertain || !waitingOn.isEmpty());
-    }
-
-    private VarveException unknownOutcome() {
-      return new VarveException(
-          ErrorCode.UNKNOWN_OUTCOME,
-          "the transaction may have been saved, so send it again with its key, \""
-              + key
-              + "\". Last heard: "
-              + lastFailure);
-    }
-
-    private long remainingNs() {
-      return deadlineNs - host.nowNs();
-    }
-  }
-
-  /** Another transaction holds the key for good, so no attempt of this one can ever commit. */
-  private static boolean isKeyReused(VarveException failure) {
-    return failure instanceof ConflictException conflict
-        && conflict.detail().reason() == ConflictException.Reason.KEY_REUSED;
+  private static <R> CompletableFuture<R> refusal(ErrorCode code, String message) {
+    return CompletableFuture.failedFuture(new VarveException(code, message));
   }
 }

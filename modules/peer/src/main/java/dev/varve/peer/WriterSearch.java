@@ -33,10 +33,18 @@ final class WriterSearch {
    *
    * @param number rises each time that a writer proves itself, even the same one
    */
-  record Finding(Address writer, long number) {}
+  record Finding(Address writer, TxProtocol.Ticket ticket, long number) {
+    Route route() {
+      return new Route(writer, ticket.epoch());
+    }
+  }
+
+  /** One spell of one writer. */
+  record Route(Address writer, long epoch) {}
 
   private final Host host;
   private final List<Cluster.Node> transactors;
+  private final Runnable onFound;
   private volatile Finding finding;
   private volatile long hailedNs;
 
@@ -45,13 +53,15 @@ final class WriterSearch {
   private boolean doubted;
   private long nextSearchNs;
 
-  WriterSearch(Host host, Cluster cluster) {
+  /** Takes what to do, with no lock held, when the finding may have a new route. */
+  WriterSearch(Host host, Cluster cluster, Runnable onFound) {
+    this.onFound = onFound;
     this.host = host;
     this.transactors = cluster.nodes(Role.TRANSACTOR);
     if (transactors.isEmpty()) {
       throw VarveException.invalid("the cluster lists no transactor");
     }
-    this.finding = new Finding(transactors.getFirst().address(), 0);
+    this.finding = new Finding(transactors.getFirst().address(), TxProtocol.Ticket.NONE, 0);
     this.nextSearchNs = host.nowNs();
     this.hailedNs = host.nowNs() - IDLE_HAIL_PACE.toNanos();
   }
@@ -62,7 +72,14 @@ final class WriterSearch {
 
   /** Notes that the supposed writer turned a request away, so that it too must prove itself. */
   synchronized void doubt(Finding refuted) {
-    doubted |= refuted.equals(finding);
+    doubted |= refuted.number() == finding.number();
+  }
+
+  /** Takes the ticket from a writer's answer, unless another writer has been found since. */
+  synchronized void renew(Finding asked, TxProtocol.Ticket ticket) {
+    if (asked.route().equals(finding.route())) {
+      finding = new Finding(finding.writer(), ticket, finding.number());
+    }
   }
 
   void keepInTouch() {
@@ -82,16 +99,19 @@ final class WriterSearch {
     for (Cluster.Node candidate : transactors) {
       if (!candidate.address().equals(trusted)) {
         host.network()
-            .call(candidate.address(), TxProtocol.SYNC, Unit.UNIT, PROBE_TIMEOUT)
-            .thenRun(() -> found(candidate.address()));
+            .call(candidate.address(), TxProtocol.TICKET, Unit.UNIT, PROBE_TIMEOUT)
+            .thenAccept(ticket -> found(candidate.address(), ticket));
       }
     }
     hailAfter(HAIL_PACE);
   }
 
-  private synchronized void found(Address writer) {
-    finding = new Finding(writer, finding.number() + 1);
-    doubted = false;
+  private void found(Address writer, TxProtocol.Ticket ticket) {
+    synchronized (this) {
+      finding = new Finding(writer, ticket, finding.number() + 1);
+      doubted = false;
+    }
+    onFound.run();
   }
 
   private void hailAfter(Duration pause) {

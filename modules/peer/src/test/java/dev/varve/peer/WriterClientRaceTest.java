@@ -1,6 +1,7 @@
 package dev.varve.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
@@ -12,6 +13,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Timer;
+import dev.varve.tx.TxProtocol;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -62,14 +64,31 @@ class WriterClientRaceTest {
     }
   }
 
+  @Test
+  void anInterruptedWriteHasAnUnknownOutcomeAndIsNotSentAgain() {
+    WriterClient client = new WriterClient(host(), CLUSTER);
+    TxRequest request = TxRequest.of(List.of()).withKey("k");
+    assertThatThrownBy(() -> client.transactAndWait(request, Duration.ofDays(10_000)))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME))
+        .hasMessageContaining("\"k\"");
+    attempts.getFirst().completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, "gone"));
+    for (int i = 0; i < 10; i++) {
+      timer.run();
+    }
+    assertThat(attempts).hasSize(1);
+  }
+
   /** A second passes whenever its clock is read, so no rest is long enough to hide the race. */
   private Host host() {
     Network network =
         fake(
             Network.class,
-            (_, _, _) -> {
+            (_, _, arguments) -> {
               CompletableFuture<?> reply = new CompletableFuture<>();
-              attempts.add(reply);
+              if (arguments[1].equals(TxProtocol.OFFER)) {
+                attempts.add(reply);
+              }
               return reply;
             });
     return fake(
@@ -77,6 +96,7 @@ class WriterClientRaceTest {
         (_, method, arguments) ->
             switch (method.getName()) {
               case "nowNs" -> nowNs.addAndGet(1_000_000_000);
+              case "await" -> throw new VarveException(ErrorCode.TIMEOUT, "interrupted");
               case "random" -> random;
               case "network" -> network;
               case "schedule" -> {

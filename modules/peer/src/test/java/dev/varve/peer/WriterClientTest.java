@@ -3,8 +3,8 @@ package dev.varve.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
-import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -21,10 +21,12 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WriterClientTest {
   private static final TxResult SAVED = new TxResult(1, 1, Map.of());
+  private static final TxProtocol.Ticket TICKET = new TxProtocol.Ticket(1, 1);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final SimWorld world = new SimWorld(1);
@@ -73,6 +75,44 @@ class WriterClientTest {
     }
   }
 
+  @Test
+  void aConflictSettlesAnUnansweredAttempt() {
+    ConflictException conflict =
+        new ConflictException(
+            "refused",
+            new ConflictException.Detail(ConflictException.Reason.CAS, List.of(), 1L, 2L));
+    answer(
+        "a",
+        () ->
+            keys.size() == 1 ? new CompletableFuture<>() : CompletableFuture.failedFuture(conflict),
+        true);
+    assertFails(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void requestsThatAreHandedBackAreSentAgainAheadOfNewOnes() {
+    answer("a", () -> CompletableFuture.completedFuture(SAVED), true);
+    List<String> sent = IntStream.range(0, 200).mapToObj(i -> "k" + i).toList();
+    for (String key : sent) {
+      client.transact(TxRequest.of(List.of()).withKey(key), null, TIMEOUT);
+      world.runFor(Duration.ofNanos(50_000));
+    }
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(keys).isEqualTo(sent);
+  }
+
+  @Test
+  void closingEndsEveryCall() {
+    answer("a", CompletableFuture::new, true);
+    CompletableFuture<TxResult> unanswered =
+        client.transact(TxRequest.of(List.of()), null, TIMEOUT);
+    world.runFor(Duration.ofMillis(100));
+    client.close();
+    assertThat(VarveException.from(unanswered.exceptionNow()).code())
+        .isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+    assertFails(ErrorCode.UNAVAILABLE);
+  }
+
   private TxResult send() {
     return world.await(client.transact(TxRequest.of(List.of()), null, TIMEOUT));
   }
@@ -85,17 +125,28 @@ class WriterClientTest {
   private void answer(String name, Supplier<CompletableFuture<TxResult>> reply, boolean active) {
     Network network = world.host(cluster.node(name)).network();
     network.serve(
-        TxProtocol.TRANSACT,
-        (_, submit) -> {
-          keys.add(submit.request().key());
-          return reply.get();
+        TxProtocol.OFFER,
+        (_, offer) -> {
+          if (active && !offer.ticket().equals(TICKET)) {
+            return CompletableFuture.completedFuture(new TxProtocol.Answer(TICKET, null, null));
+          }
+          keys.add(offer.submit().request().key());
+          return reply
+              .get()
+              .handle((result, failure) -> {
+                if (failure != null && !(failure instanceof ConflictException)) {
+                  throw VarveException.from(failure);
+                }
+                return new TxProtocol.Answer(
+                    TICKET,
+                    result,
+                    failure == null ? null : TxProtocol.Refusal.of(VarveException.from(failure)));
+              });
         });
     network.serve(
-        TxProtocol.SYNC,
+        TxProtocol.TICKET,
         (_, _) ->
-            active
-                ? CompletableFuture.completedFuture(Position.start(true))
-                : refusal(ErrorCode.UNAVAILABLE));
+            active ? CompletableFuture.completedFuture(TICKET) : refusal(ErrorCode.UNAVAILABLE));
   }
 
   private static <T> CompletableFuture<T> refusal(ErrorCode code) {

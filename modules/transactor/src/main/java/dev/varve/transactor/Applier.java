@@ -47,6 +47,7 @@ final class Applier implements AutoCloseable {
   private final TxRules rules;
   private final Committer committer;
   private final Retries retries;
+  private final Tickets tickets;
   private final TransactorConfig config;
   private final Consumer<Throwable> fail;
   private final Loop loop;
@@ -66,6 +67,7 @@ final class Applier implements AutoCloseable {
       TxRules rules,
       Committer committer,
       Retries retries,
+      Tickets tickets,
       TransactorConfig config,
       Consumer<Throwable> fail) {
     this.host = host;
@@ -73,6 +75,7 @@ final class Applier implements AutoCloseable {
     this.rules = rules;
     this.committer = committer;
     this.retries = retries;
+    this.tickets = tickets;
     this.config = config;
     this.fail = fail;
     this.position = committer.committed();
@@ -94,6 +97,10 @@ final class Applier implements AutoCloseable {
 
   RecentChanges recent() {
     return recent;
+  }
+
+  Tickets tickets() {
+    return tickets;
   }
 
   void offer(Work work) {
@@ -200,7 +207,7 @@ final class Applier implements AutoCloseable {
       group.onConfirm.add(_ -> retries.repeat(attempt, e.t()));
       return;
     } catch (RuntimeException | StackOverflowError e) {
-      VarveException refusal = refusal(e);
+      VarveException refusal = refusal(attempt, e);
       group.onConfirm.add(_ -> reply.completeExceptionally(refusal));
       return;
     } finally {
@@ -225,7 +232,7 @@ final class Applier implements AutoCloseable {
         outcome = judge(live.latest(), attempt, group.end);
       } catch (RuntimeException | StackOverflowError e) {
         // A key that was saved just now is compared in the next session.
-        slice.refuse(e instanceof KeyIsSaved ? Load.startAgain() : refusal(e));
+        slice.refuse(e instanceof KeyIsSaved ? Load.startAgain() : refusal(attempt, e));
         break;
       }
       append(outcome, group);
@@ -249,7 +256,22 @@ final class Applier implements AutoCloseable {
     group.add(outcome.frame());
   }
 
+  /** The rules go first, so that an attempt which is late and at fault hears of its fault. */
   private TxRules.Outcome judge(Db db, Attempt attempt, Position after) {
+    TxRules.Outcome outcome;
+    try {
+      outcome = applyRules(db, attempt, after);
+    } catch (VarveException e) {
+      if (isVerdict(e)) {
+        tickets.refused(attempt);
+      }
+      throw e;
+    }
+    tickets.requireNoRefusalSince(attempt);
+    return outcome;
+  }
+
+  private TxRules.Outcome applyRules(Db db, Attempt attempt, Position after) {
     if (attempt.refusal != null) {
       throw attempt.refusal;
     }
@@ -281,10 +303,12 @@ final class Applier implements AutoCloseable {
     };
   }
 
-  private static VarveException refusal(Throwable thrown) {
+  private static VarveException refusal(Attempt attempt, Throwable thrown) {
     VarveException e = VarveException.from(thrown);
-    if (isVerdict(e) || e.code() == ErrorCode.OVERLOADED || e.code() == ErrorCode.INTERNAL) {
-
+    if (isVerdict(e)
+        || attempt.fate != Attempt.Fate.PLAIN
+        || e.code() == ErrorCode.OVERLOADED
+        || e.code() == ErrorCode.INTERNAL) {
       return e;
     }
     LOG.warn("A transaction could not read what it needs: {}", e.getMessage());

@@ -13,12 +13,26 @@ import org.jspecify.annotations.Nullable;
 
 /** One sending of a request, on its way through the pipeline. One stage at a time owns it. */
 final class Attempt implements Applier.Work {
+  /** Why an attempt failed, where its error does not say. */
+  enum Fate {
+    /** Its error says it all. */
+    PLAIN,
+    /** Its ticket was too old. */
+    HANDED_BACK,
+    /** Its key was refused after its caller had asked. */
+    OVERTAKEN
+  }
+
   /** Rises in order of arrival. */
   final long number;
 
   final EncodedRequest request;
   final String author;
+  final Tickets.Origin origin;
   final CompletableFuture<TxResult> reply = new CompletableFuture<>();
+
+  /** Follows {@link #reply} once the attempt holds nothing, so that its key is free again. */
+  CompletableFuture<TxResult> released = reply;
 
   /** Completes once it has been applied or refused, which is before it commits. */
   final CompletableFuture<Unit> judged = new CompletableFuture<>();
@@ -35,10 +49,13 @@ final class Attempt implements Applier.Work {
   /** The answer, unless the key turns out to be saved. */
   @Nullable VarveException refusal;
 
+  Fate fate = Fate.PLAIN;
+
   /** Set if the request's body was let go. */
   private final OptionalLong keptDigest;
 
-  Attempt(long number, EncodedRequest request, String author) {
+  Attempt(long number, EncodedRequest request, String author, Tickets.Origin origin) {
+    this.origin = origin;
     this.number = number;
     this.request = request;
     this.author = author;
@@ -50,6 +67,7 @@ final class Attempt implements Applier.Work {
     this.number = number;
     this.request = new EncodedRequest(request.key(), new byte[0]);
     this.author = "";
+    this.origin = Tickets.Origin.UNKNOWN;
     this.refusal = refusal;
     this.keptDigest = OptionalLong.of(request.digest());
   }

@@ -91,6 +91,7 @@ final class Load {
   final long session;
   private final Host host;
   private final String author;
+  private final Tickets.Origin origin;
   private final Preparation preparation;
   private final Applier applier;
   private final Retries retries;
@@ -115,6 +116,7 @@ final class Load {
     this.host = host;
     this.session = session;
     this.author = author;
+    this.origin = applier.tickets().session();
     this.preparation = preparation;
     this.applier = applier;
     this.retries = retries;
@@ -143,7 +145,7 @@ final class Load {
         start(slice);
         slice = new Slice(call);
       }
-      slice.attempts.add(new Attempt(0, request, author));
+      slice.attempts.add(new Attempt(0, request, author, origin));
       slice.bytes += request.body().length;
     }
     slice.endsCall = true;

@@ -57,6 +57,7 @@ final class Term {
   private final TransactorConfig config;
   private final Committer committer;
   private final Applier applier;
+  private final Tickets tickets;
   private final Admission admission;
   private final LongConsumer replyNs;
   private final LongAdder notAdmitted;
@@ -88,6 +89,7 @@ final class Term {
     this.config = config;
     this.committer = committer;
     this.applier = applier;
+    this.tickets = applier.tickets();
     this.admission = new Admission(config, host.nowNs());
     Metrics metrics = host.metrics();
     this.replyNs = metrics.timer("transactor_reply", "From a request's arrival to its answer");
@@ -105,7 +107,37 @@ final class Term {
     return turnstile.hasQueue();
   }
 
+  CompletableFuture<TxProtocol.Answer> offer(TxProtocol.Offer offer, String author) {
+    if (tickets.isExpired(offer.ticket())) {
+      return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
+    }
+    Attempt attempt =
+        admit(offer.submit().encoded(), author, tickets.origin(offer.ticket(), offer.waitedNs()));
+    return attempt.released.handle((result, failure) ->
+        failure == null
+            ? new TxProtocol.Answer(tickets.issue(), result, null)
+            : answer(attempt, VarveException.from(failure)));
+  }
+
+  private TxProtocol.Answer answer(Attempt attempt, VarveException failure) {
+    if (attempt.fate == Attempt.Fate.HANDED_BACK) {
+      return new TxProtocol.Answer(tickets.issue(), null, null);
+    }
+    if (attempt.fate == Attempt.Fate.OVERTAKEN || Applier.isVerdict(failure)) {
+      return new TxProtocol.Answer(tickets.issue(), null, TxProtocol.Refusal.of(failure));
+    }
+    throw failure;
+  }
+
   CompletableFuture<TxResult> transact(EncodedRequest request, String author) {
+    return admit(request, author, Tickets.Origin.UNKNOWN).released;
+  }
+
+  CompletableFuture<TxProtocol.Ticket> ticket() {
+    return sync().thenApply(_ -> tickets.issue());
+  }
+
+  private Attempt admit(EncodedRequest request, String author, Tickets.Origin origin) {
     long arrivedNs = host.nowNs();
     String key = request.key();
     Admission.Verdict verdict =
@@ -120,7 +152,7 @@ final class Term {
     }
     Attempt attempt =
         switch (verdict) {
-          case Admission.Admit _ -> new Attempt(number, request, author);
+          case Admission.Admit _ -> new Attempt(number, request, author, origin);
           case Admission.Shed shed -> new Attempt(number, request, shed.refusal());
           case Admission.Drop _ ->
               throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
@@ -132,12 +164,14 @@ final class Term {
     } else {
       start(attempt, delayNs);
     }
-    return attempt.reply.whenComplete((_, _) -> {
-      attempt.judged.complete(Unit.UNIT);
-      leave(attempt, key);
-      admission.release(verdict);
-      replyNs.accept(host.nowNs() - arrivedNs);
-    });
+    attempt.released =
+        attempt.reply.whenComplete((_, _) -> {
+          attempt.judged.complete(Unit.UNIT);
+          leave(attempt, key);
+          admission.release(verdict);
+          replyNs.accept(host.nowNs() - arrivedNs);
+        });
+    return attempt;
   }
 
   CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, String author) {

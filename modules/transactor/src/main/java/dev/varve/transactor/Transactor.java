@@ -8,7 +8,6 @@ import dev.varve.feed.Follower;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
-import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -109,7 +108,13 @@ public final class Transactor implements AutoCloseable {
 
   private void serve() {
     Network network = host.network();
-    network.serve(TxProtocol.TRANSACT, this::transact);
+    network.serve(
+        TxProtocol.OFFER,
+        (caller, offer) -> writing(offer.submit()).offer(offer, author(caller, offer.submit())));
+    network.serve(
+        TxProtocol.TRANSACT,
+        (caller, submit) -> writing(submit).transact(submit.encoded(), author(caller, submit)));
+    network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, caller.name()));
     network.serve(TxProtocol.HAIL, (_, hail) -> lookout.hailed(hail));
     network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
@@ -130,7 +135,7 @@ public final class Transactor implements AutoCloseable {
     return live == null ? 0 : figure.applyAsLong(live);
   }
 
-  private CompletableFuture<TxResult> transact(Network.Caller caller, TxProtocol.Submit submit) {
+  private Term writing(TxProtocol.Submit submit) {
     String key = submit.encoded().key();
     Term writing = term;
     if (writing == null) {
@@ -138,9 +143,12 @@ public final class Transactor implements AutoCloseable {
           ? Retries.unknown(host.name() + " stopped writing with this key in flight")
           : standby();
     }
+    return writing;
+  }
+
+  private static String author(Network.Caller caller, TxProtocol.Submit submit) {
     String client = submit.onBehalfOf();
-    return writing.transact(
-        submit.encoded(), client == null ? caller.name() : caller.name() + "/" + client);
+    return client == null ? caller.name() : caller.name() + "/" + client;
   }
 
   private Term writing() {
@@ -236,7 +244,9 @@ public final class Transactor implements AutoCloseable {
       try (Committer committer = new Committer(host, writer, start, feed, config, fail)) {
         catchUp(follower, live, start, ended);
         committed = committer::committed;
-        try (Applier applier = new Applier(host, live, rules, committer, retries, config, fail)) {
+        Tickets tickets = new Tickets(writer.epoch(), host::nowNs);
+        try (Applier applier =
+            new Applier(host, live, rules, committer, retries, tickets, config, fail)) {
           return write(
               new Term(host, writer.epoch(), live, rules, committer, applier, retries, config),
               applier,

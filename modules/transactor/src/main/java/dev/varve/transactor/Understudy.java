@@ -85,7 +85,12 @@ final class Understudy implements LiveDb {
    * @return whether it got as far as being applied
    */
   boolean play(Frame frame, long firstNew) {
-    Attempt attempt = new Attempt(0, EncodedRequest.of(requestFor(frame, firstNew)), "understudy");
+    Attempt attempt =
+        new Attempt(
+            0,
+            EncodedRequest.of(requestFor(frame, firstNew)),
+            "understudy",
+            Tickets.Origin.UNKNOWN);
     Db db = live.latest();
     RecentChanges recent = new RecentChanges(0);
     Preparation preparation = new Preparation(host, () -> db, rules, () -> 0, recent);

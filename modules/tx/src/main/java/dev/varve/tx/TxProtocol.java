@@ -35,6 +35,29 @@ public final class TxProtocol {
     }
   }
 
+  /** Proof that its holder heard from the writer of an epoch at some moment of that writer's. */
+  public record Ticket(long epoch, long moment) {
+    /** What a peer shows before it has heard from any writer. */
+    public static final Ticket NONE = new Ticket(-1, 0);
+  }
+
+  /**
+   * One attempt to commit a transaction.
+   *
+   * @param ticket the last that its sender got
+   * @param waitedNs how long ago its caller asked
+   * @param patienceMs how long its sender will wait for the answer
+   */
+  public record Offer(Submit submit, Ticket ticket, long waitedNs, long patienceMs) {}
+
+  /**
+   * The reply to an {@link Offer}. With neither a result nor a refusal, the offer's ticket was too
+   * old: nothing was done, and it may be made again with this one.
+   *
+   * @param refusal unless it is {@code UNAVAILABLE}, no earlier offer of the key will commit either
+   */
+  public record Answer(Ticket ticket, @Nullable TxResult result, @Nullable Refusal refusal) {}
+
   /**
    * One call of an import. Its transactions are applied in order, after those of the call before,
    * and none after one that is refused. One whose key is saved with the same request is passed
@@ -88,6 +111,14 @@ public final class TxProtocol {
       Rpc.restricted("tx.load", Load.class, Loaded.class, Role.PEER);
 
   /** Commits a transaction, or returns the first reply to its key. */
+  public static final Rpc<Offer, Answer> OFFER =
+      Rpc.restricted("tx.offer", Offer.class, Answer.class, Role.PEER);
+
+  /** Returns a ticket, once the transactor has made sure that it still writes. */
+  public static final Rpc<Unit, Ticket> TICKET =
+      Rpc.restricted("tx.ticket", Unit.class, Ticket.class, Role.PEER);
+
+  /** As {@link #OFFER} with no ticket, which is how a peer of release 0.2 writes. */
   public static final Rpc<Submit, TxResult> TRANSACT =
       Rpc.restricted("tx.transact", Submit.class, TxResult.class, Role.PEER);
 

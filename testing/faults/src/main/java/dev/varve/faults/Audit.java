@@ -69,12 +69,12 @@ record Audit(
   Map<String, List<Stall>> stallsOfEachPeer(Duration threshold) {
     LongSummaryStatistics loadNs =
         calls.stream()
-            .filter(call ->
-                call instanceof Call.Swap swap && !Subjects.REGISTERS.contains(swap.subject()))
+            .filter(call -> call instanceof Call.Swap swap && !Subjects.isRegister(swap.subject()))
             .mapToLong(Call::sentNs)
             .summaryStatistics();
     return Stall.find(
         calls.stream()
+            .filter(call -> !call.peer().equals(Straggler.NAME))
             .filter(call -> call.sentNs() >= loadNs.getMin() && call.sentNs() <= loadNs.getMax()),
         threshold);
   }

@@ -30,7 +30,7 @@ final class Link implements Closeable {
         spawn(() -> join(caller, target));
       }
     });
-    return new Address(target.host(), entrance.getLocalPort());
+    return new Address(entrance.getInetAddress().getHostAddress(), entrance.getLocalPort());
   }
 
   void cut() {

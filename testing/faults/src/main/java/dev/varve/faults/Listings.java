@@ -109,7 +109,7 @@ final class Listings implements Checker.Model {
 
   /** Returns -1 for a transaction that writes no claim. */
   private int tickOf(Entry entry) {
-    if (entry.subject() == null || Subjects.REGISTERS.contains(entry.subject())) {
+    if (entry.subject() == null || Subjects.isRegister(entry.subject())) {
       return -1;
     }
     Write write = new Write(Claim.parse(entry.subject()), (int) entry.to());

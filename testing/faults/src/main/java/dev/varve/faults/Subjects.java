@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ record Subjects(StandardLoad load) {
   static final String TOTALS = "totals";
   static final List<String> REGISTERS = List.of("R0", "R1", "R2", "R3", "R4");
 
+  /** The only subject whose numbers come back. */
+  static final String RETURNING_REGISTER = "R5";
+
   private static final String USER = "user";
   private static final String NAME = "register/name";
   private static final String VALUE = "register/value";
@@ -42,6 +46,10 @@ record Subjects(StandardLoad load) {
 
   static Subjects of(long seed, int openClaims) {
     return new Subjects(StandardLoad.of(new Scale(seed, openClaims, openClaims * 250L)));
+  }
+
+  static boolean isRegister(String subject) {
+    return REGISTERS.contains(subject) || subject.equals(RETURNING_REGISTER);
   }
 
   /** Returns the transactions that come before the first write, to be committed in order. */
@@ -68,7 +76,10 @@ record Subjects(StandardLoad load) {
                     Map.of("db/ident", VALUE, "db/valueType", "long", one, "one")))
             .withKey("setup-register-schema"));
     requests.add(
-        TxRequest.of(REGISTERS.stream().map(name -> Map.of(NAME, name)).toList())
+        TxRequest.of(
+                Stream.concat(REGISTERS.stream(), Stream.of(RETURNING_REGISTER))
+                    .map(name -> Map.of(NAME, name))
+                    .toList())
             .withKey("setup-registers"));
     return requests;
   }
@@ -79,14 +90,23 @@ record Subjects(StandardLoad load) {
   }
 
   static Intent swap(String register, long from, long to) {
+    return swap(register, from, to, register + "v" + to);
+  }
+
+  /** Returns a register to a number that it has held. */
+  static Intent swapBack(String register, long from, long to) {
+    return swap(register, from, to, register + "v" + to + "after" + from);
+  }
+
+  private static Intent swap(String register, long from, long to, String key) {
     List<@Nullable Object> swap =
         Arrays.asList("db/cas", List.of(NAME, register), VALUE, from == 0 ? null : from, to);
-    return intent(new Tx(List.of(swap), register + "v" + to, "swapper"), register, from, to);
+    return intent(new Tx(List.of(swap), key, "swapper"), register, from, to);
   }
 
   /** Asks a peer about a subject, and holds the result against the model. */
   Answer.Found read(Target target, String subject, String view, Basis basis) {
-    if (REGISTERS.contains(subject)) {
+    if (isRegister(subject)) {
       Target.Reply reply = target.pull(WHOLE_REGISTER, List.of(NAME, subject), basis);
       return found(reply, number(reply.result(), VALUE), reply.result() != null);
     }

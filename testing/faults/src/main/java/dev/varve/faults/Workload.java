@@ -60,6 +60,7 @@ final class Workload implements AutoCloseable {
   private final Recorder recorder;
   private final Hangs hangs;
   private final Clients clients;
+  private final Straggler straggler;
   private final long seed;
   private final ExecutorService errands = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Thread> pacers = new ArrayList<>();
@@ -96,6 +97,9 @@ final class Workload implements AutoCloseable {
             targets.subList(0, EMBEDDED_PEERS),
             targets.subList(EMBEDDED_PEERS, targets.size()),
             setUp);
+    straggler =
+        new Straggler(
+            clusterDir, Path.of(record + "-straggler.json"), targets.getFirst(), recorder);
     List<String> stuck = awaitRecovery();
     if (!stuck.isEmpty()) {
       throw new IOException("before any fault, " + stuck);
@@ -103,6 +107,7 @@ final class Workload implements AutoCloseable {
     pace(pace.writes, this::nextWrite);
     pace(pace.reads, n -> () -> clients.ask(ticks, new Dice(seed, 2, n)));
     pace(pace.swaps, n -> () -> clients.swap(new Dice(seed, 3, n)));
+    pace(0.4, _ -> straggler::race);
     pace(0.2, _ -> () -> LOG.info("writer: {}", writer()));
     pace(0.2, _ -> recorder::logProgress);
     pace(0.2, _ -> hangs::look);
@@ -158,6 +163,7 @@ final class Workload implements AutoCloseable {
     clients.abandon();
     pacers.forEach(Thread::interrupt);
     targets.forEach(Target::close);
+    straggler.close();
     file.close();
   }
 

@@ -15,6 +15,7 @@ import dev.varve.model.codec.ByteReader;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.simhost.SimWorld;
+import dev.varve.tx.TxProtocol;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,7 +69,7 @@ final class Ledger {
     }
     SimNetwork network = world.network();
     network.watch("log.append", this::appended);
-    for (String rpc : List.of("feed.poll", "log.read", "tx.sync", "tx.transact")) {
+    for (String rpc : List.of("feed.poll", "log.read", "tx.sync", "tx.offer")) {
       network.watch(rpc, this::answered);
     }
   }
@@ -140,7 +141,11 @@ final class Ledger {
     switch (reply) {
       case null -> {}
       case Position position -> shown(position, by);
-      case TxResult result -> acknowledged(result, by);
+      case TxProtocol.Answer answer -> {
+        if (answer.result() != null) {
+          acknowledged(answer.result(), by);
+        }
+      }
       default -> {
         Batch batch = Parts.get(reply, "batch", Batch.class);
         if (batch != null) {

@@ -106,7 +106,7 @@ final class Model {
     conflicts.clear();
   }
 
-  /** Only a swap or a retraction can conflict, and not once its key is saved. */
+  /** Only an operation on a lookup ref can conflict, and not once its key is saved. */
   private boolean conflicts(Write write, long t) {
     if ((write.savedT > 0 && write.savedT <= t)
         || !(write.request.data().getFirst() instanceof List<?> operation)) {

@@ -41,7 +41,7 @@ final class Nemesis {
           "segments.read",
           "runs.fetch",
           "runs.histories",
-          "tx.transact",
+          "tx.offer",
           "tx.sync",
           "feed.poll");
 

@@ -20,7 +20,9 @@ public enum Plant {
   /** A peer answers from whatever basis it has. */
   IGNORING_MIN_T,
   /** A peer answers for a date without waiting for it to be settled. */
-  NO_WATERMARK;
+  NO_WATERMARK,
+  /** The writer lets an attempt commit after its key has been told of a conflict. */
+  FORGETTING_CONFLICTS;
 
   List<Patch> patches() {
     ClassDesc feed = ClassDesc.of("dev.varve.feed.FeedServer");
@@ -69,6 +71,10 @@ public enum Plant {
       case IGNORING_MIN_T ->
           List.of(
               new Patch("dev.varve.peer.Bases", "Basis.minT", (code, _) -> code.pop().lconst_0()));
+      case FORGETTING_CONFLICTS ->
+          List.of(
+              new Patch(
+                  "dev.varve.transactor.Applier", "Tickets.refused", (code, _) -> code.pop2()));
       case NO_WATERMARK ->
           Stream.of("dev.varve.peer.Bases", "dev.varve.peer.PeerDatabase")
               .map(name ->

@@ -4,6 +4,7 @@ import static dev.varve.sim.Invariant.NO_INTERNAL_ERROR;
 import static dev.varve.sim.Invariant.ONE_HISTORY;
 import static dev.varve.sim.Invariant.REFUSED_MEANS_NOT_SAVED;
 
+import dev.varve.api.Basis;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -74,7 +75,33 @@ final class Writers {
     if (write.request.key() != null) {
       keyed.add(write);
     }
-    send(client, write, timeout);
+    if (send(client, write, timeout) == ErrorCode.UNKNOWN_OUTCOME && write.request.key() != null) {
+      tempt(write);
+    }
+  }
+
+  /**
+   * Makes a swap that is in doubt conflict on another peer, and then makes it possible again, in
+   * case its first attempt is still on its way.
+   */
+  private void tempt(Write write) {
+    String peer = Chance.among(random, rig.setup.peers());
+    if (write.request.data().getFirst() instanceof List<?> swap
+        && swap.getFirst().equals("db/cas")
+        && rig.isConnected(peer)) {
+      Rig.Client client = rig.client(peer);
+      List<Object> away = List.of(List.of("db/add", swap.get(1), swap.get(2), serial++));
+      List<Object> back = List.of(List.of("db/add", swap.get(1), swap.get(2), swap.get(3)));
+      rig.spawn(
+          client.host(),
+          () -> {
+            send(client, prepare(away, true), Basis.DEFAULT_TIMEOUT);
+            if (send(client, write, Basis.DEFAULT_TIMEOUT) == ErrorCode.CONFLICT) {
+              rig.referee.count("write in doubt settled by a conflict");
+              send(client, prepare(back, true), Basis.DEFAULT_TIMEOUT);
+            }
+          });
+    }
   }
 
   private List<Object> data(Rig.Client client) {
@@ -96,6 +123,7 @@ final class Writers {
     Referee referee = rig.referee;
     long fromT = rig.ledger.shownT();
 
+    int unknownBefore = write.unknownCalls;
     write.callsInDoubt++;
     try {
       TxResult result =
@@ -121,9 +149,14 @@ final class Writers {
       referee.count("write " + e.code().label());
       switch (e.code()) {
         case UNKNOWN_OUTCOME -> {
+          write.unknownCalls++;
           return e.code();
         }
-        case CONFLICT -> rig.model.conflicted(write, fromT, rig.ledger.proposedT());
+        case CONFLICT -> {
+          rig.model.conflicted(write, fromT, rig.ledger.proposedT());
+          // A late conflict may be heard after a call that was made anew has saved the key.
+          write.settle(write.savedT == 0 ? unknownBefore : 0);
+        }
         case UNAVAILABLE, OVERLOADED -> {}
         default -> referee.require(NO_INTERNAL_ERROR, false, "%s failed: %s", write, e);
       }

@@ -52,7 +52,7 @@ class WriterRaceTest {
       String next = stage.standby(Role.TRANSACTOR);
       stage.trial.write("p1", Claims.setReserve(0, 1));
       long t = stage.rig.ledger.shownT();
-      SimNetwork.Trap lost = stage.network.drop(Stage.from(old, "tx.transact"));
+      SimNetwork.Trap lost = stage.network.drop(Stage.from(old, "tx.offer"));
       Write swap = stage.trial.writers.prepare(Claims.swap(0, 1, 2), true);
       CompletableFuture<Boolean> reply = stage.send("p1", swap);
       stage.until(() -> swap.savedT > 0);
@@ -63,6 +63,39 @@ class WriterRaceTest {
       assertThat(stage.rig.figure(next, "transactor_retries")).isPositive();
       assertThat(stage.rig.ledger.shownT()).isEqualTo(t + 1);
       stage.rig.start(old);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ended", "waiting", "replaced"})
+  void anAttemptArrivesAfterItsKeyWasToldConflictAndTheCauseIsGone(String when) {
+    Stage.play(stage -> {
+      String old = stage.active(Role.TRANSACTOR);
+      stage.trial.write("p1", Claims.setReserve(0, 1));
+      SimNetwork.Trap heldUp = stage.network.hold(Stage.from("p1", "tx.offer"));
+      Write swap = stage.trial.writers.prepare(Claims.swap(0, 1, 2), true);
+      CompletableFuture<Boolean> first = stage.send("p1", swap);
+      stage.world.runFor(Duration.ofMillis(100));
+      if (when.equals("replaced")) {
+        stage.rig.host(old).kill();
+      }
+      if (!when.equals("waiting")) {
+        assertThat(stage.world.await(first)).isFalse();
+      }
+      stage.trial.write("p2", Claims.setReserve(0, 3));
+      assertThat(stage.world.await(stage.send("p2", swap))).isFalse();
+      stage.trial.write("p2", Claims.setReserve(0, 1));
+      if (when.equals("replaced")) {
+        stage.rig.start(stage.active(Role.TRANSACTOR));
+        stage.rig.start(old);
+        stage.trial.write("p2", Claims.setReserve(1, 1));
+      }
+      heldUp.close();
+
+      assertThat(stage.world.await(first)).isFalse();
+      stage.world.runFor(Duration.ofSeconds(1));
+      assertThat(swap.savedT).isZero();
+      assertThat(stage.world.await(stage.send("p3", swap))).as("sent anew").isTrue();
     });
   }
 

@@ -53,7 +53,9 @@ class CallsTest {
             "segments.read",
             "tx.hail",
             "tx.load",
+            "tx.offer",
             "tx.sync",
+            "tx.ticket",
             "tx.transact");
   }
 

@@ -65,6 +65,9 @@ public final class Checker {
   /** For each key, the first attempt that was not refused. */
   private final Map<String, Call.Swap> firstAttempts = new HashMap<>();
 
+  /** For each key, when the last attempt that was not refused ended. */
+  private final Map<String, Long> lastAttemptsDoneNs = new HashMap<>();
+
   private final Map<String, Call.Swap> refusals = new HashMap<>();
   private final Map<Question, Call.Read> firstAnswers = new HashMap<>();
 
@@ -101,9 +104,13 @@ public final class Checker {
     shown.add(call.doneNs(), call.shownT());
     switch (call) {
       case Call.Read read -> readAt(read.peer()).add(read.doneNs(), read.shownT());
-      case Call.Swap swap ->
-          (isRefusal(swap.outcome()) ? refusals : firstAttempts)
-              .merge(swap.key(), swap, (a, b) -> a.sentNs() <= b.sentNs() ? a : b);
+      case Call.Swap swap -> {
+        (isRefusal(swap.outcome()) ? refusals : firstAttempts)
+            .merge(swap.key(), swap, (a, b) -> a.sentNs() <= b.sentNs() ? a : b);
+        if (!isRefusal(swap.outcome())) {
+          lastAttemptsDoneNs.put(swap.key(), swap.doneNs());
+        }
+      }
     }
   }
 
@@ -144,8 +151,7 @@ public final class Checker {
       case Outcome.Conflict(long actual) -> {
         long fromT = shown.highestBefore(swap.sentNs());
         long toT = sent.firstAbove(swap.doneNs()) - 1;
-        // Numbers never come back, so a swap that has once conflicted can never commit.
-        if (entry != null && firstAttempts.containsKey(swap.key())) {
+        if (entry != null && firstAttempts.containsKey(swap.key()) && !isSentAnew(swap, entry)) {
           report(Kind.REFUSED_BUT_SAVED, swap, "is in the log as " + entry);
         } else if (actual == swap.from() || !log.heldBetween(swap.subject(), actual, fromT, toT)) {
           report(Kind.FALSE_CONFLICT, swap, "between " + fromT + " and " + toT);
@@ -157,6 +163,17 @@ public final class Checker {
         }
       }
     }
+  }
+
+  /**
+   * Tells whether a key that was told of a conflict was saved by an attempt that may have come
+   * later. The number that the conflict reported must have been held in between.
+   */
+  private boolean isSentAnew(Call.Swap refused, Entry entry) {
+    long actual = ((Outcome.Conflict) refused.outcome()).actual();
+    long fromT = shown.highestBefore(refused.sentNs());
+    return lastAttemptsDoneNs.getOrDefault(refused.key(), Long.MIN_VALUE) > refused.sentNs()
+        && log.heldBetween(refused.subject(), actual, fromT, entry.t() - 1);
   }
 
   private void checkRead(Call.Read read) {

@@ -6,7 +6,7 @@ public record Violation(Kind kind, String detail) {
   public enum Kind {
     /** An acknowledged transaction is not in the log at its number and instant. */
     LOST_WRITE,
-    /** The log holds a transaction whose every attempt was refused. */
+    /** The log holds a transaction whose every attempt was refused, or came before a conflict. */
     REFUSED_BUT_SAVED,
     /** The log holds a transaction that nobody sent, or not as it was sent. */
     ALTERED_WRITE,

@@ -82,6 +82,19 @@ class CheckerTest {
   }
 
   @Test
+  void catchesAnAttemptThatCommitsAfterItsKeyWasToldConflict() {
+    log.add(new Entry(4, 400, "back", "a", 2, 1, 7));
+    log.add(new Entry(5, 500, "a9", "a", 1, 9, 7));
+    calls.add(swap(22, 28, 1, 9, failed(ErrorCode.UNKNOWN_OUTCOME)));
+    calls.add(swap(50, 60, 1, 9, new Outcome.Conflict(2)));
+    calls.add(new Call.Swap("p", 70, 80, "back", "a", 2, 1, 7, new Outcome.Saved(4, 400)));
+    assertThat(broken()).containsExactly(Kind.REFUSED_BUT_SAVED);
+
+    calls.add(swap(90, 95, 1, 9, new Outcome.Saved(5, 500)));
+    assertThat(broken()).as("once it is sent anew").isEmpty();
+  }
+
+  @Test
   void catchesAWriteThatNobodySent() {
     calls.removeLast();
     assertThat(broken()).containsExactly(Kind.ALTERED_WRITE);
