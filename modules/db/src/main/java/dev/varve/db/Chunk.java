@@ -2,6 +2,7 @@ package dev.varve.db;
 
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
+import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ValueCodec;
@@ -22,6 +23,7 @@ import java.util.function.Predicate;
  */
 final class Chunk {
   private static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final int PAGE = 1024;
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
   final long firstT;
@@ -42,7 +44,10 @@ final class Chunk {
   private final int[] narrow;
   private final int[] previous;
   private final int[] frameOf;
-  private volatile int[] datomsByAttribute = new int[256];
+
+  /** In pages, since an attribute's id may be as high as a million. */
+  private final int[][] datomsByAttribute = new int[Ids.MEMBERS_PER_FAMILY / PAGE][];
+
   private volatile int frameCount;
   private volatile int linkCount;
   private volatile long heapBytes;
@@ -89,14 +94,13 @@ final class Chunk {
       frameOf[link] = place;
       HEADS.setRelease(heads, slot, (high(hash) & ~mask) | (link + 1));
     }
-    int[] counts = datomsByAttribute;
     for (int i = 0; i < links.attributes.size(); i++) {
       int a = links.attributes.get(i);
-      if (a >= counts.length) {
-        counts = Arrays.copyOf(counts, 2 * a);
-        datomsByAttribute = counts;
+      if (datomsByAttribute[a / PAGE] == null) {
+        datomsByAttribute[a / PAGE] = new int[PAGE];
+        heapBytes += 4L * PAGE;
       }
-      counts[a]++;
+      datomsByAttribute[a / PAGE][a % PAGE]++;
     }
     heapBytes += frame.bytes().length + FRAME_OVERHEAD_BYTES;
     linkCount = first + links.size;
@@ -125,8 +129,8 @@ final class Chunk {
   }
 
   int datomsOf(int a) {
-    int[] counts = datomsByAttribute;
-    return a < counts.length ? counts[a] : 0;
+    int[] page = datomsByAttribute[a / PAGE];
+    return page == null ? 0 : page[a % PAGE];
   }
 
   /** Returns the newest link of a hash, or -1. */

@@ -134,7 +134,7 @@ public final class TieredDb implements LiveDb {
       if (newer.indexedT() <= now.indexedT()) {
         return;
       }
-      tiers = newer.indexedT() > now.t() ? now.jumped(newer) : now.indexed(newer.indexedT());
+      tiers = newer.indexedT() > now.t() ? now.jumped(newer) : now.indexed(newer);
       if (sweeping) {
         return;
       }

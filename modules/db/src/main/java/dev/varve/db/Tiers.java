@@ -17,8 +17,9 @@ record Tiers(
         era, sweptT, indexedT, t + 1, nextSchema, Math.max(lastFamily, family), nextNovelty);
   }
 
-  Tiers indexed(long upToT) {
-    return new Tiers(era, sweptT, upToT, t, schema, lastFamily, novelty);
+  Tiers indexed(Runs runs) {
+    return new Tiers(
+        era, sweptT, runs.indexedT(), t, schema.sharing(runs.schema()), lastFamily, novelty);
   }
 
   Tiers swept(long upToT) {

@@ -1,20 +1,9 @@
 package dev.varve.model;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
+import dev.varve.model.Definitions.Definition;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.HashTreePMap;
-import org.pcollections.PMap;
-import org.pcollections.PVector;
-import org.pcollections.TreePVector;
 
 /**
  * The attributes and idents as of some t, with every earlier version. Immutable.
@@ -22,42 +11,59 @@ import org.pcollections.TreePVector;
  * <p>A schema is a fold over the datoms that {@link BuiltIns#shapesSchema shape it}. It trusts
  * them: the transaction rules have refused whatever would be illegal. A name, once given, resolves
  * to its entity for good, so renaming leaves the old name as an alias.
+ *
+ * <p>Each ident and each definition is kept once, with its t, and an earlier version is the same
+ * history read at an earlier t. So memory grows with the changes, however many versions there are.
  */
 public final class Schema {
   /** The schema at t = 0. */
   public static final Schema BUILT_IN =
-      new Schema(
-              -1,
-              TreePVector.empty(),
-              HashTreePMap.empty(),
-              HashTreePMap.empty(),
-              new Attribute[0],
-              Map.of())
-          .next(0, BuiltIns.DATOMS);
+      new SchemaFold(-1, Idents.NONE, Definitions.NONE, new Size(0, 0, 0)).fold(BuiltIns.DATOMS);
+
+  private static final int KEPT_VERSIONS = 256;
+  private static final int DEFINITION_BYTES = 400;
+
+  /** Idents that take less than this are not worth sharing. */
+  private static final int SHARED_BYTES = 1 << 20;
+
+  /**
+   * How much history a schema has, which no later change takes away.
+   *
+   * @param identFacts the assertions and retractions of idents
+   * @param definitions one for each attribute in each transaction that created or changed it
+   * @param nameBytes the names in those facts and definitions, as UTF-8
+   */
+  public record Size(long identFacts, long definitions, long nameBytes) {}
 
   private final long t;
-  private final PVector<Schema> earlier;
-  private final PMap<Keyword, Long> entities;
+  private final Idents idents;
+  private final Definitions definitions;
 
-  /** The current schema-shaping values, by entity and then by attribute. */
-  private final PMap<Long, PMap<Integer, Object>> facts;
+  /** The size of all that is in {@link #idents} and {@link #definitions}, even after t. */
+  private final Size size;
 
-  private final @Nullable Attribute[] attributes;
-  private final Map<String, Attribute> attributesByName;
+  /** Earlier versions that were asked for, since what is planned for one is kept by identity. */
+  private final AtomicReferenceArray<@Nullable Schema> versions;
 
-  private Schema(
-      long t,
-      PVector<Schema> earlier,
-      PMap<Keyword, Long> entities,
-      PMap<Long, PMap<Integer, Object>> facts,
-      @Nullable Attribute[] attributes,
-      Map<String, Attribute> attributesByName) {
+  private final boolean newest;
+  private volatile @Nullable List<Attribute> attributes;
+
+  Schema(Idents idents, Definitions definitions, Size size) {
+    this.t = lastChange(idents, definitions, Long.MAX_VALUE);
+    this.idents = idents;
+    this.definitions = definitions;
+    this.size = size;
+    this.versions = new AtomicReferenceArray<>(KEPT_VERSIONS);
+    this.newest = true;
+  }
+
+  private Schema(Schema later, long t) {
     this.t = t;
-    this.earlier = earlier;
-    this.entities = entities;
-    this.facts = facts;
-    this.attributes = attributes;
-    this.attributesByName = attributesByName;
+    this.idents = later.idents;
+    this.definitions = later.definitions;
+    this.size = later.size;
+    this.versions = later.versions;
+    this.newest = false;
   }
 
   /** Returns the last transaction that changed this schema. */
@@ -70,45 +76,72 @@ public final class Schema {
     if (basis >= t) {
       return this;
     }
-    int low = 0;
-    int high = earlier.size() - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (earlier.get(middle).t <= basis) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
+    long changedT = lastChange(idents, definitions, basis);
+    if (changedT <= 0) {
+      return BUILT_IN;
     }
-    return earlier.get(low);
+    int slot = Math.floorMod((changedT * 0x9E3779B97F4A7C15L) >> 32, KEPT_VERSIONS);
+    Schema version = versions.get(slot);
+    if (version == null || version.t != changedT) {
+      version = new Schema(this, changedT);
+      versions.set(slot, version);
+    }
+    return version;
   }
 
   /**
    * Returns the schema after more transactions. The datoms may be in any order. Those that do not
    * shape the schema, and those up to {@link #t}, are passed over.
    */
-  public Schema with(List<Datom> datoms) {
-    Map<Long, List<Datom>> byT = new TreeMap<>();
+  public Schema with(Iterable<Datom> datoms) {
     for (Datom datom : datoms) {
-      if (datom.t() > t && BuiltIns.shapesSchema(datom.a())) {
-        byT.computeIfAbsent(datom.t(), _ -> new ArrayList<>()).add(datom);
+      if (SchemaFold.takes(datom, t)) {
+        return new SchemaFold(
+                t,
+                newest ? idents : idents.upTo(t),
+                newest ? definitions : definitions.upTo(t),
+                size)
+            .fold(datoms);
       }
     }
-    Schema schema = this;
-    for (Map.Entry<Long, List<Datom>> transaction : byT.entrySet()) {
-      schema = schema.next(transaction.getKey(), transaction.getValue());
+    return this;
+  }
+
+  /**
+   * Returns an equal schema that shares the memory of its idents with an earlier version of the
+   * same database, which was made apart from it.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public Schema sharing(Schema earlier) {
+    if (!newest
+        || !earlier.newest
+        || earlier.t > t
+        || earlier.idents == idents
+        || earlier.idents.heapBytes() < SHARED_BYTES) {
+      return this;
     }
-    return schema;
+    return new Schema(earlier.idents.plusAfter(earlier.t, idents), definitions, size);
+  }
+
+  /** Returns the size of the history that this holds. An earlier version holds the later too. */
+  public Size size() {
+    return size;
+  }
+
+  /** Estimates the heap that this holds. */
+  public long heapBytes() {
+    return idents.heapBytes() + DEFINITION_BYTES * size.definitions();
   }
 
   /** Returns the attribute with this entity id, or null. */
   public @Nullable Attribute attribute(long id) {
-    return id >= 0 && id < attributes.length ? attributes[(int) id] : null;
+    Definition definition = definitions.get(id, t);
+    return definition == null ? null : definition.attribute;
   }
 
   /** Returns the attribute with this name or alias, or null. */
   public @Nullable Attribute attribute(Keyword name) {
-    return attributesByName.get(name.text());
+    return attribute(entity(name));
   }
 
   /** Returns the attribute of a stored datom, which must exist. */
@@ -121,118 +154,28 @@ public final class Schema {
     return attribute;
   }
 
-  /** Returns every attribute, by id. */
+  /** Returns every attribute, by id. The list cannot be changed. */
   public List<Attribute> attributes() {
-    List<Attribute> all = new ArrayList<>();
-    for (Attribute attribute : attributes) {
-      if (attribute != null) {
-        all.add(attribute);
-      }
+    List<Attribute> all = attributes;
+    if (all == null) {
+      all = definitions.attributes(t);
+      attributes = newest ? all : null;
     }
     return all;
   }
 
   /** Returns the entity that has or once had this ident, or {@link Ids#NONE}. */
   public long entity(Keyword ident) {
-    return entities.getOrDefault(ident, Ids.NONE);
+    return idents.entity(ident, t);
   }
 
   /** Returns an entity's current ident, or null. */
   public @Nullable Keyword ident(long e) {
-    PMap<Integer, Object> values = facts.get(e);
-    return values == null ? null : (Keyword) values.get(BuiltIns.IDENT);
+    Attribute attribute = attribute(e);
+    return attribute != null ? attribute.ident() : idents.ident(e, t);
   }
 
-  private Schema next(long nextT, List<Datom> datoms) {
-    PMap<Keyword, Long> nextEntities = entities;
-    PMap<Long, PMap<Integer, Object>> nextFacts = facts;
-    Set<Long> changed = new TreeSet<>();
-    for (Datom datom : datoms.stream().sorted(Index.EAVT.historyOrder()).toList()) {
-      PMap<Integer, Object> values = nextFacts.getOrDefault(datom.e(), HashTreePMap.empty());
-      values = datom.added() ? values.plus(datom.a(), datom.v()) : values.minus(datom.a());
-      nextFacts = nextFacts.plus(datom.e(), values);
-      if (datom.added() && datom.a() == BuiltIns.IDENT) {
-        nextEntities = nextEntities.plus((Keyword) datom.v(), datom.e());
-      }
-      if (values.containsKey(BuiltIns.VALUE_TYPE)) {
-        changed.add(datom.e());
-      }
-    }
-    PVector<Schema> versions = t < 0 ? earlier : earlier.plus(this);
-    if (changed.isEmpty()) {
-      return new Schema(nextT, versions, nextEntities, nextFacts, attributes, attributesByName);
-    }
-    int length = Math.max(attributes.length, Math.toIntExact(Collections.max(changed) + 1));
-    Schema next =
-        new Schema(
-            nextT,
-            versions,
-            nextEntities,
-            nextFacts,
-            Arrays.copyOf(attributes, length),
-            new HashMap<>(attributesByName));
-    for (long id : changed) {
-      Attribute attribute = next.define((int) id);
-      next.attributes[(int) id] = attribute;
-      next.attributesByName.put(attribute.ident().text(), attribute);
-    }
-    next.attributesByName.replaceAll((_, named) -> next.attributeOf(named.id()));
-    return next;
-  }
-
-  private Attribute define(int id) {
-    Object unique = fact(id, BuiltIns.UNIQUE);
-    Attribute.Uniqueness uniqueness =
-        unique == null
-            ? Attribute.Uniqueness.NONE
-            : unique.equals(BuiltIns.UNIQUE_IDENTITY)
-                ? Attribute.Uniqueness.IDENTITY
-                : Attribute.Uniqueness.VALUE;
-    boolean many = Objects.equals(fact(id, BuiltIns.CARDINALITY), BuiltIns.CARDINALITY_MANY);
-    Attribute before = attribute(id);
-    List<Integer> sources =
-        named(fact(id, BuiltIns.TUPLE_ATTRS)).stream().map(Long::intValue).toList();
-    List<ValueType> slots = new ArrayList<>();
-    sources.forEach(source -> slots.add(typeOf(source)));
-    for (int slotTypes : new int[] {BuiltIns.TUPLE_TYPE, BuiltIns.TUPLE_TYPES}) {
-      named(fact(id, slotTypes))
-          .forEach(type -> slots.add(Objects.requireNonNull(BuiltIns.type(type))));
-    }
-    boolean component = Objects.equals(fact(id, BuiltIns.IS_COMPONENT), true);
-    List<Long> flips = new ArrayList<>(before == null ? List.of() : before.componentFlips());
-    if (component != (before != null && before.component())) {
-      flips.add(t);
-    }
-    return new Attribute(
-        id,
-        Objects.requireNonNull(ident(id)),
-        typeOf(id),
-        many,
-        many || (before != null && before.everMany()),
-        uniqueness,
-        component,
-        List.copyOf(flips),
-        unique != null || Objects.equals(fact(id, BuiltIns.INDEX), true),
-        sources,
-        List.copyOf(slots));
-  }
-
-  private ValueType typeOf(int attribute) {
-    return Objects.requireNonNull(
-        BuiltIns.type((Long) Objects.requireNonNull(fact(attribute, BuiltIns.VALUE_TYPE))));
-  }
-
-  /** Resolves an ident, a tuple of idents or nothing. */
-  private List<Long> named(@Nullable Object idents) {
-    return switch (idents) {
-      case null -> List.of();
-      case List<?> several ->
-          several.stream().map(ident -> entity((Keyword) Objects.requireNonNull(ident))).toList();
-      default -> List.of(entity((Keyword) idents));
-    };
-  }
-
-  private @Nullable Object fact(long e, int a) {
-    return facts.getOrDefault(e, HashTreePMap.empty()).get(a);
+  private static long lastChange(Idents idents, Definitions definitions, long upToT) {
+    return Math.max(idents.lastChange(upToT), definitions.lastChange(upToT));
   }
 }

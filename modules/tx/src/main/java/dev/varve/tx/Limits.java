@@ -2,6 +2,7 @@ package dev.varve.tx;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
+import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 
 /** The stated limits on one transaction. Text is measured in UTF-16 units. */
@@ -34,6 +35,15 @@ public final class Limits {
   /** The most attributes in a database. */
   public static final int ATTRIBUTES = 32_768;
 
+  /** The most times that idents are given or retracted in a database. */
+  public static final int IDENT_FACTS = 1_250_000;
+
+  /** The most times that attributes are created or changed in a database. */
+  public static final int DEFINITIONS = 65_536;
+
+  /** The most bytes of names in the history of a schema. */
+  public static final int NAME_BYTES = 32 << 20;
+
   private Limits() {}
 
   /** Throws a too-large error if an amount is past its limit. */
@@ -42,6 +52,25 @@ public final class Limits {
       throw new VarveException(
           ErrorCode.TOO_LARGE, what + " is " + amount + ", and the limit is " + limit);
     }
+  }
+
+  /**
+   * Bounds the history of a schema, which every node keeps in memory and a run in its manifest. A
+   * database that is already past one limit can still do what does not add to it.
+   */
+  static void check(Schema.Size before, Schema.Size after) {
+    check(
+        "the number of times that idents have been given or retracted",
+        after.identFacts(),
+        Math.max(IDENT_FACTS, before.identFacts()));
+    check(
+        "the number of times that attributes have been created or changed",
+        after.definitions(),
+        Math.max(DEFINITIONS, before.definitions()));
+    check(
+        "the size in bytes of all names in the history of the schema",
+        after.nameBytes(),
+        Math.max(NAME_BYTES, before.nameBytes()));
   }
 
   static void check(Frame frame) {

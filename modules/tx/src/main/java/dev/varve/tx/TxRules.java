@@ -214,7 +214,7 @@ public final class TxRules {
       SchemaRules rules = new SchemaRules(db, extensions);
       rules.check(toSchema);
       // Every node will fold these facts into its schema. If that can fail, it must fail here.
-      db.schema().with(datoms(changes, t));
+      Limits.check(db.schema().size(), db.schema().with(datoms(changes, t)).size());
       for (Constraint constraint : rules.newConstraints()) {
         if (plan.surveyed.contains(constraint)) {
           constraint.checkSince(db.with(frame), plan.basisT);

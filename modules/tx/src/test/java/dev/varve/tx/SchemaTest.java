@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
+import dev.varve.model.TxRequest;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SchemaTest {
@@ -115,6 +118,35 @@ class SchemaTest {
     assertThat(attribute("claim/related").component()).isTrue();
     assertThat(attribute("claim/notes").component()).isFalse();
     assertThat(attribute("claim/code").isUnique()).isFalse();
+  }
+
+  @Test
+  void aSchemaWhoseNamesWouldFillAPeerIsRefused() {
+    for (int round = 0; round < 2; round++) {
+      ledger.commit(longIdents(round * 4000));
+    }
+    assertThat(ledger.failure(longIdents(8000)))
+        .hasMessageContaining("names in the history of the schema")
+        .hasMessageEndingWith("the limit is 33554432");
+    assertThat(ledger.tx("{:db/ident :still/fits}")).hasSize(1);
+  }
+
+  @Test
+  void eachLimitOnHistoryRefusesOnlyWhatAddsToIt() {
+    Schema.Size full = new Schema.Size(Limits.IDENT_FACTS, Limits.DEFINITIONS, 0);
+    Limits.check(new Schema.Size(0, 0, 0), full);
+    Schema.Size identsPast = new Schema.Size(Limits.IDENT_FACTS + 1, 0, 0);
+    assertThatThrownBy(() -> Limits.check(full, identsPast)).hasMessageContaining("idents");
+    assertThatThrownBy(() -> Limits.check(full, new Schema.Size(0, Limits.DEFINITIONS + 1, 0)))
+        .hasMessageContaining("attributes");
+    Limits.check(identsPast, new Schema.Size(Limits.IDENT_FACTS + 1, 1, 0));
+  }
+
+  private static TxRequest longIdents(int first) {
+    return TxRequest.of(
+        IntStream.range(first, first + 4000)
+            .mapToObj(i -> Map.of("db/ident", Keyword.of("n".repeat(4000) + i)))
+            .toList());
   }
 
   @Test

@@ -81,8 +81,8 @@ final class Census {
     }
   }
 
-  List<Datom> schemaDatoms() {
-    return schemaDatoms.stream().sorted(Index.EAVT.historyOrder()).toList();
+  SchemaDatoms schemaDatoms() {
+    return SchemaDatoms.of(schemaDatoms.stream().sorted(Index.EAVT.historyOrder()).toList());
   }
 
   List<Zone> zones() {

@@ -1,6 +1,5 @@
 package dev.varve.index.run;
 
-import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
@@ -35,7 +34,7 @@ record Manifest(
     long digest,
     long firstInstantMicros,
     long lastInstantMicros,
-    List<Datom> schemaDatoms,
+    SchemaDatoms schemaDatoms,
     List<AttributeStats> attributes,
     List<Extent> extents,
     byte[] families,
@@ -44,7 +43,15 @@ record Manifest(
   private static final int MAGIC = 0x5652554E;
   private static final int VERSION = 2;
   private static final int PAGE_BYTES = 256 << 10;
-  private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
+  private static final Codec<Contents> CONTENTS = Codec.of(Contents.class);
+
+  /** What follows the schema's datoms. */
+  private record Contents(
+      List<AttributeStats> attributes,
+      List<Extent> extents,
+      byte[] families,
+      List<Zone> zones,
+      List<CommonValue> commonValues) {}
 
   /** Returns the name of a segment that has no reason to lie on any particular node. */
   static SegmentId scattered(SegmentId.Job job, int part) {
@@ -55,7 +62,10 @@ record Manifest(
   /** Returns blocks numbered from the given one. */
   List<Block> toBlocks(int firstNumber) {
     ByteWriter body = new ByteWriter();
-    CODEC.write(body, this);
+    body.writeSigned(afterT).writeSigned(lastT).writeSigned(datoms).writeSigned(digest);
+    body.writeSigned(firstInstantMicros).writeSigned(lastInstantMicros);
+    schemaDatoms.write(body);
+    CONTENTS.write(body, new Contents(attributes, extents, families, zones, commonValues));
     if (body.size() > Columns.MAX_BYTES) {
       throw new VarveException(ErrorCode.TOO_LARGE, "a manifest takes " + body.size() + " bytes");
     }
@@ -109,12 +119,32 @@ record Manifest(
           "a run has format " + version + ", and this release reads 1 to " + VERSION);
     }
     ByteReader stored = Columns.read(in);
-    ByteWriter body =
+    long afterT = stored.readSigned();
+    long lastT = stored.readSigned();
+    long datoms = stored.readSigned();
+    long digest = stored.readSigned();
+    long firstInstantMicros = stored.readSigned();
+    long lastInstantMicros = stored.readSigned();
+    SchemaDatoms schemaDatoms = SchemaDatoms.read(stored);
+    ByteWriter rest =
         new ByteWriter().writeRaw(stored.buffer(), stored.position(), stored.remaining());
     if (version == 1) {
-      body.writeVarLong(0).writeVarLong(0);
+      rest.writeVarLong(0).writeVarLong(0);
     }
-    return CODEC.decode(body.toArray());
+    Contents contents = CONTENTS.decode(rest.toArray());
+    return new Manifest(
+        afterT,
+        lastT,
+        datoms,
+        digest,
+        firstInstantMicros,
+        lastInstantMicros,
+        schemaDatoms,
+        contents.attributes,
+        contents.extents,
+        contents.families,
+        contents.zones,
+        contents.commonValues);
   }
 
   private Manifest of(RunRef run) {

@@ -1,7 +1,6 @@
 package dev.varve.index.run;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Search;
@@ -19,12 +18,15 @@ final class OpenRun implements Source {
   final RunRef ref;
   final long firstInstantMicros;
   final long lastInstantMicros;
-  final List<Datom> schemaDatoms;
   final List<Extent> extents;
   final RoaringBitmap families;
   final List<Zone> zones;
   final List<CommonValue> commonValues;
   final WholeExtents wholes;
+
+  /** Emptied once the opener has folded them into its schema. */
+  volatile SchemaDatoms schemaDatoms;
+
   private final BlockFetcher fetcher;
   private final List<AttributeStats> attributes;
   private final IntObjectHashMap<AttributeStats> attributesById = new IntObjectHashMap<>();

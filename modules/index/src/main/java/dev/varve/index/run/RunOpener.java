@@ -148,6 +148,7 @@ public final class RunOpener {
       if (run.ref.lastT() > newestSchema.t()) {
         newestSchema = newestSchema.with(run.schemaDatoms);
       }
+      run.schemaDatoms = SchemaDatoms.NONE;
     }
     return newestSchema.asOf(runs.isEmpty() ? 0 : runs.getLast().ref.lastT());
   }
