@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the entities and values that a caller wrote, against one database value. */
-final class Names {
+public final class Names {
   private Names() {}
 
   /** Finds an attribute in a schema by name or id, or returns null. */
@@ -30,7 +30,8 @@ final class Names {
     };
   }
 
-  static long resolve(Db db, Object entity) {
+  /** Does {@link Db#resolve} by way of the value's own {@link Db#lookup}. */
+  public static long resolve(Db db, Object entity) {
     return switch (entity) {
       case Number number -> id(number);
       case Keyword ident -> db.schema().entity(ident);
@@ -44,7 +45,8 @@ final class Names {
     };
   }
 
-  static @Nullable Object coerce(Db db, Attribute attribute, Object given) {
+  /** Does {@link Db#coerce} by way of the value's own {@link Db#resolve}. */
+  public static @Nullable Object coerce(Db db, Attribute attribute, Object given) {
     try {
       return attribute.type() == ValueType.TUPLE
           ? tuple(db, attribute, given)

@@ -45,6 +45,11 @@ public final class Ids {
     return FIRST_TRANSACTION + t;
   }
 
+  /** Reads a transaction that a caller gave by its number or by its entity, as its number. */
+  public static long number(long transaction) {
+    return isTransaction(transaction) && transaction < LIMIT ? t(transaction) : transaction;
+  }
+
   /** Returns the number of the transaction whose entity this is. */
   public static long t(long transactionEntity) {
     return transactionEntity - FIRST_TRANSACTION;

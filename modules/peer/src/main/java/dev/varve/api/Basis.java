@@ -1,5 +1,6 @@
 package dev.varve.api;
 
+import dev.varve.model.Ids;
 import dev.varve.model.VarveException;
 import java.time.Duration;
 import java.time.Instant;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The moment that a read is about, and how fresh the peer must be. The peer first reaches {@code
  * minT} and {@code sync}, then cuts at {@code asOfT} or {@code asOfInstant}. A moment beyond the
- * peer's basis is waited for, never clamped.
+ * peer's basis is waited for, never clamped. A transaction is given by its number or its entity.
  *
  * @param sync whether to cover everything that was acknowledged before the call
  * @param database the identity that the caller's numbers come from, or null for this database's
@@ -36,6 +37,8 @@ public record Basis(
     if (timeout.isNegative()) {
       throw VarveException.invalid("the timeout cannot be negative");
     }
+    asOfT = asOfT == null ? null : Ids.number(asOfT);
+    minT = Ids.number(minT);
   }
 
   public Basis asOf(long t) {

@@ -1,14 +1,16 @@
 package dev.varve.api;
 
+import dev.varve.model.Ids;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which changes to list.
  *
- * @param entity an id, an ident or a lookup ref
+ * @param entity an id, an ident, or a lookup ref, which names its value's holder or else its last
  * @param attribute the only attribute wanted, or null for all
- * @param components whether to include everything that has been a component of the entity
+ * @param components whether to include the entity's components, each while it belonged, with what
+ *     it brought when it came and took away when it left
  * @param fromT the first transaction wanted
  * @param limit the most rows in a page
  * @param cursor the {@link Page#next} of the page before, or null
@@ -27,6 +29,10 @@ public record HistoryRequest(
    * @param next the cursor of the next page, or null on the last
    */
   public record Page(long t, List<Change> changes, @Nullable String next) {}
+
+  public HistoryRequest {
+    fromT = Ids.number(fromT);
+  }
 
   /** Asks for every change to the entity itself. */
   public static HistoryRequest of(Object entity) {

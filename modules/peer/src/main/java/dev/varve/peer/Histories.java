@@ -63,7 +63,8 @@ final class Histories {
   /** A lookup ref whose value has passed to another entity leads from the one to the other. */
   static List<Change> diff(Db earlier, Db later, Object entity) {
     long e = subject(later, entity);
-    List<Datom> holders = entity instanceof List<?> ref ? holders(later, ref) : List.of();
+    List<Datom> holders =
+        entity instanceof List<?> ref ? holders(new ViewDb(later, -1, true), ref) : List.of();
     Set<Long> before = new HashSet<>();
     for (Datom datom : holders) {
       if (datom.t() <= earlier.t() && !before.remove(datom.e())) {
@@ -79,15 +80,7 @@ final class Histories {
 
   /** Resolves an entity. A lookup ref that finds nothing now stands for its value's last holder. */
   static long subject(Db db, Object entity) {
-    long e = db.resolve(entity);
-    if (e != Ids.NONE || !(entity instanceof List<?> ref)) {
-      return e;
-    }
-    return holders(db, ref).stream()
-        .filter(Datom::added)
-        .reduce((_, last) -> last)
-        .map(Datom::e)
-        .orElse(Ids.NONE);
+    return new ViewDb(db, -1, true).resolve(entity);
   }
 
   /** Returns the history of a lookup ref's value, oldest first. */

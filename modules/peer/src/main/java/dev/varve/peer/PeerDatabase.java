@@ -90,7 +90,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(long t) {
-    return cutAt(db().asOf(t));
+    return cutAt(db().asOf(Ids.number(t)));
   }
 
   @Override
@@ -113,7 +113,7 @@ final class PeerDatabase implements Database {
     if (t < 0) {
       throw VarveException.invalid("since cannot be negative");
     }
-    return new PeerDatabase(shared, origin, cut, t, history);
+    return new PeerDatabase(shared, origin, cut, Ids.number(t), history);
   }
 
   @Override
@@ -153,12 +153,12 @@ final class PeerDatabase implements Database {
 
   @Override
   public Iterable<Fact> datoms(Index index, Object... components) {
-    return facts(Scans.of(db(), index, components));
+    return facts(Scans.of(visible(), index, components));
   }
 
   @Override
   public Iterable<Fact> indexRange(Object attribute, @Nullable Object start, @Nullable Object end) {
-    return facts(Scans.range(db(), attribute, start, end));
+    return facts(Scans.range(visible(), attribute, start, end));
   }
 
   @Override
@@ -237,7 +237,7 @@ final class PeerDatabase implements Database {
   }
 
   private Db visible() {
-    return sinceT == NOT_SINCE ? db() : new SinceDb(db(), sinceT);
+    return sinceT == NOT_SINCE && !history ? db() : new ViewDb(db(), sinceT, history);
   }
 
   private Iterable<Fact> facts(Scans.@Nullable Narrowed narrowed) {

@@ -100,7 +100,6 @@ final class Scans {
 
   /** Takes a transaction's number or its entity. */
   private static long t(@Nullable Object given) {
-    long number = (Long) Coercion.to(ValueType.LONG, given);
-    return Ids.isTransaction(number) ? Ids.t(number) : number;
+    return Ids.number((Long) Coercion.to(ValueType.LONG, given));
   }
 }

@@ -2,9 +2,11 @@ package dev.varve.peer;
 
 import dev.varve.db.Allowance;
 import dev.varve.db.Db;
+import dev.varve.db.Names;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
+import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Unit;
@@ -17,10 +19,14 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows only the facts added after a transaction. Names and lookup refs still resolve against the
+ * A since view or a history view of a database value. Names and lookup refs resolve against the
  * whole database, so an old claim can be asked what is new about it.
+ *
+ * @param afterT only what was added after this transaction is shown
+ * @param isHistory whether a unique value that nobody holds stands for its last holder, so that the
+ *     past of a retracted record can be asked for by name
  */
-record SinceDb(Db whole, long afterT) implements Db {
+record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
   @Override
   public long t() {
     return whole.t();
@@ -33,12 +39,12 @@ record SinceDb(Db whole, long afterT) implements Db {
 
   @Override
   public Db asOf(long earlierT) {
-    return new SinceDb(whole.asOf(earlierT), afterT);
+    return new ViewDb(whole.asOf(earlierT), afterT, isHistory);
   }
 
   @Override
   public Db with(Frame frame) {
-    return new SinceDb(whole.with(frame), afterT);
+    return new ViewDb(whole.with(frame), afterT, isHistory);
   }
 
   @Override
@@ -48,17 +54,26 @@ record SinceDb(Db whole, long afterT) implements Db {
 
   @Override
   public long resolve(Object entity) {
-    return whole.resolve(entity);
+    return Names.resolve(this, entity);
   }
 
   @Override
   public @Nullable Object coerce(Attribute attribute, Object given) {
-    return whole.coerce(attribute, given);
+    return Names.coerce(this, attribute, given);
   }
 
   @Override
   public long lookup(int a, Object v) {
-    return whole.lookup(a, v);
+    long holder = whole.lookup(a, v);
+    if (holder != Ids.NONE || !isHistory) {
+      return holder;
+    }
+    Datom last = null;
+    for (Iterator<Datom> past = whole.history(Scan.value(a, v), 0); past.hasNext(); ) {
+      Datom datom = past.next();
+      last = last == null || datom.t() > last.t() ? datom : last;
+    }
+    return last == null ? Ids.NONE : last.e();
   }
 
   @Override
@@ -101,7 +116,9 @@ record SinceDb(Db whole, long afterT) implements Db {
 
   @Override
   public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
-    return whole.pinned(scans, soon, allowance).thenApply(pinned -> new SinceDb(pinned, afterT));
+    return whole
+        .pinned(scans, soon, allowance)
+        .thenApply(pinned -> new ViewDb(pinned, afterT, isHistory));
   }
 
   @Override

@@ -277,18 +277,17 @@ final class Builtins {
   }
 
   private static void database() {
-    define("t->tx", 1, 1, args -> Ids.transaction(args.whole(0)));
-    define(
-        "tx->t",
-        1,
-        1,
-        args -> Ids.isTransaction(args.whole(0)) ? Ids.t(args.whole(0)) : args.whole(0));
+    define("t->tx", 1, 1, args -> Ids.transaction(Ids.number(args.whole(0))));
+    define("tx->t", 1, 1, args -> Ids.number(args.whole(0)));
     reading(
         "entid",
         2,
         2,
         args -> {
-          long e = entity(args);
+          long e =
+              args.held().get(1) instanceof Keyword ident
+                  ? Objects.requireNonNull(args.db()).resolve(ident)
+                  : entity(args);
           return e == Ids.NONE ? null : e;
         });
     reading("ident", 2, 2, args -> Objects.requireNonNull(args.db()).schema().ident(entity(args)));
@@ -318,6 +317,10 @@ final class Builtins {
   }
 
   private static long entity(Builtin.Arguments args) {
+    if (args.held().get(1) instanceof Keyword keyword) {
+      throw VarveException.invalid(
+          "the keyword " + keyword + " is not an entity: find the one that it names with entid");
+    }
     return Probe.entity(
         Objects.requireNonNull(args.db()), Objects.requireNonNull(args.held().get(1)));
   }

@@ -4,6 +4,7 @@ import dev.varve.db.Db;
 import dev.varve.db.Lookups;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
+import dev.varve.model.Ids;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
@@ -35,6 +36,7 @@ final class Checks {
   /** Checks a body, and the rules that it hands its given values to. */
   static void run(Context context, Program query, Map<Term, List<Given>> arguments) {
     new Checks(context, arguments).check(query.body(), 4);
+    EntityJoins.check(context, query.body(), arguments.keySet());
     for (Rule rule : query.rules()) {
       rule.bodies.forEach(body -> new Checks(context, Map.of()).check(body, 0));
     }
@@ -70,6 +72,7 @@ final class Checks {
       }
       resolve(db, values(pattern.at(Probe.E)));
       resolve(db, values(pattern.at(Probe.TX)));
+      values(pattern.at(Probe.TX)).forEach(Checks::checkTransaction);
       values(pattern.at(Probe.ADDED)).forEach(added -> Coercion.to(ValueType.BOOLEAN, added.raw()));
       List<Given> names = values(pattern.at(Probe.A));
       names.forEach(name -> Probe.attribute(db, name));
@@ -107,6 +110,15 @@ final class Checks {
       }
     }
     return Unit.UNIT;
+  }
+
+  /** A pattern binds a transaction's entity, so its number would match nothing. */
+  private static void checkTransaction(Given tx) {
+    if (tx.raw() instanceof Long number && !Ids.isTransaction(number)) {
+      throw VarveException.invalid(
+          number
+              + " is not a transaction's entity: turn a transaction's number into one with t->tx");
+    }
   }
 
   private static void checkComparable(Typed typed, Given value) {

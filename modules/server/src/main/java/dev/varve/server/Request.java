@@ -3,6 +3,7 @@ package dev.varve.server;
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
 import dev.varve.model.Coercion;
+import dev.varve.model.Ids;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
@@ -134,7 +135,7 @@ final class Request {
   @Nullable Object moment(String name) {
     return switch (whole(fields.get(name))) {
       case null -> null;
-      case Long t when t >= 0 -> t;
+      case Long t when t >= 0 -> Ids.number(t);
       case Instant instant -> instant;
       // No transaction falls between two microseconds, so finer digits change no answer.
       case String text ->

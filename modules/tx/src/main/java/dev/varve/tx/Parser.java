@@ -6,6 +6,7 @@ import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
+import dev.varve.model.Ids;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
@@ -100,7 +101,8 @@ final class Parser {
         if (!(op.get(2) instanceof Long t) || t < 0) {
           throw place.invalid(Coercion.describe(op.get(2)) + " is not a transaction number");
         }
-        plan.unchanged.add(new Plan.UnchangedSince(reader.entity(op.get(1), place), t, place));
+        plan.unchanged.add(
+            new Plan.UnchangedSince(reader.entity(op.get(1), place), Ids.number(t), place));
       }
       default -> call(op, place);
     }

@@ -1,0 +1,187 @@
+package dev.varve.query;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Keyword;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a variable that is a stored value in one clause and an entity in another. Such a join
+ * could never match. It is found from the schema, before any row is read, so that the refusal does
+ * not depend on the order in which clauses run.
+ */
+final class EntityJoins {
+  private static final Set<String> KEYWORD_FUNCTIONS = Set.of("keyword", "ident");
+
+  /** A rule, with the places at which some use of it passes the caller's arguments. */
+  private record Way(Rule rule, BitSet given) {}
+
+  private final Context context;
+  private final Set<Way> seen = new HashSet<>();
+  private final Queue<Way> waiting = new ArrayDeque<>();
+
+  private EntityJoins(Context context) {
+    this.context = context;
+  }
+
+  /**
+   * Checks a body, and every rule that it uses.
+   *
+   * @param given the variables that hold the caller's arguments, which take any type that fits
+   */
+  static void check(Context context, Body body, Set<Term> given) {
+    EntityJoins joins = new EntityJoins(context);
+    joins.check(body, given);
+    while (!joins.waiting.isEmpty()) {
+      Way way = joins.waiting.remove();
+      for (Body inner : way.rule().bodies) {
+        joins.check(inner, way.given().stream().mapToObj(inner.head()::get).collect(toSet()));
+      }
+    }
+  }
+
+  private void check(Body body, Set<Term> given) {
+    for (Clause source : body.clauses()) {
+      for (Term term : terms(source)) {
+        if (term instanceof Term.Variable variable && !given.contains(variable)) {
+          check(body, source, variable);
+        }
+      }
+      if (source instanceof Clause.Use use) {
+        Way way = new Way(use.rule(), new BitSet());
+        for (int place = 0; place < use.args().size(); place++) {
+          Term arg = use.args().get(place);
+          way.given().set(place, arg instanceof Term.Constant || given.contains(arg));
+        }
+        if (seen.add(way)) {
+          waiting.add(way);
+        }
+      }
+    }
+  }
+
+  /**
+   * The branches of a rule may give values of several types, of which a later clause picks the
+   * entities. So through a rule only a keyword is refused, since it looks like an entity's name.
+   */
+  private void check(Body body, Clause source, Term.Variable variable) {
+    boolean keyword =
+        holds(source, variable, (c, v) -> type(c, v) == ValueType.KEYWORD, new HashSet<>());
+    ValueType type = keyword ? ValueType.KEYWORD : type(source, variable);
+    if (type == null || type == ValueType.REF || type == ValueType.LONG) {
+      return;
+    }
+    for (Clause use : body.clauses()) {
+      context.budget().tick();
+      if (use instanceof Clause.Use
+          ? keyword && !use.equals(source) && holds(use, variable, this::isEntity, new HashSet<>())
+          : isEntity(use, variable)) {
+        throw VarveException.invalid(
+            "%s is a %s in %s, and an entity in %s%s"
+                .formatted(
+                    variable.name().text(),
+                    type.label(),
+                    source.text(),
+                    use.text(),
+                    keyword
+                        ? ": find the entity that it names with [?entity :db/ident %s]"
+                            .formatted(variable.name().text())
+                        : ""));
+      }
+    }
+  }
+
+  /** Tests a variable in a clause, or in any clause of the rules that the clause hands it to. */
+  private boolean holds(
+      Clause clause, Term variable, BiPredicate<Clause, Term> test, Set<List<Object>> entered) {
+    if (!(clause instanceof Clause.Use use)) {
+      return test.test(clause, variable);
+    }
+    for (int place = 0; place < use.args().size(); place++) {
+      if (use.args().get(place).equals(variable) && entered.add(List.of(use.rule(), place))) {
+        for (Body body : use.rule().bodies) {
+          for (Clause inner : body.clauses()) {
+            context.budget().tick();
+            if (holds(inner, body.head().get(place), test, entered)) {
+              return true;
+            }
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the type that a pattern or a call gives a variable, if that is known beforehand. */
+  private @Nullable ValueType type(Clause clause, Term variable) {
+    if (clause instanceof Clause.Call call
+        && Arguments.isGround(call)
+        && call.binding() instanceof Binding.Each(Binding.Scalar(Term each))
+        && each.equals(variable)) {
+      return constant(call) instanceof Collection<?> items
+              && items.stream().anyMatch(Keyword.class::isInstance)
+          ? ValueType.KEYWORD
+          : null;
+    }
+    if (clause instanceof Clause.Call call
+        && call.binding() instanceof Binding.Scalar(Term bound)
+        && bound.equals(variable)) {
+      if (call.function().name().equals("get-else")
+          && call.args().getFirst() instanceof Term.SourceName source) {
+        return typeOf(context.source(source.name()), call.args().get(2));
+      }
+      return KEYWORD_FUNCTIONS.contains(call.function().name())
+              || (Arguments.isGround(call) && constant(call) instanceof Keyword)
+          ? ValueType.KEYWORD
+          : null;
+    }
+    return clause instanceof Clause.Pattern pattern && pattern.at(Probe.V).equals(variable)
+        ? typeOf(context.source(pattern.source()), pattern.at(Probe.A))
+        : null;
+  }
+
+  private boolean isEntity(Clause clause, Term variable) {
+    if (clause instanceof Clause.Call call) {
+      return call.function().readsDatabase()
+          && !call.function().name().equals("entid")
+          && call.args().get(1).equals(variable);
+    }
+    return clause instanceof Clause.Pattern pattern
+        && context.source(pattern.source()) instanceof Source.Facts
+        && (pattern.at(Probe.E).equals(variable)
+            || pattern.at(Probe.A).equals(variable)
+            || pattern.at(Probe.TX).equals(variable)
+            || type(pattern, variable) == ValueType.REF);
+  }
+
+  private static @Nullable Object constant(Clause.Call ground) {
+    return ground.args().getFirst() instanceof Term.Constant(Given given) ? given.raw() : null;
+  }
+
+  private static @Nullable ValueType typeOf(Source source, Term name) {
+    Attribute attribute =
+        source instanceof Source.Facts facts && name instanceof Term.Constant constant
+            ? Probe.attribute(facts.db(), constant.value())
+            : null;
+    return attribute == null ? null : attribute.type();
+  }
+
+  private static List<Term> terms(Clause clause) {
+    return switch (clause) {
+      case Clause.Pattern pattern -> List.of(pattern.at(Probe.V));
+      case Clause.Call call -> call.binding() == null ? List.of() : call.binding().terms();
+      case Clause.Use use -> use.args();
+    };
+  }
+}
