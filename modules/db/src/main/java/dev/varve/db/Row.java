@@ -10,7 +10,10 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One pulled entity: an immutable map that keeps its order, in a single array. */
+/**
+ * One pulled entity: an immutable map that keeps its order, in a single array. A key may also be
+ * given as a string, with or without its colon.
+ */
 final class Row extends AbstractMap<Keyword, Object> {
   /** Each key, followed by its value. */
   final Object[] pairs;
@@ -25,7 +28,11 @@ final class Row extends AbstractMap<Keyword, Object> {
   }
 
   @Override
-  public @Nullable Object get(@Nullable Object key) {
+  public @Nullable Object get(@Nullable Object name) {
+    Object key =
+        name instanceof String text
+            ? new Keyword(text.startsWith(":") ? text.substring(1) : text)
+            : name;
     for (int i = 0; i < pairs.length; i += 2) {
       if (pairs[i].equals(key)) {
         return pairs[i + 1];

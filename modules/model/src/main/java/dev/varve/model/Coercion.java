@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what a caller wrote, in Java, EDN or JSON, as a value of some type. Nothing is rounded. */
+/**
+ * Reads what a caller wrote, in Java, EDN or JSON, as a value of some type. No number is rounded.
+ * An instant is cut to the microsecond, since clocks give finer ones unasked.
+ */
 public final class Coercion {
   /** The most digits, and the largest exponent, of a decimal or a big integer. */
   public static final int MAX_DIGITS = 1024;
@@ -132,10 +135,6 @@ public final class Coercion {
   }
 
   private static @Nullable Instant inMicros(@Nullable Instant instant) {
-    if (instant != null && !Instants.ofMicros(Instants.toMicros(instant)).equals(instant)) {
-      throw VarveException.invalid(
-          instant + " is finer than the microseconds that an instant keeps");
-    }
-    return instant;
+    return instant == null ? null : Instants.ofMicros(Instants.toMicros(instant));
   }
 }

@@ -20,15 +20,19 @@ class CoercionTest {
   }
 
   @Test
-  void roundsNothing() {
+  void cutsAnInstantToTheMicrosecond() {
+    assertThat(Coercion.to(ValueType.INSTANT, "1969-12-31T23:59:59.999999999Z"))
+        .hasToString("1969-12-31T23:59:59.999999Z");
+  }
+
+  @Test
+  void roundsNoNumber() {
     assertThatThrownBy(() -> Coercion.to(ValueType.LONG, new BigDecimal("1.5")))
         .hasMessage("1.5 is not of type long");
     assertThatThrownBy(() -> Coercion.to(ValueType.LONG, "9223372036854775808"))
         .hasMessageEndingWith("is not of type long");
     assertThatThrownBy(() -> Coercion.to(ValueType.BIGDEC, 0.1))
         .hasMessage("0.1 is not of type bigdec");
-    assertThatThrownBy(() -> Coercion.to(ValueType.INSTANT, "2024-03-01T09:30:00.0000001Z"))
-        .hasMessageContaining("finer than the microseconds");
     assertThatThrownBy(() -> Coercion.to(ValueType.UUID, "1-2-3-4-5"))
         .hasMessageEndingWith("is not of type uuid");
     assertThatThrownBy(() -> Coercion.to(ValueType.BIGINT, "1e999999999"))

@@ -22,6 +22,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.UUID;
@@ -39,10 +40,12 @@ public final class Embedded {
 
   private static final String CREATED = "created";
 
-  private final LocalNetwork network = new LocalNetwork();
+  private final LocalNetwork network;
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
-  private Embedded() {}
+  private Embedded(InstantSource clock) {
+    this.network = new LocalNetwork(clock);
+  }
 
   /**
    * Opens the database in a directory, creating it if there is none. One process may have it open.
@@ -51,9 +54,24 @@ public final class Embedded {
     return open(directory, NodeConfig.defaults(), PeerConfig.defaults());
   }
 
+  /**
+   * As {@link #open(Path)}, for a test that chooses the dates of its transactions. The clock must
+   * be thread-safe. Instants still rise strictly, so while it stands still or goes back, each
+   * transaction is a microsecond after the last instant that was used or settled. Timeouts follow
+   * real time.
+   */
+  public static Connection open(Path directory, InstantSource clock) {
+    return open(directory, clock, NodeConfig.defaults(), PeerConfig.defaults());
+  }
+
   /** As {@link #open(Path)}, with other settings. */
   public static Connection open(Path directory, NodeConfig nodes, PeerConfig peer) {
-    Embedded embedded = new Embedded();
+    return open(directory, InstantSource.system(), nodes, peer);
+  }
+
+  private static Connection open(
+      Path directory, InstantSource clock, NodeConfig nodes, PeerConfig peer) {
+    Embedded embedded = new Embedded(clock);
     try {
       return embedded.start(directory, nodes, peer);
     } catch (RuntimeException e) {
@@ -70,7 +88,7 @@ public final class Embedded {
     if (Files.exists(directory)) {
       throw VarveException.invalid(directory + " exists: restore into a new directory");
     }
-    Embedded embedded = new Embedded();
+    Embedded embedded = new Embedded(InstantSource.system());
     Path draft;
     DatabaseInfo restored;
     try (DirectoryDisk from = DirectoryDisk.forReading(backup)) {

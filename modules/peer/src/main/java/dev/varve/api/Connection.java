@@ -6,6 +6,7 @@ import dev.varve.model.TxResult;
 import dev.varve.model.merkle.Checkpoint;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,12 @@ public interface Connection extends AutoCloseable {
 
   /** Returns how far this peer has got. */
   PeerStatus status();
+
+  /** Returns this peer's counters and gauges as they are now, by their names in Prometheus. */
+  Map<String, Double> metrics();
+
+  /** Returns all of this peer's metrics, with its histograms, in Prometheus's text format. */
+  String metricsText();
 
   /** Fails every write that is unanswered, with {@code UNKNOWN_OUTCOME} if it may be saved. */
   @Override

@@ -37,6 +37,7 @@ import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.TxRules;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -207,6 +208,16 @@ public final class Peer implements Connection {
   public Export export(Basis basis, ExportRequest request) {
     long t = db(basis).t();
     return exports.export(follower.view().db().asOf(t), request);
+  }
+
+  @Override
+  public Map<String, Double> metrics() {
+    return host.metrics().exported();
+  }
+
+  @Override
+  public String metricsText() {
+    return host.metrics().scrape();
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -119,6 +120,7 @@ record Given(Object raw) {
       // No stored value is a negative zero, which would sort below zero.
       case Double number -> number + 0.0;
       case Float number -> number + 0.0f;
+      case Instant instant -> instant.truncatedTo(ChronoUnit.MICROS);
       case Date _, OffsetDateTime _, ZonedDateTime _ -> Coercion.to(ValueType.INSTANT, written);
       case byte[] bytes -> Bytes.copyOf(bytes);
       case BigDecimal number -> Coercion.to(ValueType.BIGDEC, number);

@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,12 +15,23 @@ import org.jspecify.annotations.Nullable;
 /** Joins hosts inside one process, with no sockets. Messages are encoded just as on the wire. */
 public final class LocalNetwork {
   private final Map<Address, Port> ports = new ConcurrentHashMap<>();
+  private final InstantSource clock;
+
+  public LocalNetwork() {
+    this(InstantSource.system());
+  }
+
+  /** Gives every host this wall clock. Their timers still follow real time. */
+  public LocalNetwork(InstantSource clock) {
+    this.clock = clock;
+  }
 
   /** Starts a host at an address of this network, replacing any that was there. */
   public SystemHost host(String name, Role role, Address address, @Nullable Path dataDir) {
     return new SystemHost(
         name,
         dataDir,
+        clock,
         host -> {
           Port port = new Port(host, new Network.Caller(name, role), address.place());
           ports.put(address.place(), port);

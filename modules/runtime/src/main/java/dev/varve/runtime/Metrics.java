@@ -89,6 +89,15 @@ public final class Metrics {
     return values;
   }
 
+  /** Returns every counter and gauge, by the name that {@link #scrape} gives it. */
+  public Map<String, Double> exported() {
+    Map<String, Double> values = new TreeMap<>();
+    values()
+        .forEach((name, value) ->
+            values.put(PREFIX + name + (counters.containsKey(name) ? "_total" : ""), value));
+    return values;
+  }
+
   /** Returns everything in Prometheus's text format. */
   public String scrape() {
     PrometheusRegistry registry = new PrometheusRegistry();

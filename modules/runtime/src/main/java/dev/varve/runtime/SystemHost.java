@@ -5,7 +5,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -49,6 +49,7 @@ public final class SystemHost implements Host {
   }
 
   private final String name;
+  private final InstantSource clock;
   private final Metrics metrics = new Metrics();
   private final @Nullable DirectoryDisk disk;
   private final Link network;
@@ -59,8 +60,13 @@ public final class SystemHost implements Host {
   private final Map<Thread, CompletableFuture<?>> awaited = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  SystemHost(String name, @Nullable Path dataDir, Function<SystemHost, Link> connect) {
+  SystemHost(
+      String name,
+      @Nullable Path dataDir,
+      InstantSource clock,
+      Function<SystemHost, Link> connect) {
     this.name = name;
+    this.clock = clock;
     this.disk = dataDir == null ? null : DirectoryDisk.forWriting(dataDir);
     this.timers = scheduler("timer");
     this.cheapThreads =
@@ -98,6 +104,7 @@ public final class SystemHost implements Host {
         new SystemHost(
             name,
             dataDir,
+            InstantSource.system(),
             host -> new TlsNetwork(host, cluster.database(), listen, credentials, revoked));
     revoked.follow(started);
     return started;
@@ -125,7 +132,7 @@ public final class SystemHost implements Host {
 
   @Override
   public long wallMicros() {
-    return Instants.toMicros(Instant.now());
+    return Instants.toMicros(clock.instant());
   }
 
   @Override

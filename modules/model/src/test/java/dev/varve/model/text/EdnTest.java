@@ -77,7 +77,6 @@ class EdnTest {
             " \"abc", "line 1, column 2",
             "#foo 1", "unknown tag #foo",
             "#inst \"2021-02-30\"", "is not an RFC 3339 instant",
-            "#inst \"2021-02-03T00:00:00.0000001Z\"", "finer than the microseconds",
             "{:a}", "a key with no value")
         .forEach((text, message) ->
             assertThatThrownBy(() -> Edn.parse(text)).hasMessageContaining(message));
