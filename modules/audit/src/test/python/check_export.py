@@ -18,6 +18,7 @@ P = 2**255 - 19
 ORDER = 2**252 + 27742317777372353535851937790883648493
 D = -121665 * pow(121666, -1, P) % P
 IDENT, IS_COMPONENT = 1, 5
+STAMP = range(20, 25)
 
 
 def require(condition, problem):
@@ -62,17 +63,38 @@ def sha256(data):
     return hashlib.sha256(data).digest()
 
 
-def open_checkpoint(text, public_key):
+def check_signature(text, lines, public_key):
     name, _, typed = public_key.strip().split("+", 2)
     typed = base64.b64decode(typed)
     key_id = sha256(name.encode() + b"\n" + typed)[:4]
-    body, lines = text.split("\n\n")
-    origin, size, root = body.split("\n")
     ours = [base64.b64decode(line.split(" ")[2]) for line in lines.splitlines() if line.startswith(f"— {name} ")]
     ours = [signature[4:] for signature in ours if signature[:4] == key_id]
-    require(origin == name and ours, "the checkpoint is not signed with this key")
-    require(all(ed25519(typed[1:], (body + "\n").encode(), one) for one in ours), "bad signature")
+    require(ours, "it is not signed with this key")
+    require(all(ed25519(typed[1:], text.encode(), one) for one in ours), "bad signature")
+
+
+def open_checkpoint(text, public_key):
+    body, lines = text.split("\n\n")
+    origin, size, root = body.split("\n")
+    require(public_key.strip().startswith(origin + "+"), "it is not signed with this key")
+    check_signature(body + "\n", lines, public_key)
     return int(size), base64.b64decode(root)
+
+
+def statement(export):
+    def spell(data):
+        return base64.b64encode(data).decode()
+
+    origin, size, root = export["checkpoint"].split("\n")[:3]
+    entity = "none" if export["entity"] is None else export["entity"]
+    lines = [export["format"], origin, f"{size} {root}", f"entity {entity}"]
+    for a in sorted(export["attributes"], key=int):
+        lines.append(f"attribute {a} {spell(export['attributes'][a].encode())}")
+    for kind in ("transaction", "excerpt"):
+        for one in export[kind + "s"]:
+            leaf = sha256(b"\0" + base64.b64decode(one["frame"]))
+            lines.append(f"{kind} {one['t']} {spell(leaf)}")
+    return "\n".join(lines) + "\n"
 
 
 def climb(index, last, start, proof):
@@ -155,6 +177,35 @@ def datoms(frame, expected_t):
         yield expected_t, e, a, reader.value(), added == 1
 
 
+def attested(export, facts, key):
+    """Returns the names and the facts of an export in format 2."""
+    check_signature(statement(export), export["signature"], key)
+    for one in export["excerpts"]:
+        facts += datoms(base64.b64decode(one["frame"]), one["t"])
+
+    def shown(t, e, a):
+        return export["entity"] in (None, e) or e != 2**52 + t or a not in STAMP
+
+    names = {int(a): name for a, name in export["attributes"].items()}
+    return names, sorted((fact for fact in facts if shown(*fact[:3])), key=lambda fact: fact[0])
+
+
+def unattested(export, facts, size):
+    """Returns the names and the facts of an export in format 1."""
+    print("This format does not show that nothing was left out.", file=sys.stderr)
+    names = {e: v for _, e, a, v, added in facts if a == IDENT and added}
+    flags = [(t, e, v and added) for t, e, a, v, added in facts if a == IS_COMPONENT]
+
+    def component(attribute, then):
+        return max([(t, flag) for t, e, flag in flags if e == attribute and t <= then], default=(0, False))[1]
+
+    links = [(e, v) for t, e, a, v, _ in facts if component(a, t) or component(a, size)]
+    tree = {export["entity"]}
+    while more := {child for parent, child in links if parent in tree} - tree:
+        tree |= more
+    return names, [fact for fact in facts if export["entity"] is None or fact[1] in tree]
+
+
 def main(export_file, key_file, kept_file=None):
     def read(name):
         with open(name, encoding="utf-8") as file:
@@ -164,7 +215,7 @@ def main(export_file, key_file, kept_file=None):
         return [base64.b64decode(one) for one in holder["proof"]] if holder else []
 
     export, key = json.loads(read(export_file)), read(key_file)
-    require(export["format"] == "varve-export/1", "unknown format")
+    require(export["format"] in ("varve-export/1", "varve-export/2"), "unknown format")
     size, root = open_checkpoint(export["checkpoint"], key)
     if kept_file:
         kept = open_checkpoint(read(kept_file), key)
@@ -177,19 +228,10 @@ def main(export_file, key_file, kept_file=None):
         facts += datoms(frame, t)
         last = t
 
-    names = {e: v for _, e, a, v, added in facts if a == IDENT and added}
-    flags = [(t, e, v and added) for t, e, a, v, added in facts if a == IS_COMPONENT]
-
-    def component(attribute, then):
-        return max([(t, flag) for t, e, flag in flags if e == attribute and t <= then], default=(0, False))[1]
-
-    links = [(e, v) for t, e, a, v, _ in facts if component(a, t) or component(a, size)]
-    tree = {export["entity"]}
-    while more := {child for parent, child in links if parent in tree} - tree:
-        tree |= more
+    old = export["format"] == "varve-export/1"
+    names, facts = unattested(export, facts, size) if old else attested(export, facts, key)
     for t, e, a, v, added in facts:
-        if export["entity"] is None or e in tree:
-            print(json.dumps([t, e, names.get(a, a), v, added], separators=(",", ":")))
+        print(json.dumps([t, e, names.get(a, a), v, added], separators=(",", ":")))
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.TailClient;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -22,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Signs checkpoints, on a node that holds the key. It reads each root from storage itself, and for
- * as long as it runs it signs no tree that disagrees with the largest that it has signed.
+ * Signs checkpoints and exports, on a node that holds the key. It reads both from storage itself,
+ * and for as long as it runs it signs no tree that disagrees with the largest that it has signed.
  */
 public final class Notary {
   private static final Logger LOG = LoggerFactory.getLogger(Notary.class);
@@ -32,8 +33,8 @@ public final class Notary {
   private final Host host;
   private final Supplier<SigningKey> key;
   private final TreeReader tree;
-  private final AtomicInteger waiting = new AtomicInteger();
-  private CompletableFuture<?> last = Unit.done();
+  private final Turns checkpoints = new Turns("checkpoints");
+  private final Turns exports = new Turns("exports");
 
   /** Only the request whose turn it is uses this. */
   private Checkpoint largest;
@@ -55,7 +56,17 @@ public final class Notary {
         StoredReader.of(host, cluster, new TailClient(host, cluster), RunConfig.defaults());
     Notary notary =
         new Notary(host, () -> checked(key.get(), cluster), new TreeReader(host, stored));
-    host.network().serve(NotaryProtocol.SIGN, (_, t) -> notary.queue(t));
+    host.network().serve(NotaryProtocol.SIGN, (_, t) -> notary.checkpoint(t));
+    Exporter exporter = new Exporter(host, stored);
+    host.network()
+        .serve(
+            NotaryProtocol.EXPORT,
+            (_, wanted) ->
+                notary
+                    .checkpoint(wanted.t())
+                    .thenCompose(checkpoint ->
+                        notary.exports.take(
+                            () -> exporter.export(wanted, checkpoint, notary.key.get()))));
   }
 
   private static SigningKey checked(SigningKey key, Cluster cluster) {
@@ -69,15 +80,8 @@ public final class Notary {
     return key;
   }
 
-  private synchronized CompletableFuture<Checkpoint> queue(long t) {
-    if (waiting.get() >= MAX_WAITING) {
-      throw new VarveException(
-          ErrorCode.OVERLOADED, host.name() + " has too many checkpoints to sign");
-    }
-    waiting.incrementAndGet();
-    CompletableFuture<Checkpoint> signed = last.thenCompose(_ -> host.spawn(() -> sign(t)));
-    last = signed.handle((_, _) -> waiting.decrementAndGet());
-    return signed;
+  private CompletableFuture<Checkpoint> checkpoint(long t) {
+    return checkpoints.take(() -> sign(t));
   }
 
   private Checkpoint sign(long t) {
@@ -93,5 +97,27 @@ public final class Notary {
     }
     largest = newer;
     return next;
+  }
+
+  /** Runs tasks one at a time, and refuses more once too many wait. */
+  private final class Turns {
+    private final String what;
+    private final AtomicInteger waiting = new AtomicInteger();
+    private CompletableFuture<?> last = Unit.done();
+
+    Turns(String what) {
+      this.what = what;
+    }
+
+    synchronized <T> CompletableFuture<T> take(Callable<T> task) {
+      if (waiting.get() >= MAX_WAITING) {
+        throw new VarveException(
+            ErrorCode.OVERLOADED, host.name() + " has too many " + what + " to sign");
+      }
+      waiting.incrementAndGet();
+      CompletableFuture<T> done = last.thenCompose(_ -> host.spawnHeavy(what, task));
+      last = done.handle((_, _) -> waiting.decrementAndGet());
+      return done;
+    }
   }
 }

@@ -10,6 +10,7 @@ import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.HistoryRequest;
 import dev.varve.model.Frame;
+import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.PublicKey;
@@ -21,6 +22,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,7 +48,8 @@ class ExportTest {
           .isNotEmpty()
           .isEqualTo(
               peer.db(basis).history(HistoryRequest.of(Rig.claim(3)).withComponents()).changes());
-      assertThat(proven.otherFacts()).isEqualTo(t == 48 ? 2 : 0);
+      assertThat(proven.complete()).isTrue();
+      assertThat(export.attestation().excerpts()).hasSize(t == 48 ? 1 : 0);
     }
   }
 
@@ -78,7 +84,7 @@ class ExportTest {
       byte[] changed = file.clone();
       changed[i] ^= (byte) (1 << (i % 7));
       try {
-        assertThat(Export.fromJson(changed).check(key).changes()).isSubsetOf(truth);
+        assertThat(Export.fromJson(changed).check(key).changes()).isEqualTo(truth);
       } catch (VarveException e) {
         refused++;
       }
@@ -87,11 +93,86 @@ class ExportTest {
   }
 
   @Test
-  void aTransactionThatIsLeftOutGoesUnnoticed() {
-    Export whole = peer.export(Basis.NEWEST, ExportRequest.history(Rig.claim(3)));
-    List<Export.Inclusion> some = whole.transactions().subList(0, 3);
-    Export partial = new Export(whole.checkpoint(), whole.entity(), some, null);
-    assertThat(partial.check(key).changes()).hasSizeLessThan(whole.check(key).changes().size());
+  void anExportHoldsNothingOfAnotherRecord() {
+    peer.transact(
+        """
+        [{:db/ident :secret/attribute :db/valueType :db.type/string :db/cardinality :db.cardinality/one}
+         {:db/id "secret-tempid" :claim/number "C-4" :claim/notes [{:note/body "secret note"}]}
+         {:claim/number "C-3" :claim/reserve 5}]\
+        """);
+    peer.transact(
+        "[{:claim/number \"C-3\" :claim/reserve 6} {:db/id \"secret-upsert\" :claim/number \"C-4\"}]");
+    peer.transact(
+        "[{:claim/number \"C-3\" :claim/reserve 7} [:db/add \"db/tx\" :secret/attribute \"secret\"]]");
+    peer.transact(shared().withKey("secret key"));
+    Export export = exportOf(3);
+    assertThat(export.attestation().excerpts()).hasSize(4);
+    assertThat(export.check(key).changes()).isEqualTo(historyOf(3));
+    assertThat(content(export)).contains("note 3").doesNotContain("secret", "C-4");
+    assertThat(content(peer.export(Basis.NEWEST, ExportRequest.inclusion(49))))
+        .contains("secret/attribute")
+        .doesNotContain("secret note");
+  }
+
+  @Test
+  void aComponentIsShownOnlyWhileItBelongs() {
+    long note =
+        peer.transact(
+                "[{:claim/number \"C-4\" :claim/notes [{:db/id \"n\" :note/body \"secret\"}]}]")
+            .tempids()
+            .get("n");
+    String edit = "[[:db/add " + note + " :note/body \"%s\"]]";
+    String move =
+        "[[:db/retract [:claim/number \"%s\"] :claim/notes N] [:db/add [:claim/number \"%s\"] :claim/notes N]]"
+            .replace("N", String.valueOf(note));
+    peer.transact(edit.formatted("brought along"));
+    rig.settle();
+    peer.transact(move.formatted("C-4", "C-3"));
+    peer.transact(edit.formatted("edited here"));
+    peer.transact(move.formatted("C-3", "C-5"));
+    peer.transact(edit.formatted("secret again"));
+    Export export = exportOf(3);
+    assertThat(export.check(key).changes()).isEqualTo(historyOf(3));
+    assertThat(content(export)).contains("brought along", "edited here").doesNotContain("secret");
+  }
+
+  @Test
+  void whateverIsLeftOutOrSwappedFailsTheCheck() {
+    peer.transact(shared());
+    Export whole = exportOf(3);
+    Export.Attestation attested = whole.attestation();
+    List<Export> forged = new ArrayList<>();
+    for (Export.Inclusion one : whole.transactions()) {
+      List<Export.Inclusion> rest = new ArrayList<>(whole.transactions());
+      rest.remove(one);
+      forged.add(new Export(whole.checkpoint(), whole.entity(), rest, null, attested));
+    }
+    Map<Integer, String> renamed = new TreeMap<>(attested.attributes());
+    renamed.replaceAll((_, name) -> name.replace("reserve", "paid"));
+    for (Export.Attestation other :
+        List.of(
+            new Export.Attestation(attested.attributes(), List.of(), attested.signature()),
+            new Export.Attestation(renamed, attested.excerpts(), attested.signature()))) {
+      forged.add(new Export(whole.checkpoint(), whole.entity(), whole.transactions(), null, other));
+    }
+    forged.add(
+        new Export(whole.checkpoint(), exportOf(4).entity(), whole.transactions(), null, attested));
+    assertThat(forged)
+        .hasSizeGreaterThan(5)
+        .allSatisfy(export ->
+            assertThatThrownBy(() -> export.check(key))
+                .hasMessageContaining("not as it was signed"));
+  }
+
+  @Test
+  void aFactThatOnlyAnIndexHasIsNotSigned() {
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    List<Frame> log = rig.frames();
+    rig.forge(log, log, Rig.withAnotherReserve(log, 45));
+    rig.start(Role.INDEXER);
+    assertThatThrownBy(() -> exportOf(3))
+        .hasMessageContaining("an index has a fact that transaction 45 does not");
   }
 
   @Test
@@ -133,6 +214,8 @@ class ExportTest {
 
   @Test
   void anIndependentCheckerAgrees(@TempDir Path dir) throws Exception {
+    peer.transact(shared());
+    rig.write(7);
     Files.writeString(dir.resolve("key"), key.toString());
     for (long since : new long[] {0, 16, 21, 46}) {
       Checkpoint kept = peer.checkpoint(Basis.NEWEST.asOf(since));
@@ -147,19 +230,56 @@ class ExportTest {
                           .formatted(f.t(), f.e(), f.a().text(), Edn.print(f.v()), f.added()))
                   .toList());
     }
-    Export export = peer.export(Basis.NEWEST, ExportRequest.history(Rig.claim(3)));
+    Export export = exportOf(3);
+    Files.writeString(dir.resolve("kept"), export.checkpoint().toString());
     rig.settle();
     Frame forged = Rig.withAnotherReserve(rig.frames(), 3).get(2);
     List<Export.Inclusion> changed =
-        List.of(new Export.Inclusion(forged, export.transactions().get(1).proof()));
-    assertThat(python(dir, new Export(export.checkpoint(), null, changed, null)))
+        List.of(new Export.Inclusion(forged, export.transactions().getFirst().proof()));
+    assertThat(
+            python(dir, new Export(export.checkpoint(), null, changed, null, export.attestation())))
         .containsExactly("not sound: transaction 3");
+    List<Export.Inclusion> fewer = export.transactions().subList(1, export.transactions().size());
+    assertThat(
+            python(
+                dir,
+                new Export(
+                    export.checkpoint(), export.entity(), fewer, null, export.attestation())))
+        .containsExactly("not sound: bad signature");
     Checkpoint other =
-        SigningKey.generate(rig.cluster.database()).sign(46, export.checkpoint().root());
-    assertThat(python(dir, new Export(other, null, List.of(), null)))
+        SigningKey.generate(rig.cluster.database()).sign(54, export.checkpoint().root());
+    assertThat(python(dir, new Export(other, null, List.of(), null, export.attestation())))
         .singleElement()
         .asString()
         .contains("not signed with this key");
+  }
+
+  private static TxRequest shared() {
+    return TxRequest.of(
+        (List<?>)
+            Edn.parse(
+                "[{:claim/number \"C-3\" :claim/reserve 8} {:claim/number \"C-4\" :claim/reserve 9}]"));
+  }
+
+  private Export exportOf(int claim) {
+    return Export.fromJson(
+        peer.export(Basis.NEWEST, ExportRequest.history(Rig.claim(claim))).toJson());
+  }
+
+  private List<Change> historyOf(int claim) {
+    return peer.db().history(HistoryRequest.of(Rig.claim(claim)).withComponents()).changes();
+  }
+
+  /** Returns the file, and the bytes of every frame in it. */
+  private static String content(Export export) {
+    return Stream.concat(
+            Stream.of(export.toJson()),
+            Stream.concat(
+                    export.transactions().stream().map(Export.Inclusion::frame),
+                    export.attestation().excerpts().stream())
+                .map(Frame::bytes))
+        .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1))
+        .collect(Collectors.joining());
   }
 
   private static List<String> python(Path dir, Export export) throws Exception {

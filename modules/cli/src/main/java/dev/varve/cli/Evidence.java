@@ -154,6 +154,7 @@ final class Evidence {
       Map<String, @Nullable Object> shown = new LinkedHashMap<>();
       shown.put("t", export.checkpoint().size());
       shown.put("entity", export.entity());
+      shown.put("complete", proven.complete());
       shown.put("result", Format.rows(proven.changes()));
       Console.print(Format.JSON, Console.encode(Format.JSON, shown));
       Console.note(
@@ -161,13 +162,17 @@ final class Evidence {
               .formatted(
                   trusted.name(),
                   export.checkpoint().size(),
-                  export.transactions().size(),
+                  proven.changes().stream().map(change -> change.fact().t()).distinct().count(),
                   earlier == null
                       ? ""
                       : ", and starts with the one that you kept at t = " + earlier.size()));
-      if (export.entity() != null) {
+      if (export.entity() != null && export.attestation() != null) {
         Console.note(
-            "That does not show that none was left out. They also reveal %d facts about other entities."
+            "The signer states that they are the entity's whole history. %d are proved by hashes too, and %d, of which only the entity's part is shown, by that signature alone."
+                .formatted(export.transactions().size(), export.attestation().excerpts().size()));
+      } else if (export.entity() != null) {
+        Console.note(
+            "NOT SHOWN TO BE COMPLETE: this export has the format of release 0.2.0, which does not show that none was left out. Ask for a new one. They also reveal %d facts about other entities."
                 .formatted(proven.otherFacts()));
       }
       return 0;

@@ -1,29 +1,54 @@
 package dev.varve.api;
 
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
 import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
 import dev.varve.model.merkle.Proofs;
 import dev.varve.model.merkle.PublicKey;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Transactions with proofs that they are in a signed log, which anyone can check offline. It holds
- * only evidence: what the transactions say is read from their bytes, once those have been checked.
+ * Evidence of what a signed log holds, which anyone can check offline. What the transactions say is
+ * read from their bytes, once those have been checked.
  *
  * @param entity the one whose history it was made for, if any
- * @param transactions oldest first. They include those that name the attributes
+ * @param transactions whole ones, oldest first
+ * @param attestation null in an export of release 0.2.0 or earlier
  */
 public record Export(
     Checkpoint checkpoint,
     @Nullable Long entity,
     List<Inclusion> transactions,
-    @Nullable Consistency consistency) {
+    @Nullable Consistency consistency,
+    @Nullable Attestation attestation) {
 
   /** A transaction as the log holds it, and its inclusion proof in the checkpoint's tree. */
   public record Inclusion(Frame frame, List<Hash> proof) {}
+
+  /**
+   * What only the signer vouches for.
+   *
+   * @param attributes the name of each attribute that is used, by id
+   * @param excerpts the entity's part of each transaction that holds something else too, with its
+   *     instant, author, user and reason, oldest first
+   * @param signature the signature line of {@link Export#statement}
+   */
+  public record Attestation(
+      Map<Integer, String> attributes, List<Frame> excerpts, String signature) {}
 
   /** The proof that the checkpoint's tree extends the one of a smaller size. */
   public record Consistency(long since, List<Hash> proof) {}
@@ -33,8 +58,10 @@ public record Export(
    *
    * @param changes the facts about the entity and its components, or without an entity every fact
    * @param otherFacts how many more facts its transactions reveal, besides schema and provenance
+   * @param complete whether the signer states that nothing is left out. Only an export of release
+   *     0.2.0 or earlier lacks that, or reveals other facts
    */
-  public record Proven(List<Change> changes, long otherFacts) {}
+  public record Proven(List<Change> changes, long otherFacts, boolean complete) {}
 
   /** Reads what {@link #toJson} wrote, and checks nothing but its shape. */
   public static Export fromJson(byte[] json) {
@@ -46,8 +73,7 @@ public record Export(
   }
 
   /**
-   * Checks the signature and every inclusion proof, and only then reads the transactions. It cannot
-   * tell whether one has been left out.
+   * Checks the signatures and every inclusion proof, and only then reads the transactions.
    *
    * @throws VarveException corrupt, naming what does not hold
    */
@@ -66,7 +92,66 @@ public record Export(
       }
       last = t;
     }
-    return ExportedFacts.read(transactions.stream().map(Inclusion::frame).toList(), entity);
+    List<Frame> whole = transactions.stream().map(Inclusion::frame).toList();
+    if (attestation == null) {
+      return ExportedFacts.read(whole, entity);
+    }
+    if (!key.signed(statement(), List.of(attestation.signature))) {
+      throw VarveException.corrupt(
+          "the export is not as it was signed: something in it was left out, added or changed");
+    }
+    return new Proven(changes(whole, attestation), 0, true);
+  }
+
+  /** Returns the text that binds everything but the proofs to the checkpoint. */
+  public String statement() {
+    Attestation attested = Objects.requireNonNull(attestation, "an old export has no statement");
+    List<String> lines = new ArrayList<>(List.of(ExportJson.FORMAT, checkpoint.origin()));
+    lines.add(checkpoint.size() + " " + base64(checkpoint.root().bytes()));
+    lines.add("entity " + Objects.toString(entity, "none"));
+    new TreeMap<>(attested.attributes)
+        .forEach((id, name) ->
+            lines.add("attribute " + id + " " + base64(name.getBytes(StandardCharsets.UTF_8))));
+    transactions.forEach(one -> lines.add("transaction " + describe(one.frame)));
+    attested.excerpts.forEach(frame -> lines.add("excerpt " + describe(frame)));
+    return String.join("\n", lines) + "\n";
+  }
+
+  /** Tells whether a datom is its transaction's own instant, author, key, user or reason. */
+  public static boolean isStamp(Datom datom) {
+    return datom.e() == Ids.transaction(datom.t())
+        && datom.a() >= BuiltIns.TX_INSTANT
+        && datom.a() <= BuiltIns.TX_REASON;
+  }
+
+  private List<Change> changes(List<Frame> whole, Attestation attested) {
+    List<Frame> frames = new ArrayList<>(whole);
+    frames.addAll(attested.excerpts);
+    frames.sort(Comparator.comparingLong(Frame::t));
+    Map<Integer, Keyword> names = new HashMap<>();
+    attested.attributes.forEach((id, name) -> names.put(id, new Keyword(name)));
+    List<Change> changes = new ArrayList<>();
+    for (Frame frame : frames) {
+      List<Datom> datoms = frame.datoms();
+      Provenance provenance = Provenance.of(frame.t(), datoms);
+      for (Datom datom : datoms) {
+        if (entity == null || entity == datom.e() || !isStamp(datom)) {
+          Keyword name = Objects.requireNonNull(names.get(datom.a()));
+          changes.add(
+              new Change(
+                  new Fact(datom.e(), name, datom.v(), datom.t(), datom.added()), provenance));
+        }
+      }
+    }
+    return changes;
+  }
+
+  private static String describe(Frame frame) {
+    return frame.t() + " " + base64(Hash.leaf(frame.bytes()).bytes());
+  }
+
+  private static String base64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
   }
 
   /**

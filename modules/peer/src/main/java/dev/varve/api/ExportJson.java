@@ -1,5 +1,6 @@
 package dev.varve.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
@@ -8,6 +9,8 @@ import dev.varve.model.merkle.Hash;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -23,7 +26,9 @@ import tools.jackson.databind.json.JsonMapper;
  * could read in it must agree with the evidence, so unknown and repeated fields are refused.
  */
 final class ExportJson {
-  private static final String FORMAT = "varve-export/1";
+  static final String FORMAT = "varve-export/2";
+
+  private static final String UNATTESTED_FORMAT = "varve-export/1";
   private static final JsonMapper JSON =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -41,7 +46,12 @@ final class ExportJson {
       @Nullable String checkpoint,
       @Nullable Long entity,
       @Nullable List<@Nullable Leaf> transactions,
-      @Nullable Growth consistency) {}
+      @Nullable Growth consistency,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<@Nullable Excerpt> excerpts,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, String> attributes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String signature) {}
+
+  private record Excerpt(long t, byte @Nullable [] frame) {}
 
   private record Leaf(long t, byte @Nullable [] frame, @Nullable List<@Nullable String> proof) {}
 
@@ -56,23 +66,31 @@ final class ExportJson {
     for (Export.Inclusion one : export.transactions()) {
       leaves.add(new Leaf(one.frame().t(), one.frame().bytes(), spell(one.proof())));
     }
+    Export.Attestation attested = export.attestation();
+    List<@Nullable Excerpt> excerpts = new ArrayList<>();
+    if (attested != null) {
+      attested.excerpts().forEach(frame -> excerpts.add(new Excerpt(frame.t(), frame.bytes())));
+    }
     return JSON.writeValueAsBytes(
         new File(
-            FORMAT,
+            attested == null ? UNATTESTED_FORMAT : FORMAT,
             UUID.fromString(checkpoint.origin().substring(checkpoint.origin().indexOf('/') + 1)),
             checkpoint.size(),
             checkpoint.toString(),
             export.entity(),
             leaves,
-            growth == null ? null : new Growth(growth.since(), spell(growth.proof()))));
+            growth == null ? null : new Growth(growth.since(), spell(growth.proof())),
+            attested == null ? null : excerpts,
+            attested == null ? null : new TreeMap<>(attested.attributes()),
+            attested == null ? null : attested.signature()));
   }
 
   static Export read(byte[] json) {
     try {
       File file = required(JSON.readValue(json, File.class), "the content");
-      if (!FORMAT.equals(file.format)) {
+      if (!FORMAT.equals(file.format) && !UNATTESTED_FORMAT.equals(file.format)) {
         throw VarveException.invalid(
-            "its format is " + file.format + ", and this release reads " + FORMAT);
+            "its format is " + file.format + ", and this release reads up to " + FORMAT);
       }
       Checkpoint checkpoint = Checkpoint.parse(required(file.checkpoint, "checkpoint"));
       if (file.t != checkpoint.size()
@@ -82,18 +100,15 @@ final class ExportJson {
       List<Export.Inclusion> transactions = new ArrayList<>();
       for (Leaf given : required(file.transactions, "transactions")) {
         Leaf leaf = required(given, "a transaction");
-        Frame frame = new Frame(required(leaf.frame, "a frame"));
-        if (frame.t() != leaf.t) {
-          throw VarveException.invalid("transaction " + leaf.t + " has the frame of " + frame.t());
-        }
-        transactions.add(new Export.Inclusion(frame, hashes(leaf.proof)));
+        transactions.add(new Export.Inclusion(frame(leaf.t, leaf.frame), hashes(leaf.proof)));
       }
       Growth growth = file.consistency;
       return new Export(
           checkpoint,
           file.entity,
           transactions,
-          growth == null ? null : new Export.Consistency(growth.since, hashes(growth.proof)));
+          growth == null ? null : new Export.Consistency(growth.since, hashes(growth.proof)),
+          attestation(file));
     } catch (DatabindException e) {
       throw new VarveException(
           ErrorCode.INVALID,
@@ -106,6 +121,31 @@ final class ExportJson {
       throw new VarveException(
           ErrorCode.INVALID, "this is not a sound export: " + e.getMessage(), e);
     }
+  }
+
+  private static Export.@Nullable Attestation attestation(File file) {
+    if (UNATTESTED_FORMAT.equals(file.format)) {
+      if (file.excerpts != null || file.attributes != null || file.signature != null) {
+        throw VarveException.invalid("it has fields that " + UNATTESTED_FORMAT + " does not");
+      }
+      return null;
+    }
+    List<Frame> excerpts = new ArrayList<>();
+    for (Excerpt given : required(file.excerpts, "excerpts")) {
+      Excerpt excerpt = required(given, "an excerpt");
+      excerpts.add(frame(excerpt.t, excerpt.frame));
+    }
+    Map<Integer, String> attributes = required(file.attributes, "attributes");
+    attributes.values().forEach(name -> required(name, "an attribute's name"));
+    return new Export.Attestation(attributes, excerpts, required(file.signature, "signature"));
+  }
+
+  private static Frame frame(long t, byte @Nullable [] bytes) {
+    Frame frame = new Frame(required(bytes, "a frame"));
+    if (frame.t() != t) {
+      throw VarveException.invalid("transaction " + t + " has the frame of " + frame.t());
+    }
+    return frame;
   }
 
   private static List<@Nullable String> spell(List<Hash> proof) {

@@ -19,8 +19,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads what some checked transactions say. They hold only part of the schema, so this follows just
- * the two things that it needs: each attribute's name, and when it was a component.
+ * Reads the checked transactions of an export in format 1. They hold only part of the schema, so
+ * this follows just the two things that it needs: each attribute's name, and when it was a
+ * component.
  */
 final class ExportedFacts {
   private final Map<Long, Keyword> names = new HashMap<>();
@@ -49,7 +50,7 @@ final class ExportedFacts {
         }
       }
     }
-    return new Export.Proven(changes, others);
+    return new Export.Proven(changes, others, false);
   }
 
   private void learn(Datom datom) {
@@ -71,7 +72,7 @@ final class ExportedFacts {
     return name;
   }
 
-  /** As in a history, a ref counts if its attribute is a component now or was one at the time. */
+  /** A ref counts if its attribute is a component now or was one at the time. */
   private Set<Long> tree(List<Frame> frames, long root) {
     Map<Long, List<Long>> children = new HashMap<>();
     for (Frame frame : frames) {

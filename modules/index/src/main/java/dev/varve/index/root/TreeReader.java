@@ -2,9 +2,7 @@ package dev.varve.index.root;
 
 import dev.varve.index.log.LogBlock;
 import dev.varve.index.log.SealedLog;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
-import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.model.merkle.Proofs;
@@ -21,8 +19,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Reads leaves, hashes and proofs from the Merkle tree of all committed transactions, sealed or
@@ -30,9 +28,6 @@ import java.util.function.BiConsumer;
  */
 public final class TreeReader {
   private static final int WORKERS = 8;
-
-  /** A transaction, and the hashes that prove it to be in a tree. */
-  public record Proven(Frame frame, List<Hash> proof) {}
 
   private final Host host;
   private final StoredReader stored;
@@ -52,23 +47,17 @@ public final class TreeReader {
   }
 
   /**
-   * Returns transactions with their inclusion proofs. The hashes to the left of a leaf come with
-   * its own block, and those to the right are shared between the proofs.
+   * Reads transactions, and returns their inclusion proofs. The hashes to the left of a leaf come
+   * with its own block, and those to the right are shared between proofs.
    *
-   * @throws VarveException too large, if the frames take more than so many bytes
+   * @param each is given each frame at least once, on any thread
    */
-  public List<Proven> inclusions(NavigableSet<Long> ts, long size, long maxBytes) {
-    Map<Long, Frame> frames = new ConcurrentHashMap<>();
+  public Map<Long, List<Hash>> inclusions(NavigableSet<Long> ts, long size, Consumer<Frame> each) {
     Map<Subtree, Hash> known = new ConcurrentHashMap<>();
-    AtomicLong bytes = new AtomicLong();
     visit(
         ts,
         (before, frame) -> {
-          if (!frames.containsKey(frame.t()) && bytes.addAndGet(frame.bytes().length) > maxBytes) {
-            throw new VarveException(
-                ErrorCode.TOO_LARGE, "these transactions take more than " + maxBytes + " bytes");
-          }
-          frames.put(frame.t(), frame);
+          each.accept(frame);
           long from = 0;
           for (Hash peak : before.peaks()) {
             long to = from + Long.highestOneBit(before.size() - from);
@@ -79,11 +68,9 @@ public final class TreeReader {
     List<List<Subtree>> paths = ts.stream().map(t -> Proofs.inclusionPath(t - 1, size)).toList();
     find(paths.stream().flatMap(List::stream).toList(), known);
     Iterator<List<Subtree>> path = paths.iterator();
-    List<Proven> proven = new ArrayList<>();
-    for (long t : ts) {
-      proven.add(new Proven(Objects.requireNonNull(frames.get(t)), pick(path.next(), known)));
-    }
-    return proven;
+    Map<Long, List<Hash>> proofs = new TreeMap<>();
+    ts.forEach(t -> proofs.put(t, pick(path.next(), known)));
+    return proofs;
   }
 
   /** Fails with {@code NOT_READY} if a leaf has not been committed. */

@@ -79,7 +79,7 @@ public final class PublicKey {
   }
 
   /** Other keys' lines are passed over. Of this key's there must be some, and all must hold. */
-  boolean signed(String text, List<String> lines) {
+  public boolean signed(String text, List<String> lines) {
     boolean found = false;
     for (String line : lines) {
       String start = Checkpoint.DASH + " " + name + " ";

@@ -75,6 +75,17 @@ public final class SigningKey {
     return PREFIX + publicKey.spell(seed) + "\n" + publicKey + "\n";
   }
 
+  /**
+   * Returns the signature line of a note. Its first line must not be the log's origin, so that it
+   * cannot pass for a checkpoint.
+   */
+  public String signNote(String text) {
+    if (text.startsWith(publicKey.name() + "\n")) {
+      throw new IllegalArgumentException("only a checkpoint may start with the log's origin");
+    }
+    return signature(text);
+  }
+
   String signature(String text) {
     try {
       Signature signer = Signature.getInstance(PublicKey.ALGORITHM);
