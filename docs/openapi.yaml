@@ -406,9 +406,9 @@ components:
     Proof: { type: array, items: { type: string, contentEncoding: base64 } }
     Export:
       type: object
-      required: [format, db, t, checkpoint, entity, transactions, consistency]
+      required: [format, db, t, checkpoint, entity, transactions, consistency, excerpts, attributes, signature]
       properties:
-        format: { enum: [varve-export/1] }
+        format: { enum: [varve-export/2] }
         db: { $ref: "#/components/schemas/Db" }
         t: { $ref: "#/components/schemas/T" }
         checkpoint: { type: string }
@@ -428,6 +428,16 @@ components:
           properties:
             since: { $ref: "#/components/schemas/T" }
             proof: { $ref: "#/components/schemas/Proof" }
+        excerpts:
+          type: array
+          items:
+            type: object
+            required: [t, frame]
+            properties:
+              t: { $ref: "#/components/schemas/T" }
+              frame: { type: string, contentEncoding: base64 }
+        attributes: { type: object, additionalProperties: { type: string } }
+        signature: { type: string }
     TransactReply:
       type: object
       required: [t, db, instant, tempids]

@@ -35,6 +35,12 @@ class OpenApiTest {
       assertThat(SPEC.get("paths").propertyNames())
           .containsExactlyInAnyOrderElementsOf(routes.stream().map(Route::path).toList());
       for (Route route : routes) {
+        if (route.path().equals("/v1/export")) {
+          // A transaction that two claims share gives the export an excerpt.
+          http.ok(
+              "transact",
+              "{'data': [{'claim/number': 'C-1', 'claim/count': 5}, {'claim/number': 'C-2'}]}");
+        }
         JsonNode call =
             SPEC.get("paths").get(route.path()).required(route.method().toLowerCase(Locale.ROOT));
         Answer answer =

@@ -1,0 +1,44 @@
+# Whole and private exports
+
+## The problem
+
+The first export was a set of whole transactions with inclusion proofs. A check written as a user would try it showed both
+faults that [the first design](tamper-evidence.md#what-an-export-holds) had accepted. Claim A's export held the text of claim B's note,
+because one transaction had filed both. And with A's last transaction deleted from the file, `varve check` still said "Sound".
+An import shares most transactions between claims, so this was the usual case for old claims, and not a rare one.
+
+The remedy had to work for logs that were already stored, and add under 5% to a commit.
+
+## Options
+
+Only the last was built. The first two cannot cover a stored log without rewriting its leaves or trusting a signer for the past.
+
+| Option | Private | Whole | Stored logs | Cost to a commit |
+| --- | --- | --- | --- | --- |
+| A tree of salted facts inside each leaf | By hashes | No | No: every kept checkpoint would change | About two hashes for each fact |
+| A second tree, by entity, with its root in the checkpoint | By hashes, with salts | By hashes | Only on the word of whoever builds it | None, but each flush rewrites a path for each changed entity, and a past basis needs past roots |
+| The peer gathers, and the notary signs what it is given | Yes | No: any peer's credentials could get a falsehood signed | Yes | None |
+| **The notary reads the history itself, and signs it** | Yes | By signature | Yes | None |
+
+The second tree proves less than it seems to. A third party cannot tell that it matches the log without replaying the log, so
+for them it is the signer's word again. What it would add is that the signer commits before anyone asks.
+
+## Details that mattered
+
+- **A whole transaction goes in only if it holds nothing else.** Facts are not enough to judge by. An upsert that changes nothing leaves
+  no fact, but its tempid and the other claim's id are in the frame. A custom fact about the transaction may name anything.
+- **Schema transactions leaked too.** They came along to prove names, and users mix data into them. Names are now signed.
+- **An excerpt is a frame**, so checkers need no second decoder, and the file still has no readable rows that a careless checker could skip.
+- **No leaf hash for an excerpt.** It would prove nothing to someone who lacks the rest, and would let them test guesses at the rest.
+- **The index only points.** The old export took facts from the log alone. Signing what the index says would have let a forged run put words
+  in the signer's mouth. So each row is looked for in its transaction, and each transaction is proved against the checkpoint before signing.
+  A moved component's rows are in no transaction of that number, so the earlier assertion is looked for instead. A test forges a run.
+- **The notary does not follow the feed.** It catches up from storage when asked, so an idle one costs nothing.
+
+## What is weak
+
+A run that hides a fact would make the signer leave it out. That is for `verify` to catch.
+
+Old exports must still check, and their checkpoints look like new ones. So someone with a read token can put together a file in the old
+format, less a transaction. The checker then prints `"complete": false` and says why. A mark in new checkpoints would close that, but would change the bytes
+of checkpoints that auditors have kept, and an extra signature line can simply be removed.
