@@ -78,6 +78,15 @@ class EmbeddedTest {
   }
 
   @Test
+  void aCloseOnAnInterruptedThreadGivesTheFolderUp() {
+    Thread.currentThread().interrupt();
+    varve.close();
+    assertThat(Thread.interrupted()).isTrue();
+    varve = Embedded.open(directory);
+    assertThat(varve.db().t()).isEqualTo(closed.t());
+  }
+
+  @Test
   void theNewestBasisIncludesItsOwnImport() {
     for (int i = 0; i < 20; i++) {
       TxRequest request = TxRequest.of(List.of(Map.of("claim/number", "I-" + i)));

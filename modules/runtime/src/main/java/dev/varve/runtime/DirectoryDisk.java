@@ -22,10 +22,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A real directory, which one process at a time may write, or any number may read. */
+/** A real directory, which one holder at a time may write, or any number may read. */
 public final class DirectoryDisk implements Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryDisk.class);
   private static final String LOCK = "lock";
@@ -33,11 +34,9 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
   /** The JDK copies through a native buffer as large as the call, and keeps one for each thread. */
   private static final int MAX_TRANSFER = 256 << 10;
 
-  /** Closing any channel on a file drops the process's lock, so a second one is never opened. */
-  private static final Set<Path> LOCKED_HERE = ConcurrentHashMap.newKeySet();
-
   private final Path root;
   private final boolean writable;
+  private final @Nullable NativeLock lock;
   private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
   private final Set<NativeFile> lookupFiles = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -59,24 +58,11 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
         makeDirectories(directory.toAbsolutePath());
       }
       root = Files.exists(directory) ? directory.toRealPath() : directory.toAbsolutePath();
-      if (!LOCKED_HERE.add(root)) {
-        throw VarveException.invalid(directory + " is already open in this process");
-      }
-      boolean locked = false;
-      try {
-        Path lock = root.resolve(LOCK);
-        locked =
-            writable
-                ? track(FileChannel.open(lock, CREATE, WRITE)).tryLock() != null
-                : !Files.exists(lock)
-                    || track(FileChannel.open(lock, READ)).tryLock(0, Long.MAX_VALUE, true) != null;
-      } finally {
-        if (!locked) {
-          close();
-        }
-      }
-      if (!locked) {
-        throw VarveException.invalid(directory + " is in use by another process");
+      boolean lockable = writable || Files.exists(root.resolve(LOCK));
+      lock = lockable ? NativeLock.take(root.resolve(LOCK), writable) : null;
+      if (lockable && lock == null) {
+        throw VarveException.invalid(
+            directory + " is in use by another process, or is already open in this process");
       }
     } catch (IOException e) {
       throw new VarveException(ErrorCode.INVALID, "cannot use " + directory + " for data: " + e, e);
@@ -136,7 +122,13 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
     if (closed.compareAndSet(false, true)) {
       channels.forEach(this::release);
       lookupFiles.forEach(NativeFile::close);
-      LOCKED_HERE.remove(root);
+      try {
+        if (lock != null) {
+          lock.release();
+        }
+      } catch (IOException e) {
+        LOG.warn("Unlocking {} failed", root, e);
+      }
     }
   }
 

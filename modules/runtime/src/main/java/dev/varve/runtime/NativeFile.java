@@ -24,31 +24,21 @@ import org.jspecify.annotations.Nullable;
  * read without waiting.
  */
 final class NativeFile implements Disk.LookupFile {
-  private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int FADV_RANDOM = 1;
   private static final int FADV_WILLNEED = 3;
   private static final int RWF_NOWAIT = 8;
   private static final int IOVEC_BYTES = 16;
   private static final int EINTR = 4;
 
-  private static final Linker.Option KEEP_ERRNO = Linker.Option.captureCallState("errno");
-  private static final MethodHandle OPEN =
-      link(
-          "open",
-          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
-          KEEP_ERRNO,
-          Linker.Option.firstVariadicArg(2));
   private static final MethodHandle PREADV2 =
-      link(
+      Libc.link(
           "preadv2",
           FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT),
-          KEEP_ERRNO);
+          Libc.KEEP_ERRNO);
   private static final MethodHandle FADVISE =
-      link(
+      Libc.link(
           "posix_fadvise",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-  private static final MethodHandle CLOSE =
-      link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
   private final Path path;
   private final long size;
@@ -64,13 +54,7 @@ final class NativeFile implements Disk.LookupFile {
     this.path = path;
     this.onClose = onClose;
     size = Files.size(path);
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
-      descriptor = open(errno, arena.allocateFrom(path.toString()));
-      if (descriptor < 0) {
-        throw failure("opened", errno);
-      }
-    }
+    descriptor = Libc.open(path, Libc.O_RDONLY);
     advise(0, 0, FADV_RANDOM);
   }
 
@@ -105,10 +89,8 @@ final class NativeFile implements Disk.LookupFile {
     try {
       if (!closed) {
         closed = true;
-        int _ = (int) CLOSE.invokeExact(descriptor);
+        Libc.close(descriptor);
       }
-    } catch (Throwable e) {
-      throw unexpected(e);
     } finally {
       lock.unlockWrite(stamp);
     }
@@ -136,18 +118,10 @@ final class NativeFile implements Disk.LookupFile {
         return 0;
       }
       throw read < 0
-          ? failure("read", errno)
+          ? Libc.failure(path, "read", errno)
           : new EOFException("the file ends before byte " + (position + length));
     } finally {
       lock.unlockRead(stamp);
-    }
-  }
-
-  private static int open(MemorySegment errno, MemorySegment name) {
-    try {
-      return (int) OPEN.invokeExact(errno, name, O_RDONLY_CLOEXEC);
-    } catch (Throwable e) {
-      throw unexpected(e);
     }
   }
 
@@ -155,7 +129,7 @@ final class NativeFile implements Disk.LookupFile {
     try {
       return (long) PREADV2.invokeExact(errno, descriptor, vector, 1, position, flags);
     } catch (Throwable e) {
-      throw unexpected(e);
+      throw Libc.unexpected(e);
     }
   }
 
@@ -166,26 +140,9 @@ final class NativeFile implements Disk.LookupFile {
         int _ = (int) FADVISE.invokeExact(descriptor, position, length, advice);
       }
     } catch (Throwable e) {
-      throw unexpected(e);
+      throw Libc.unexpected(e);
     } finally {
       lock.unlockRead(stamp);
     }
-  }
-
-  private IOException failure(String verb, MemorySegment errno) {
-    return new IOException(path + " cannot be " + verb + ": errno " + errno.get(JAVA_INT, 0));
-  }
-
-  private static AssertionError unexpected(Throwable thrown) {
-    if (thrown instanceof Error error) {
-      throw error;
-    }
-    return new AssertionError(thrown);
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle link(String name, FunctionDescriptor type, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options);
   }
 }

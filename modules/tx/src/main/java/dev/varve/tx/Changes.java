@@ -164,7 +164,12 @@ final class Changes {
     Set<Long> seen = new HashSet<>();
     for (Plan.RetractEntity retract : plan.retractEntities) {
       if (existed(retract.entity())) {
-        retractEntities(withComponents(resolver.id(retract.entity()), seen), retract.place());
+        long e = resolver.id(retract.entity());
+        // Two calls may reach one fact from its two ends. They clash only on the entity named.
+        retractEntities(withComponents(e, seen), retract.place().unread());
+        if (retract.place().isRead()) {
+          db.facts(e).forEach(fact -> retract(fact, retract.place()));
+        }
       } else if (retract.entity() instanceof Ref.Tx) {
         throw retract.place().invalid("a transaction cannot be retracted");
       }
@@ -255,11 +260,33 @@ final class Changes {
             Change.retraction(change.e(), change.attribute(), held.get(found).v(), change.place()));
       }
     }
+    if (single) {
+      checkOneReader(field);
+    }
     if (single && asserted != null && !retracted && !held.isEmpty()) {
       Object old = held.getFirst().v();
       if (Values.compare(old, asserted.v()) != 0) {
         net.add(Change.retraction(first.e(), first.attribute(), old, asserted.place()));
       }
+    }
+  }
+
+  /**
+   * Every call and swap sees the state before, so two that agree on a value would each count on
+   * having changed it, as two payments from one reserve do. An upsert's identity only names its
+   * entity.
+   */
+  private static void checkOneReader(List<Change> field) {
+    Change first = null;
+    for (Change change : field) {
+      if (!change.place().isRead() || change.unheld()) {
+        continue;
+      }
+      if (first != null && !first.place().hasSameReader(change.place())) {
+        throw contradiction(
+            first, change, " is changed by a second call or swap, which has not seen the first");
+      }
+      first = change;
     }
   }
 

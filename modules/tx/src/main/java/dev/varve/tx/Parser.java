@@ -94,7 +94,7 @@ final class Parser {
         Ref entity = reader.entity(op.get(1), place);
         Object old = op.get(3) == null ? null : reader.value(attribute, op.get(3), place);
         plan.expects.add(new Plan.Expect(entity, attribute, old, place));
-        add(entity, attribute, reader.value(attribute, op.get(4), place), place);
+        add(entity, attribute, reader.value(attribute, op.get(4), place), place.reading());
       }
       case "db/unchangedSince" -> {
         expect(op.size() == 3, "[db/unchangedSince entity t]", op, place);
@@ -118,7 +118,7 @@ final class Parser {
     plan.calledFunctions = true;
     calls++;
     Limits.check(place + ": the depth of function calls", ++callDepth, Limits.CALL_DEPTH);
-    operations(extensions.call(db, op, place), place);
+    operations(extensions.call(db, op, place), place.reading());
     callDepth--;
   }
 

@@ -8,18 +8,41 @@ import org.jspecify.annotations.Nullable;
 
 /** A place in a request: a chain of list positions and map keys. Errors are made here. */
 final class Place {
-  static final Place DATA = new Place(null, "data");
+  static final Place DATA = new Place(null, "data", false);
 
   private final @Nullable Place parent;
   private final Object step;
 
-  private Place(@Nullable Place parent, Object step) {
+  /** The innermost function call or swap that this place lies in, if any. */
+  private final @Nullable Place reader;
+
+  private Place(@Nullable Place parent, Object step, boolean reads) {
+    this.reader = reads ? this : parent == null ? null : parent.reader;
     this.parent = parent;
     this.step = step;
   }
 
   Place at(Object next) {
-    return new Place(this, next);
+    return new Place(this, next, false);
+  }
+
+  /** Returns this place as a call or swap: an operation that depends on the state before. */
+  Place reading() {
+    return new Place(parent, step, true);
+  }
+
+  /** Returns this place as if it lay in no call or swap. */
+  Place unread() {
+    return reader == null ? this : new Place(parent == null ? null : parent.unread(), step, false);
+  }
+
+  boolean isRead() {
+    return reader != null;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean hasSameReader(Place other) {
+    return reader == other.reader;
   }
 
   VarveException invalid(String cause) {

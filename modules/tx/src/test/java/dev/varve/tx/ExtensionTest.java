@@ -30,6 +30,19 @@ public class ExtensionTest {
     }
   }
 
+  /** Returns its arguments as operations. */
+  public static final class Does implements TxFunction {
+    @Override
+    public String name() {
+      return "does";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      return arguments;
+    }
+  }
+
   /** Calls itself for ever. */
   public static final class Again implements TxFunction {
     @Override
@@ -76,6 +89,42 @@ public class ExtensionTest {
   void aFunctionReadsTheStateBefore() {
     assertThat(ledger.tx("[claim/raise [:claim/number \"C-1\"] \"2.5\"]"))
         .containsExactly("-1.0 claim/amount 10.00", "+1.0 claim/amount 12.50");
+  }
+
+  @Test
+  void twoCallsOrSwapsThatChangeOneSingleValueConflictEvenIfTheyAgree() {
+    String raise = "[claim/raise 1048576 5]";
+    String swap = "[:db/cas [:claim/number \"C-1\"] :claim/amount 10 15]";
+    String clear = "[does [:db/retract 1048576 :claim/amount]]";
+    String delete = "[does [:db/retractEntity 1048576]]";
+    for (String both :
+        List.of(
+            raise + raise,
+            swap + swap,
+            raise + swap,
+            clear + clear,
+            clear + raise,
+            delete + delete,
+            raise + delete,
+            "[does " + raise + raise + "]",
+            "[does [:db/add 1048576 :claim/amount 15]" + raise + "]",
+            raise + "[does {:claim/number \"C-1\" :claim/amount 15}]")) {
+      assertThat(ledger.refusal(both))
+          .as(both)
+          .startsWith("contradiction")
+          .contains("is changed by a second call or swap");
+    }
+  }
+
+  @Test
+  void callsMayShareAnEntityAndAManyValuedAttribute() {
+    String tag = "[does {:claim/number \"C-1\" :claim/tags \"b\"}]";
+    assertThat(ledger.tx(tag + tag + "[claim/raise 1048576 5] [:db/add 1048576 :claim/amount 15]"))
+        .hasSize(3);
+    ledger.tx("[does [:db/retract 1048576 :claim/amount] [:db/add 1048576 :claim/amount 1]]");
+    ledger.tx("{:review/of 1048576}");
+    assertThat(ledger.tx("[does [:db/retractEntity 1048576]] [does [:db/retractEntity 2097152]]"))
+        .contains("-2.0 review/of 1.0");
   }
 
   @Test

@@ -32,6 +32,7 @@ enum Difference {
   IDLE_RETRACTION(node -> node),
   TWO_IDENTITIES(node -> node),
   CAS_ON_A_NAMED_ENTITY("Compare failed: (:kind/|\\[)"),
+  TWO_SWAPS("by a second call or swap"),
   UNIQUE_WITHOUT_AN_INDEX("unique-without-index"),
   REVERSE_KEY_IN_A_NESTED_MAP("Unable to resolve entity: :item/_"),
   NESTED_MAP_WITH_A_UNIQUE_VALUE("invalid-nested-entity"),

@@ -31,6 +31,7 @@ final class Transaction {
   private final Set<String> causes = new TreeSet<>();
   private final Map<String, Long> tempids = new TreeMap<>();
   private final List<Fact> asserted = new ArrayList<>();
+  private final Set<List<Object>> swapped = new LinkedHashSet<>();
   private final List<Fact> retracted = new ArrayList<>();
 
   Transaction(Snapshot before) {
@@ -126,6 +127,9 @@ final class Transaction {
       default -> {
         if (op.verb().equals("db/cas") && !holdsOnly(e, a, resolved(a, op.operand()))) {
           causes.add("cas");
+        }
+        if (op.verb().equals("db/cas") && !swapped.add(List.of(e, a))) {
+          causes.add("contradiction");
         }
         if (v != null) {
           asserted.add(new Fact(e, a, v));
