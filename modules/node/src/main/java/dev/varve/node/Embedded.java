@@ -178,9 +178,19 @@ public final class Embedded {
     closers.push(Nodes.start(host, cluster, role, config)::close);
   }
 
+  /** Closes every part, even if one fails or the thread is interrupted, so the lock is given up. */
   private void close() {
-    while (!closers.isEmpty()) {
+    if (closers.isEmpty()) {
+      return;
+    }
+    boolean interrupted = Thread.interrupted();
+    try {
       closers.pop().run();
+    } finally {
+      close();
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 }

@@ -277,15 +277,22 @@ public final class SystemHost implements Host {
     executors.forEach(ExecutorService::shutdown);
     awaited.values().forEach(wait -> wait.completeExceptionally(closedError()));
     long deadlineNs = nowNs() + CLOSE_PATIENCE.toNanos();
-    try {
-      for (ExecutorService executor : executors) {
-        executor.awaitTermination(OWNER.isBound() ? 0 : deadlineNs - nowNs(), TimeUnit.NANOSECONDS);
+    // An interrupt does not cut this short, or a task could still write after the disk is unlocked.
+    boolean interrupted = false;
+    for (ExecutorService executor : executors) {
+      while (!OWNER.isBound() && !executor.isTerminated() && deadlineNs - nowNs() > 0) {
+        try {
+          executor.awaitTermination(deadlineNs - nowNs(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+          interrupted = true;
+        }
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     }
     if (disk != null) {
       disk.close();
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 
