@@ -4,8 +4,9 @@
 #   hosts.sh pack HOSTS BUNDLE       in a checkout. Copy the bundle to every host
 #   BUNDLE/hosts.sh ADDRESS STEP …   on the host with that address
 #
-# Each line of HOSTS is an address and a role: log, segments, transactor, indexer, peers, or
-# writers, whose drivers make all the writes. A host may have several lines.
+# Each line of HOSTS is an address and a role: log, segments, transactor, indexer, peers, which
+# also get a relay, remote-peers, which get none, or writers, whose drivers make all the writes.
+# A host may have several lines.
 # A host keeps its data and logs in $VARVE_WORK.
 set -euo pipefail
 here=$(dirname "$(readlink -f "$0")")
@@ -20,7 +21,8 @@ if [[ ${1:?pack or an address} == pack ]]; then
   mkdir -p "$bundle"/{bin,lib}
   cp -p "$home"/bin/{varve,bench,find-jdk.sh} "$bundle/bin"
   cp -p "$home"/target/builds/current/{varve.jar,varve.aot,bench.jar} "$bundle/lib"
-  cp -r "$home/conf" "$0" "$bundle"
+  rm -rf "$bundle/conf"
+  cp -r "$home/conf" "$here"/{hosts.sh,flags.sh,density.py} "$bundle"
   cp "$hosts" "$bundle/hosts"
   [[ -d $bundle/cluster ]] || "$home/bin/varve" init --dir "$bundle/cluster" --importing \
     --storage "$(listed log)" --segments "$(listed segments)" --transactors "$(listed transactor)" \
@@ -35,34 +37,39 @@ access=(--cluster "$cluster/cluster.json" --credentials "$cluster/credentials/pe
 results=$work/results
 mkdir -p "$work/logs"
 
-# Dozens of JVMs share a host's cores, so each starts few threads and spends less on compiling.
-crowded="-XX:ActiveProcessorCount=2 -XX:ParallelGCThreads=2 -XX:FreqInlineSize=120 -XX:MaxInlineLevel=8 -XX:InlineSmallCode=1000"
+# shellcheck source=testing/bench/flags.sh
+source "$here/flags.sh"
 
-# Prints the name and role of each node on this host.
+# Prints the name and role of each node on this host, or of those with the given names or roles.
 nodes() {
   python3 -c '
 import json, sys
 for node in json.load(open(sys.argv[1]))["nodes"]:
     if node["address"].rsplit(":", 1)[0] == sys.argv[2]:
-        print(node["name"], node["role"])' "$cluster/cluster.json" "$address"
+        if not sys.argv[3:] or {node["name"], node["role"]} & set(sys.argv[3:]):
+            print(node["name"], node["role"])' "$cluster/cluster.json" "$address" "$@"
 }
 
 start() {
-  nodes | while read -r name role; do
-    # A relay shares its machine with peers, which would all wait while it was given new memory.
-    heap=
-    [[ $role == relay ]] && heap="-Xms13g -Xmx13g -XX:+AlwaysPreTouch -XX:ZCollectionIntervalMinor=4"
-    VARVE_JAVA_OPTS="$heap ${VARVE_JAVA_OPTS:-}" "$here/bin/varve" "$role" --dir "$cluster" --name "$name" --data "$work/$name" \
-      --pid-file "$work/$name.pid" >>"$work/logs/$name.log" 2>&1 </dev/null &
+  nodes "$@" | while read -r name role; do
+    flags='' options=()
+    [[ $role == relay ]] && flags=$relay_flags options=("${relay_options[@]}")
+    VARVE_JAVA_OPTS="$flags ${VARVE_JAVA_OPTS:-}" setsid "$here/bin/varve" "$role" --dir "$cluster" --name "$name" \
+      --data "$work/$name" --pid-file "$work/$name.pid" "${options[@]}" >>"$work/logs/$name.log" 2>&1 </dev/null &
   done
 }
 
 stop() {
-  nodes | while read -r name _; do
-    if pid=$(cat "$work/$name.pid" 2>/dev/null) && kill "$pid"; then
+  nodes "$@" | while read -r name _; do
+    if pid=$(cat "$work/$name.pid" 2>/dev/null) && kill "$pid" 2>/dev/null; then
       tail --pid "$pid" -f /dev/null
     fi
   done
+}
+
+restart() {
+  stop "$@"
+  start "$@"
 }
 
 import() {
@@ -85,6 +92,7 @@ plan() {
   seat writers 8900 2
   set -- --writers "${#all[@]}" "$@"
   seat peers 9000 "$each"
+  seat remote-peers 9500 "${VARVE_REMOTE_PEERS:-$each}"
   "$here/bin/bench" plan "${access[@]}" --out "$results/$run" "${all[@]/#/--drivers=}" "$@"
 }
 
@@ -95,14 +103,23 @@ import json, sys
 for index, driver in enumerate(json.load(open(sys.argv[1]))["drivers"]):
     if driver.rsplit(":", 1)[0] == sys.argv[2]:
         print(index)' "$results/$run/plan.json" "$address"); do
-    VARVE_JAVA_OPTS="@$here/conf/beside-relay.options $crowded ${VARVE_JAVA_OPTS:-}" "$here/bin/bench" drive \
+    VARVE_JAVA_OPTS="$peer_flags ${VARVE_JAVA_OPTS:-}" "$here/bin/bench" drive \
       "${access[@]}" --out "$results/$run" --index "$index" >"$work/logs/$run-$index.log" 2>&1 &
+    echo $! >"$results/$run/driver-$index.pid"
   done
   wait
 }
 
 summarize() {
   "$here/bin/bench" summarize --out "$results/${1:?the name of a run}" "${@:2}"
+}
+
+density() {
+  python3 "$here/density.py" run "$address" "$@"
+}
+
+report() {
+  python3 "$here/density.py" report "$address" "$@"
 }
 
 complete() {
@@ -115,7 +132,7 @@ sweep() {
 
 audit() {
   local drivers part
-  mapfile -t drivers < <({ with_role peers && with_role writers; } | awk '!seen[$0]++')
+  mapfile -t drivers < <({ with_role peers && with_role remote-peers && with_role writers; } | awk '!seen[$0]++')
   for part in "${!drivers[@]}"; do
     [[ ${drivers[part]} == "$address" ]] && break
   done
@@ -123,9 +140,9 @@ audit() {
 }
 
 case $step in
-start | stop | import | plan | drive | summarize | complete | sweep | audit) "$step" "$@" ;;
+start | stop | restart | import | density | report | plan | drive | summarize | complete | sweep | audit) "$step" "$@" ;;
 *)
-  echo "The steps are start, import, plan, drive, summarize, complete, sweep, audit and stop." >&2
+  echo "The steps are start, import, density, report, plan, drive, summarize, complete, sweep, audit, restart and stop." >&2
   exit 2
   ;;
 esac

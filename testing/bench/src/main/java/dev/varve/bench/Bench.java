@@ -25,14 +25,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,
-    subcommands = {
-      LocalRun.class,
-      Sweep.class,
-      StormBench.class,
-      DatalogBench.class,
-      QuestionBench.class,
-      WideBench.class
-    })
+    subcommands = Sweep.class)
 public final class Bench {
   /** The folder that the parts of a run share. */
   static final class Out {
@@ -56,7 +49,19 @@ public final class Bench {
   private Bench() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Bench()).execute(arguments));
+    CommandLine command = new CommandLine(new Bench());
+    // The parts of a run use only the public API, so that they can drive any release. The other
+    // commands may not even load beside another release's jar.
+    if (arguments.length == 0 || !command.getSubcommands().containsKey(arguments[0])) {
+      List.of(
+              LocalRun.class,
+              StormBench.class,
+              DatalogBench.class,
+              QuestionBench.class,
+              WideBench.class)
+          .forEach(command::addSubcommand);
+    }
+    System.exit(command.execute(arguments));
   }
 
   @Command(

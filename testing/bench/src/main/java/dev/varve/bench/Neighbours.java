@@ -14,10 +14,13 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,8 +34,13 @@ import org.slf4j.LoggerFactory;
  * the wait runs from the acknowledgment until the neighbour's word comes back: a whole round trip
  * more than the read.
  *
- * <p>A request is an id, a rank, a generation, a version and t. A reply is the id and whether there
- * was an answer.
+ * <p>The reader is told that wait with its next request, and tallies it, so that a machine's report
+ * has all of its reads. The writer tallies only what it cannot pass on.
+ *
+ * <pre>
+ * request = ASK id askedNs rank generation version t | WAITED askedNs doneNs
+ * reply   = id answered
+ * </pre>
  */
 final class Neighbours implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Neighbours.class);
@@ -40,10 +48,15 @@ final class Neighbours implements AutoCloseable {
   private static final long PATIENCE_NS = 20 * Plan.SECOND_NS;
   private static final Measure[] MEASURES = {Measure.CLAIM, Measure.OWN_WRITE};
 
+  private static final byte ASK = 1;
+  private static final byte WAITED = 2;
+  private static final int ASK_BYTES = 37;
+  private static final int WAITED_BYTES = 17;
+
   private final Seat seat;
   private final Reads reads;
   private final ServerSocket server;
-  private final List<Socket> links = new CopyOnWriteArrayList<>();
+  private final List<Link> links = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> linked = new CompletableFuture<>();
   private volatile boolean closing;
   private final AtomicInteger clients = new AtomicInteger();
@@ -52,6 +65,51 @@ final class Neighbours implements AutoCloseable {
 
   private interface Conversation {
     void hear(DataInputStream in) throws IOException;
+  }
+
+  private record Wait(long askedNs, long doneNs) {}
+
+  /** The way to one neighbour, and the waits that it has yet to be told. */
+  private final class Link {
+    final Socket socket;
+    final Queue<Wait> untold = new ConcurrentLinkedQueue<>();
+
+    Link(Socket socket) {
+      this.socket = socket;
+    }
+
+    void answered(long id, boolean ok) {
+      long doneNs = seat.clock().nowNs();
+      Long sinceNs = askedNs.get(id);
+      // A read that failed has been tallied by its reader.
+      if (sinceNs != null && ok) {
+        untold.add(new Wait(sinceNs, doneNs));
+      }
+      if (closing) {
+        tell();
+      }
+      askedNs.remove(id);
+    }
+
+    void tell() {
+      tell(ByteBuffer.allocate(0));
+    }
+
+    /** Sends a request, with the untold waits after it. */
+    boolean tell(ByteBuffer request) {
+      List<Wait> waits = new ArrayList<>();
+      for (Wait wait = untold.poll(); wait != null; wait = untold.poll()) {
+        waits.add(wait);
+      }
+      ByteBuffer message =
+          ByteBuffer.allocate(request.remaining() + waits.size() * WAITED_BYTES).put(request);
+      waits.forEach(wait -> message.put(WAITED).putLong(wait.askedNs).putLong(wait.doneNs));
+      boolean sent = send(socket, message);
+      if (!sent) {
+        waits.forEach(wait -> seat.tally().waited(wait.askedNs, wait.doneNs, MEASURES));
+      }
+      return sent;
+    }
   }
 
   /** Listens, and calls this driver's neighbours as each begins to. */
@@ -73,19 +131,19 @@ final class Neighbours implements AutoCloseable {
     if (times > 0 && !linked.isDone()) {
       linked.completeOnTimeout(null, PATIENCE_NS, TimeUnit.NANOSECONDS).join();
     }
-    List<Socket> up = List.copyOf(links);
+    List<Link> up = List.copyOf(links);
     int first = dice.index(up.size());
     for (int i = 0; i < times; i++) {
       long id = ids.incrementAndGet();
       askedNs.put(id, nowNs);
-      ByteBuffer request = ByteBuffer.allocate(28).putLong(id);
+      ByteBuffer request = ByteBuffer.allocate(ASK_BYTES).put(ASK).putLong(id).putLong(nowNs);
       request
           .putInt(write.claim().rank())
           .putInt(write.claim().generation())
           .putInt(write.version())
           .putLong(t);
-      if (up.isEmpty() || !send(up.get((first + i) % up.size()), request)) {
-        answered(id, false);
+      if (up.isEmpty() || !up.get((first + i) % up.size()).tell(request.flip())) {
+        unanswered(id);
       }
     }
   }
@@ -94,10 +152,12 @@ final class Neighbours implements AutoCloseable {
   @Override
   public void close() throws IOException {
     closing = true;
+    links.forEach(Link::tell);
     await(askedNs::isEmpty);
-    List.copyOf(askedNs.keySet()).forEach(id -> answered(id, false));
-    for (Socket link : links) {
-      link.close();
+    List.copyOf(askedNs.keySet()).forEach(this::unanswered);
+    for (Link link : links) {
+      link.tell();
+      link.socket.close();
     }
     await(() -> clients.get() == 0);
     server.close();
@@ -114,11 +174,9 @@ final class Neighbours implements AutoCloseable {
     seat.clock().sleepUntil(seat.clock().nowNs() + Plan.SECOND_NS / 20);
   }
 
-  private void answered(long id, boolean ok) {
+  private void unanswered(long id) {
     Long sinceNs = askedNs.remove(id);
-    if (sinceNs != null && ok) {
-      seat.tally().waited(sinceNs, seat.clock().nowNs(), MEASURES);
-    } else if (sinceNs != null) {
+    if (sinceNs != null) {
       seat.tally()
           .failed(
               sinceNs,
@@ -132,23 +190,26 @@ final class Neighbours implements AutoCloseable {
       while (true) {
         Socket client = server.accept();
         clients.incrementAndGet();
-        listen(
-                client,
-                in -> {
-                  long id = in.readLong();
-                  Write write = new Write(new Claim(in.readInt(), in.readInt()), in.readInt());
-                  reads.ownWrite(
-                      write,
-                      in.readLong(),
-                      ok ->
-                          send(
-                              client, ByteBuffer.allocate(9).putLong(id).put((byte) (ok ? 1 : 0))));
-                })
-            .thenRun(clients::decrementAndGet);
+        listen(client, in -> serve(client, in)).thenRun(clients::decrementAndGet);
       }
     } catch (IOException e) {
       LOG.debug("stopped listening", e);
     }
+  }
+
+  private void serve(Socket client, DataInputStream in) throws IOException {
+    if (in.readByte() == WAITED) {
+      seat.tally().waited(in.readLong(), in.readLong(), MEASURES);
+      return;
+    }
+    long id = in.readLong();
+    long sinceNs = in.readLong();
+    Write write = new Write(new Claim(in.readInt(), in.readInt()), in.readInt());
+    reads.ownWrite(
+        write,
+        in.readLong(),
+        sinceNs,
+        ok -> send(client, ByteBuffer.allocate(9).putLong(id).put((byte) (ok ? 1 : 0))));
   }
 
   private static CompletableFuture<Void> listen(Socket socket, Conversation conversation)
@@ -183,10 +244,13 @@ final class Neighbours implements AutoCloseable {
   private void link(InetSocketAddress address) {
     while (!closing) {
       try {
-        Socket link = new Socket(address.getAddress(), address.getPort());
+        Link link = new Link(new Socket(address.getAddress(), address.getPort()));
         links.add(link);
-        listen(link, in -> answered(in.readLong(), in.readBoolean()))
-            .thenRun(() -> links.remove(link));
+        listen(link.socket, in -> link.answered(in.readLong(), in.readBoolean()))
+            .thenRun(() -> {
+              links.remove(link);
+              link.tell();
+            });
         linked.complete(null);
         return;
       } catch (IOException e) {

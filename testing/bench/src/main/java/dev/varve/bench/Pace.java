@@ -41,6 +41,12 @@ final class Pace {
   int retellOneIn = 1;
 
   @Option(
+      names = "--uniform-closed",
+      description =
+          "Draw the uniform 5%% of reads from closed claims alone, which a small store has few of.")
+  boolean uniformClosed;
+
+  @Option(
       names = "--writers",
       paramLabel = "N",
       description =

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
  * What all drivers of one run must agree on. Their clocks should be within a few milliseconds.
  *
  * @param stages the warm-up, and then the timed stages
+ * @param uniformClosed whether the uniform share of reads is drawn from closed claims alone
  * @param writers how many drivers, the first ones, only write. With 0, all write and read
  * @param workers how many reads a driver makes at once
  * @param drivers the {@code host:port} at which each driver takes own-write reads
@@ -31,6 +32,7 @@ record Plan(
     int tailSeconds,
     int rampSeconds,
     int retellOneIn,
+    boolean uniformClosed,
     int writers,
     int workers,
     List<String> drivers,
@@ -87,6 +89,7 @@ record Plan(
         tailSeconds,
         Math.min(pace.rampSeconds, pace.warmupSeconds),
         pace.retellOneIn,
+        pace.uniformClosed,
         pace.writers,
         pace.workers,
         drivers,

@@ -37,6 +37,7 @@ final class Reads {
   private final Plan plan;
   private final Checker checker;
   private final QueryChecker queryChecker;
+  private final Readers readers;
   private final Readers.Route route;
   private final Arrivals arrivals;
   private final Calls ownWrites =
@@ -53,7 +54,8 @@ final class Reads {
     plan = seat.plan();
     checker = new Checker(seat.load(), seat.evidence()::add, plan.retellOneIn());
     queryChecker = new QueryChecker(seat.load(), checker, seat.evidence()::add);
-    route = seat.load().readers().route(Math.max(0, seat.index() - plan.writers()), plan.readers());
+    readers = plan.uniformClosed() ? seat.load().readers().uniformClosed() : seat.load().readers();
+    route = readers.route(Math.max(0, seat.index() - plan.writers()), plan.readers());
     arrivals = new Arrivals(plan, seat.index(), route.share());
     turns = new Semaphore(plan.workers(), true);
   }
@@ -86,9 +88,11 @@ final class Reads {
   /**
    * Reads a claim that another peer has just written.
    *
+   * @param askedNs when the other peer had its acknowledgment, which the read is counted under
    * @param done told whether there was an answer, before that is checked
    */
-  void ownWrite(Write write, long t, Consumer<Boolean> done) {
+  void ownWrite(Write write, long t, long askedNs, Consumer<Boolean> done) {
+    long heardNs = seat.clock().nowNs();
     ownWrites.start(() -> {
       Basis basis = Basis.NEWEST.atLeast(t);
       markSeen(write.claim());
@@ -96,14 +100,19 @@ final class Reads {
       turns.acquireUninterruptibly();
       try {
         answer = seat.target().pull(write.claim(), basis);
+        long waitedNs = seat.clock().nowNs() - heardNs;
         done.accept(true);
+        seat.tally().waited(askedNs, askedNs + waitedNs, Measure.OWN_WRITE_AT_READER);
         if (checker.checkClaim(write.claim(), basis, answer) < write.version()) {
           throw new WrongAnswer("%s is missing at t = %d", write, answer.t());
         }
       } catch (RuntimeException e) {
-        seat.tally().failed(seat.clock().nowNs(), e);
         if (answer == null) {
           done.accept(false);
+          seat.tally()
+              .failed(askedNs, e, Measure.CLAIM, Measure.OWN_WRITE, Measure.OWN_WRITE_AT_READER);
+        } else {
+          seat.tally().failed(seat.clock().nowNs(), e);
         }
       } finally {
         turns.release();
@@ -122,8 +131,7 @@ final class Reads {
     Stage stage = plan.stageAt(intendedNs);
     Dice dice = new Dice(plan.startMicros(), seat.index(), intendedNs);
     long ticks = ticks(stage);
-    Claim claim =
-        stage.routed() ? route.claim(dice, ticks) : seat.load().readers().claim(dice, ticks);
+    Claim claim = stage.routed() ? route.claim(dice, ticks) : readers.claim(dice, ticks);
     double kind = dice.fraction() * (1 - OWN_WRITE_SHARE);
     Measure moment =
         dice.fraction() * (1 - OWN_WRITE_SHARE) >= PAST_SHARE
@@ -132,7 +140,7 @@ final class Reads {
     Basis basis =
         moment == Measure.NEWEST
             ? Basis.NEWEST
-            : past(seat.load().readers().tickInLife(dice, claim, ticks), moment, dice);
+            : past(readers.tickInLife(dice, claim, ticks), moment, dice);
     Target target = seat.target();
     if (kind < DATALOG_SHARE) {
       Question question = dice.pick(QUESTIONS);

@@ -2,6 +2,7 @@ package dev.varve.bench;
 
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Option;
  * @param stages the parts of the plan's stages that are in the range
  * @param unindexedFacts the most that any peer held, for each second
  * @param problems those of the range, and of the warm-up if it starts at 0
+ * @param outages those that began in the range. None is looked for without every writing driver
  * @param wrongAnswers those of the whole run
  * @param firstAnswerMillis from each JVM's start, in rising order
  */
@@ -38,6 +40,7 @@ record Report(
     List<Stretch> windows,
     long[] unindexedFacts,
     Map<String, Long> problems,
+    List<Outages.Outage> outages,
     long wrongAnswers,
     long[] firstAnswerMillis,
     long peakResidentMiB) {
@@ -144,6 +147,9 @@ record Report(
             .toList(),
         IntStream.range(from, to).mapToLong(second -> unindexed.getOrDefault(second, 0L)).toArray(),
         merger.sum(from == 0 ? -plan.warmupSeconds() - 1 : from, to).problems,
+        IntStream.range(0, plan.owners()).allMatch(drivers::contains)
+            ? outages(parts, reached).stream().filter(o -> o.at() >= from && o.at() < to).toList()
+            : List.of(),
         parts.stream().mapToLong(Summary::wrongAnswers).sum(),
         parts.stream()
             .flatMap(part -> part.firstAnswerMillis().stream())
@@ -151,6 +157,13 @@ record Report(
             .sorted()
             .toArray(),
         parts.stream().mapToLong(Summary::peakResidentMiB).max().orElseThrow());
+  }
+
+  private static List<Outages.Outage> outages(List<Summary> parts, int seconds) {
+    int[] acknowledged = new int[Math.max(0, seconds) * (1000 / Outages.SLOT_MILLIS)];
+    Arrays.setAll(
+        acknowledged, slot -> parts.stream().mapToInt(part -> part.acknowledged()[slot]).sum());
+    return new Outages(parts.getFirst().plan(), acknowledged).find();
   }
 
   private record Merger(List<Summary> parts, Collection<Summary.Sighting> sightings, int window) {

@@ -24,6 +24,7 @@ import java.util.zip.GZIPOutputStream;
  * @param windows by first second. Those of the warm-up are negative
  * @param unindexedFacts the most that any peer held, by second
  * @param sightings the slowest peer's, by transaction
+ * @param acknowledged how many writes were, in each of the timed part's slots for {@link Outages}
  */
 record Summary(
     Plan plan,
@@ -33,6 +34,7 @@ record Summary(
     Map<Integer, Window.Saved> windows,
     Map<Integer, Long> unindexedFacts,
     Map<Long, Sighting> sightings,
+    int[] acknowledged,
     List<Long> firstAnswerMillis,
     long wrongAnswers,
     int peakResidentMiB) {
@@ -80,6 +82,7 @@ record Summary(
     private final Map<Integer, Long> unindexed = new TreeMap<>();
     private final Map<Long, Sighting> sightings = new TreeMap<>();
     private final List<Long> firstAnswers = new ArrayList<>();
+    private final int[] acknowledged;
     private int ended;
     private long wrongAnswers;
     private int residentMiB;
@@ -87,6 +90,7 @@ record Summary(
     Merger(Plan plan, int windowSeconds) {
       this.plan = plan;
       this.windowSeconds = windowSeconds;
+      acknowledged = new int[plan.seconds() * (1000 / Outages.SLOT_MILLIS)];
     }
 
     @Override
@@ -132,6 +136,13 @@ record Summary(
     }
 
     @Override
+    public void acknowledged(int atMillis) {
+      if (atMillis >= 0 && atMillis / Outages.SLOT_MILLIS < acknowledged.length) {
+        acknowledged[atMillis / Outages.SLOT_MILLIS]++;
+      }
+    }
+
+    @Override
     public void firstAnswer(long millis) {
       firstAnswers.add(millis);
     }
@@ -157,6 +168,7 @@ record Summary(
           saved,
           unindexed,
           sightings,
+          acknowledged,
           firstAnswers,
           wrongAnswers,
           residentMiB);

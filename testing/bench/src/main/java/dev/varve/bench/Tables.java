@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Report} as text. */
 final class Tables {
@@ -74,6 +75,11 @@ final class Tables {
           "First answer after a JVM's start, of %d: median %.1f s, slowest %.1f s%n",
           first.length, first[first.length / 2] / 1000.0, first[first.length - 1] / 1000.0);
     }
+    for (Outages.Outage outage : report.outages()) {
+      out.format(
+          "No commits from second %.1f: resumed %s, full rate %s, caught up %s%n",
+          outage.at(), after(outage.resumed()), after(outage.fullRate()), after(outage.caughtUp()));
+    }
     report.problems().forEach((kind, count) -> out.format("%,d of %s%n", count, kind));
     out.format(
         "Wrong answers: %,d%s%n",
@@ -118,6 +124,10 @@ final class Tables {
           failed, stretch.readsPerSecond(), stretch.commitsPerSecond(), stretch.driverCores());
     }
     return out.toString();
+  }
+
+  private static String after(@Nullable Double seconds) {
+    return seconds == null ? "never" : String.format(Locale.ROOT, "after %.2f s", seconds);
   }
 
   private static double worst(Report report, Measure measure) {

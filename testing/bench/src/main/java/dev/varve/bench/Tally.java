@@ -30,6 +30,7 @@ final class Tally implements AutoCloseable {
   private static final int SAW = 5;
   private static final int ANSWERED = 6;
   private static final int ENDED = 7;
+  private static final int ACKNOWLEDGED = 8;
 
   /** Is told what a tally holds. */
   interface Listener {
@@ -43,6 +44,8 @@ final class Tally implements AutoCloseable {
     void sampled(int atMillis, long unindexedFacts, int cpuMillis, int peakResidentMiB);
 
     void saw(long t, int atMillis, int micros);
+
+    void acknowledged(int atMillis);
 
     void firstAnswer(long millis);
 
@@ -73,6 +76,7 @@ final class Tally implements AutoCloseable {
                 listener.sampled(in.readInt(), in.readLong(), in.readInt(), in.readInt());
             case SAW -> listener.saw(in.readLong(), in.readInt(), in.readInt());
             case ANSWERED -> listener.firstAnswer(in.readLong());
+            case ACKNOWLEDGED -> listener.acknowledged(in.readInt());
             case ENDED -> listener.ended();
             default -> throw new IOException(path + " is damaged, or from another build");
           }
@@ -89,6 +93,11 @@ final class Tally implements AutoCloseable {
                   .putInt(Measure.bits(measures))
                   .putInt(micros(doneNs - intendedNs)));
     }
+  }
+
+  /** Notes when a write was acknowledged, whether or not it had failed before. */
+  void acknowledged(long ns) {
+    file.add(ACKNOWLEDGED, out -> out.putInt(millis(ns)));
   }
 
   /** Counts a call as over every limit. Anything but a passing refusal is a wrong answer too. */

@@ -110,8 +110,10 @@ final class Writes {
       try {
         long sentNs = seat.clock().nowNs();
         TxResult result = seat.target().transact(tx);
+        long doneNs = seat.clock().nowNs();
+        seat.tally().acknowledged(doneNs);
         if (!refused) {
-          seat.tally().waited(intendedNs, seat.clock().nowNs(), Measure.COMMIT);
+          seat.tally().waited(intendedNs, doneNs, Measure.COMMIT);
           visibility.committed(sentNs, result.instantMicros());
         }
         if (intendedNs < plan.endNs()) {

@@ -20,6 +20,7 @@ class PlanTest {
         0,
         0,
         1,
+        false,
         0,
         32,
         Collections.nCopies(drivers, "a:1"),

@@ -10,10 +10,24 @@ public final class Readers {
 
   private final Schedule schedule;
   private final Zipf zipf;
+  private final boolean uniformClosed;
 
   Readers(Scale scale, Schedule schedule) {
+    this(schedule, new Zipf(scale.openClaims(), READ_SKEW), false);
+  }
+
+  private Readers(Schedule schedule, Zipf zipf, boolean uniformClosed) {
     this.schedule = schedule;
-    zipf = new Zipf(scale.openClaims(), READ_SKEW);
+    this.zipf = zipf;
+    this.uniformClosed = uniformClosed;
+  }
+
+  /**
+   * Returns readers that draw their uniform share from closed claims alone, of which there must be
+   * one. Nearly all claims are closed at the full size, but not in a small store.
+   */
+  public Readers uniformClosed() {
+    return new Readers(schedule, zipf, true);
   }
 
   /** Picks a claim that was opened in the first ticks, of which there must be at least one. */
@@ -59,7 +73,11 @@ public final class Readers {
       int rank = ranks.getAsInt();
       int opened = schedule.opened(rank, ticks);
       if (opened > 0) {
-        return new Claim(rank, uniform ? dice.index(opened) : opened - 1);
+        Claim claim = new Claim(rank, uniform ? dice.index(opened) : opened - 1);
+        if (!(uniform && uniformClosed)
+            || schedule.version(claim, ticks) >= schedule.closingVersion(claim)) {
+          return claim;
+        }
       }
     }
   }

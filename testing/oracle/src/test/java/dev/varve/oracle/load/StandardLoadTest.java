@@ -30,6 +30,24 @@ class StandardLoadTest {
   }
 
   @Test
+  void theUniformReadsOfASmallStoreCanAllGoToClosedClaims() {
+    StandardLoad load = StandardLoad.of(new Scale(1, 5000, 100_000));
+    assertThat(closedPercent(load, load.readers().uniformClosed()))
+        .isGreaterThan(5)
+        .isGreaterThan(closedPercent(load, load.readers()) + 2);
+  }
+
+  private static double closedPercent(StandardLoad load, Readers readers) {
+    long ticks = load.scale().pastTicks();
+    Schedule schedule = load.schedule();
+    return IntStream.range(0, 100_000)
+            .mapToObj(i -> readers.claim(new Dice(i), ticks))
+            .filter(claim -> schedule.version(claim, ticks) >= schedule.closingVersion(claim))
+            .count()
+        / 1000.0;
+  }
+
+  @Test
   void theClosedFormsAgreeWithAReplay() {
     StandardLoad load = StandardLoad.of(new Scale(7, 50, 20_000));
     Map<Claim, Integer> versions = new HashMap<>();
