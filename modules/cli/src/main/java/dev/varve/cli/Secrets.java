@@ -67,7 +67,9 @@ final class Secrets {
             "the authority cannot be revoked: restore a backup into a new cluster");
       }
       Path list = dir.clusterFile().resolveSibling(Revocations.FILE);
-      SmallFiles.publish(list, Revocations.beside(dir.clusterFile()).textWith(old));
+      List<String> entries = new ArrayList<>(Revocations.beside(dir.clusterFile()).read());
+      entries.add(Revocations.entry(old));
+      SmallFiles.publish(list, Revocations.text(entries));
       if (replace) {
         authority.reissue(old, pem);
       }

@@ -12,14 +12,12 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
@@ -31,8 +29,10 @@ import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -60,7 +60,7 @@ public final class CertificateAuthority {
     KeyPair keys = newKeys();
     X500Name name =
         new X500NameBuilder().addRDN(BCStyle.CN, "Varve authority " + UUID.randomUUID()).build();
-    X509Certificate certificate = sign(name, keys.getPrivate(), name, keys.getPublic(), List.of());
+    X509Certificate certificate = sign(name, keys, name, keys.getPublic(), newSerial(), List.of());
     return new CertificateAuthority(new Credentials(certificate, certificate, keys.getPrivate()));
   }
 
@@ -82,12 +82,8 @@ public final class CertificateAuthority {
     KeyPair keys = newKeys();
     X500Name subject =
         new X500NameBuilder().addRDN(BCStyle.OU, role.label()).addRDN(BCStyle.CN, name).build();
-    X500Name issuer =
-        X500Name.getInstance(own.certificate().getSubjectX500Principal().getEncoded());
     return new Credentials(
-        sign(issuer, own.key(), subject, keys.getPublic(), hosts),
-        own.certificate(),
-        keys.getPrivate());
+        sign(subject, keys.getPublic(), newSerial(), hosts), own.certificate(), keys.getPrivate());
   }
 
   /** Writes new credentials to a file that only its owner can read. */
@@ -97,13 +93,49 @@ public final class CertificateAuthority {
 
   /** Writes new credentials with the name, role and hosts of some old ones. */
   public void reissue(Credentials old, Path pem) {
+    write(issue(old.holder().name(), old.holder().role(), hosts(old)), pem);
+  }
+
+  /**
+   * Returns this authority with a certificate that has today's extensions. Its name and key stay,
+   * so each of the two certificates vouches for whatever the other does.
+   */
+  public CertificateAuthority resigned() {
+    X509Certificate old = own.certificate();
+    X509Certificate certificate = sign(subject(old), old.getPublicKey(), newSerial(), List.of());
+    return new CertificateAuthority(new Credentials(certificate, certificate, own.key()));
+  }
+
+  /**
+   * Writes the same credentials with today's extensions. The serial number stays, so that one
+   * revocation covers the old certificate and the new.
+   */
+  public void resign(Credentials old, Path pem) {
+    X509Certificate before = old.certificate();
     try {
-      List<String> hosts = new ArrayList<>();
+      before.verify(own.certificate().getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new VarveException(ErrorCode.INVALID, pem + " is from another authority", e);
+    }
+    X509Certificate after =
+        sign(subject(before), before.getPublicKey(), before.getSerialNumber(), hosts(old));
+    write(new Credentials(after, own.certificate(), old.key()), pem);
+  }
+
+  private static X500Name subject(X509Certificate certificate) {
+    return X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+  }
+
+  private static BigInteger newSerial() {
+    return new BigInteger(127, new SecureRandom());
+  }
+
+  private static List<String> hosts(Credentials old) {
+    try {
       Collection<List<?>> names = old.certificate().getSubjectAlternativeNames();
-      if (names != null) {
-        names.forEach(name -> hosts.add((String) name.getLast()));
-      }
-      write(issue(old.holder().name(), old.holder().role(), hosts), pem);
+      return names == null
+          ? List.of()
+          : names.stream().map(name -> (String) name.getLast()).toList();
     } catch (CertificateParsingException e) {
       throw new VarveException(ErrorCode.INVALID, "cannot read the hosts of " + old + ": " + e, e);
     }
@@ -119,14 +151,38 @@ public final class CertificateAuthority {
     }
   }
 
+  private X509Certificate sign(
+      X500Name subject, PublicKey key, BigInteger serial, List<String> hosts) {
+    KeyPair keys = new KeyPair(own.certificate().getPublicKey(), own.key());
+    return sign(subject(own.certificate()), keys, subject, key, serial, hosts);
+  }
+
+  /** Strict clients, such as Python 3.13, demand the key identifiers and usage of RFC 5280. */
   private static X509Certificate sign(
-      X500Name issuer, PrivateKey issuerKey, X500Name subject, PublicKey key, List<String> hosts) {
+      X500Name issuer,
+      KeyPair issuerKeys,
+      X500Name subject,
+      PublicKey key,
+      BigInteger serial,
+      List<String> hosts) {
+    boolean authority = issuer.equals(subject);
     try {
+      JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
       X509v3CertificateBuilder builder =
-          new JcaX509v3CertificateBuilder(
-                  issuer, new BigInteger(127, new SecureRandom()), FIRST, LAST, subject, key)
+          new JcaX509v3CertificateBuilder(issuer, serial, FIRST, LAST, subject, key)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(authority))
               .addExtension(
-                  Extension.basicConstraints, true, new BasicConstraints(issuer.equals(subject)));
+                  Extension.keyUsage,
+                  true,
+                  new KeyUsage(authority ? KeyUsage.keyCertSign : KeyUsage.digitalSignature))
+              .addExtension(
+                  Extension.subjectKeyIdentifier,
+                  false,
+                  identifiers.createSubjectKeyIdentifier(key))
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  identifiers.createAuthorityKeyIdentifier(issuerKeys.getPublic()));
       if (!hosts.isEmpty()) {
         builder.addExtension(
             Extension.subjectAlternativeName,
@@ -141,7 +197,8 @@ public final class CertificateAuthority {
       }
       return new JcaX509CertificateConverter()
           .getCertificate(
-              builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey)));
+              builder.build(
+                  new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKeys.getPrivate())));
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException(e);
     }

@@ -122,7 +122,7 @@ class TlsNetworkTest {
     Host thief = track(SystemHost.start("thief", cluster, null, null, leaked));
     assertThat(call(thief, WHO, "")).isEqualTo(" client PEER");
 
-    SmallFiles.publish(list, Revocations.beside(clusterFile).textWith(leaked));
+    SmallFiles.publish(list, Revocations.text(List.of(Revocations.entry(leaked))));
     while (catchThrowable(() -> call(thief, WHO, "")) == null) {
       thief.await(thief.delay(Duration.ofMillis(20)));
     }
@@ -141,13 +141,29 @@ class TlsNetworkTest {
   }
 
   @Test
+  void aNodeServesOnlyStorageUntilItKnowsWhoIsRevoked(@TempDir Path directory) {
+    Revocations revoked = Revocations.awaitingCluster(directory.resolve("cluster.json"));
+    server.close();
+    server = serve(authority.issue("server", Role.STORAGE, List.of()), revoked);
+    Credentials leaked = authority.issue("client", Role.ADMIN, List.of());
+    Host thief = track(SystemHost.start("thief", cluster, null, null, leaked));
+    assertFails(() -> call(thief, WHO, ""), ErrorCode.UNAVAILABLE, "has not yet heard");
+    assertThat(call(client(Role.STORAGE), WHO, "")).isEqualTo(" client STORAGE");
+
+    revoked.addAll(List.of(Revocations.entry(leaked)));
+    revoked.complete();
+    assertThat(catchThrowable(() -> call(thief, WHO, ""))).isNotNull();
+    assertThat(call(client(Role.PEER), WHO, "")).isEqualTo(" client PEER");
+  }
+
+  @Test
   void aRevokedServerIsSentNothing(@TempDir Path directory) throws IOException {
     Path clusterFile = directory.resolve("cluster.json");
     Credentials leaked = authority.issue("server", Role.STORAGE, List.of());
     server.close();
     serve(leaked, Revocations.NONE);
     Files.writeString(
-        directory.resolve(Revocations.FILE), Revocations.beside(clusterFile).textWith(leaked));
+        directory.resolve(Revocations.FILE), Revocations.text(List.of(Revocations.entry(leaked))));
     Credentials own = authority.issue("client", Role.PEER, List.of());
     Host peer =
         track(

@@ -64,6 +64,7 @@ final class Outbound extends Wire {
   private @Nullable Channel ready;
   private @Nullable String endedBecause;
   private boolean refused;
+  private boolean retired;
   private long endedNs;
   private long nextId;
   private boolean expecting;
@@ -78,6 +79,20 @@ final class Outbound extends Wire {
   /** Tells whether this connection has ended, and long enough ago for another attempt. */
   boolean replaceable(long pauseNs) {
     return endedBecause != null && (ready != null || System.nanoTime() - endedNs >= pauseNs);
+  }
+
+  boolean isReady() {
+    return ready != null && endedBecause == null;
+  }
+
+  /** Hangs up once the calls in progress have ended. No more may be made. */
+  void retire() {
+    retired = true;
+    closeIfDrained();
+  }
+
+  boolean hasEnded() {
+    return endedBecause != null;
   }
 
   <R> void call(Rpc<?, R> rpc, byte[] request, Duration timeout, CompletableFuture<R> reply) {
@@ -135,6 +150,7 @@ final class Outbound extends Wire {
     Call<?> call = calls.remove(id);
     if (call != null) {
       call.complete(body);
+      closeIfDrained();
     }
   }
 
@@ -174,6 +190,13 @@ final class Outbound extends Wire {
     if (call != null) {
       call.fail("nothing came within " + timeout.toMillis() + " ms");
       dropIfSilent();
+      closeIfDrained();
+    }
+  }
+
+  private void closeIfDrained() {
+    if (retired && calls.isEmpty() && ready != null) {
+      ready.close();
     }
   }
 

@@ -13,17 +13,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * The certificates that a node refuses, though the cluster's authority signed them. Thread-safe.
  *
- * <p>They are listed in a file beside the cluster file. It is text, so that it can be reviewed and
- * copied between machines: the line {@code varve-revoked 1}, then for each certificate its serial
- * number in hex and, for people, its holder's name. A missing file lists none. A running node never
+ * <p>A node learns them from the cluster, and from a file beside the cluster file if there is one.
+ * The file is text, so that it can be reviewed: the line {@code varve-revoked 1}, then for each
+ * certificate its serial number in hex and, for people, its holder's name. A running node never
  * forgets an entry, so a file that is half copied lets nobody back in.
  */
 public final class Revocations {
@@ -36,11 +36,12 @@ public final class Revocations {
   public static final Revocations NONE = new Revocations(null);
 
   private static final String HEADER = "varve-revoked 1";
-  private static final Pattern ENTRY = Pattern.compile("([0-9a-f]{1,40}) .+");
+  private static final Pattern ENTRY = Pattern.compile("[0-9a-f]{1,40} .+");
 
   private final @Nullable Path file;
   private final Set<BigInteger> serials = ConcurrentHashMap.newKeySet();
   private @Nullable String complaint;
+  private volatile boolean awaited;
 
   private Revocations(@Nullable Path file) {
     this.file = file;
@@ -52,14 +53,48 @@ public final class Revocations {
     return revocations;
   }
 
-  /** Returns the text of the file with one more certificate, if it lacks that one. */
-  public String textWith(Credentials credentials) {
-    List<String> lines = new ArrayList<>(read());
-    BigInteger serial = credentials.certificate().getSerialNumber();
-    if (!contains(serial)) {
-      lines.add(serial.toString(16) + " " + credentials.holder().name());
-    }
-    return String.join("\n", lines) + "\n";
+  /** As {@link #beside}, for a node that serves nobody but storage until {@link #complete}. */
+  public static Revocations awaitingCluster(Path clusterFile) {
+    Revocations revocations = beside(clusterFile);
+    revocations.awaited = true;
+    return revocations;
+  }
+
+  /** Returns the line that revokes a certificate. */
+  public static String entry(Credentials credentials) {
+    return credentials.certificate().getSerialNumber().toString(16)
+        + " "
+        + credentials.holder().name();
+  }
+
+  /** Returns the text of a file with these entries. */
+  public static String text(List<String> entries) {
+    return HEADER
+        + "\n"
+        + entries.stream().map(entry -> entry + "\n").collect(Collectors.joining());
+  }
+
+  /** Refuses the certificates of some more entries. */
+  public void addAll(List<String> entries) {
+    entries.forEach(
+        entry -> serials.add(new BigInteger(entry.substring(0, entry.indexOf(' ')), 16)));
+  }
+
+  /** Notes that the cluster has said what it has revoked. */
+  public void complete() {
+    awaited = false;
+  }
+
+  /** Storage nodes are let through, since the log group must run before it can give the list. */
+  <Q, R> Network.Handler<Q, R> guard(Network.Handler<Q, R> handler) {
+    return (caller, request) -> {
+      if (awaited && caller.role() != Role.STORAGE) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE,
+            "it has just started, and has not yet heard from the log group who has been revoked");
+      }
+      return handler.handle(caller, request);
+    };
   }
 
   boolean contains(BigInteger serial) {
@@ -86,28 +121,29 @@ public final class Revocations {
     }
   }
 
-  /** Adds the file's entries to those known, and returns its lines. */
-  private List<String> read() {
+  /** Adds the file's entries to those known, and returns them. A missing file has none. */
+  public List<String> read() {
     List<String> lines;
     try {
       lines = Files.readAllLines(Objects.requireNonNull(file));
     } catch (NoSuchFileException e) {
-      return List.of(HEADER);
+      return List.of();
     } catch (IOException e) {
       throw new VarveException(ErrorCode.INVALID, "cannot read " + file + ": " + e, e);
     }
     if (lines.isEmpty() || !lines.getFirst().equals(HEADER)) {
       throw VarveException.invalid(file + " does not begin with the line \"" + HEADER + "\"");
     }
+    List<String> entries = new ArrayList<>();
     for (int i = 1; i < lines.size(); i++) {
-      Matcher entry = ENTRY.matcher(lines.get(i).strip());
-      if (entry.matches()) {
-        serials.add(new BigInteger(entry.group(1), 16));
+      if (ENTRY.matcher(lines.get(i).strip()).matches()) {
+        entries.add(lines.get(i).strip());
       } else if (!lines.get(i).isBlank()) {
         throw VarveException.invalid(
             file + ", line " + (i + 1) + ", is not a serial number and a name");
       }
     }
-    return lines;
+    addAll(entries);
+    return entries;
   }
 }

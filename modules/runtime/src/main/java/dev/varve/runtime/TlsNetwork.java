@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,12 @@ import org.jspecify.annotations.Nullable;
  * from the first byte, while the JDK's cipher is slow until it has been compiled.
  */
 final class TlsNetwork implements SystemHost.Link {
+  /**
+   * A connection is replaced once it has carried this much. RFC 8446, 5.5, allows an AES-GCM key
+   * about 360 GiB, and Netty has no call that asks for a key update.
+   */
+  private static final long BYTES_PER_KEY = 64L << 30;
+
   private static final int CONNECT_TIMEOUT_MS = 900;
   private static final long RECONNECT_PAUSE_NS = Duration.ofMillis(50).toNanos();
   private static final WriteBufferWaterMark UNSENT_REQUESTS =
@@ -57,6 +65,8 @@ final class TlsNetwork implements SystemHost.Link {
   private final SslContext clientTls;
   private final EventLoopGroup loops;
   private final Resolver resolver;
+  private final long bytesPerKey;
+  private final LongAdder renewals;
   private final Map<Address, Route> routes = new ConcurrentHashMap<>();
 
   TlsNetwork(
@@ -65,7 +75,20 @@ final class TlsNetwork implements SystemHost.Link {
       @Nullable Address listen,
       Credentials credentials,
       Revocations revoked) {
+    this(host, database, listen, credentials, revoked, BYTES_PER_KEY);
+  }
+
+  TlsNetwork(
+      SystemHost host,
+      UUID database,
+      @Nullable Address listen,
+      Credentials credentials,
+      Revocations revoked,
+      long bytesPerKey) {
     this.host = host;
+    this.bytesPerKey = bytesPerKey;
+    this.renewals =
+        host.metrics().counter("network_key_renewals", "Connections replaced to renew their keys");
     this.revoked = revoked;
     this.database = database;
     this.dispatcher = new Dispatcher(host.name());
@@ -111,7 +134,7 @@ final class TlsNetwork implements SystemHost.Link {
 
   @Override
   public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
-    dispatcher.serve(rpc, handler);
+    dispatcher.serve(rpc, revoked.guard(handler));
   }
 
   @Override
@@ -187,18 +210,43 @@ final class TlsNetwork implements SystemHost.Link {
   private final class Route {
     private final Address address;
     private final EventLoop loop = loops.next();
+    private final List<Outbound> draining = new ArrayList<>();
     private @Nullable Outbound current;
+    private @Nullable Outbound successor;
 
     Route(Address address) {
       this.address = address;
     }
 
     Outbound connection() {
-      if (current != null && !current.replaceable(RECONNECT_PAUSE_NS)) {
-        return current;
+      if (current == null || current.replaceable(RECONNECT_PAUSE_NS)) {
+        current = successor != null && !successor.hasEnded() ? successor : open();
+        successor = null;
+      } else if (current.carriedBytes() > bytesPerKey) {
+        current = renewed(current);
       }
+      return current;
+    }
+
+    /** Calls stay on the worn connection until its successor is ready, so that none waits. */
+    private Outbound renewed(Outbound worn) {
+      if (successor == null || successor.replaceable(RECONNECT_PAUSE_NS)) {
+        successor = open();
+      }
+      Outbound next = successor;
+      if (!next.isReady()) {
+        return worn;
+      }
+      successor = null;
+      draining.removeIf(Outbound::hasEnded);
+      draining.add(worn);
+      worn.retire();
+      renewals.increment();
+      return next;
+    }
+
+    private Outbound open() {
       Outbound fresh = new Outbound(database, revoked, host.metrics(), address, loop);
-      current = fresh;
       resolver
           .resolve(address.host())
           .whenCompleteAsync(
@@ -214,6 +262,7 @@ final class TlsNetwork implements SystemHost.Link {
     }
 
     void abandon() {
+      draining.forEach(old -> old.end(host.name() + " has been closed", false));
       if (current != null) {
         current.end(host.name() + " has been closed", false);
       }

@@ -46,6 +46,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private final UUID database;
   private final LongAdder sentBytes;
   private final LongAdder receivedBytes;
+  private long carriedBytes;
   private final Revocations revoked;
   private Network.@Nullable Caller other;
   private BigInteger serial = BigInteger.ZERO;
@@ -78,9 +79,15 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
             this);
   }
 
+  /** Returns how much has passed under this connection's keys, both ways. */
+  final long carriedBytes() {
+    return carriedBytes;
+  }
+
   final void send(Channel channel, ByteWriter header, byte[] body) {
     int length = header.size() + body.length;
     sentBytes.add(length);
+    carriedBytes += length;
     // TLS would gather the parts in one direct buffer anyway. A large body it takes piece by piece.
     boolean gathered = body.length <= GATHERED_BYTES;
     ByteBuf message =
@@ -131,6 +138,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
               + " have been revoked");
     }
     receivedBytes.add(message.readableBytes());
+    carriedBytes += message.readableBytes();
     ByteReader in = new ByteReader(ByteBufUtil.getBytes(message));
     if (other != null) {
       received(context.channel(), other, in.readVarLong(), in);
