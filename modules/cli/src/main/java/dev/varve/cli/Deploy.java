@@ -75,7 +75,8 @@ final class Deploy {
     @Option(
         names = "--port",
         paramLabel = "P",
-        description = "Each host's first port. A node takes two. Default: 7400.")
+        description =
+            "Each host's first port, or 0 for ports that are free here. A node takes two. Default: 7400.")
     private int port = Ports.USUAL;
 
     @Option(names = "--importing", description = "As for \"varve up\".")
@@ -89,17 +90,20 @@ final class Deploy {
       if (dir.exists()) {
         throw VarveException.invalid(dir.root() + " already holds a cluster");
       }
+      Ports free = new Ports(port, List.of());
       List<Cluster.Node> nodes = new ArrayList<>();
-      peers.forEach(host -> nodes.add(Layout.next(nodes, Role.PEER, on(host))));
-      transactors.forEach(host -> nodes.add(Layout.next(nodes, Role.TRANSACTOR, on(host))));
-      indexers.forEach(host -> nodes.add(Layout.next(nodes, Role.INDEXER, on(host))));
-      relays.forEach(host -> nodes.add(Layout.next(nodes, Role.RELAY, on(host))));
+      peers.forEach(host -> nodes.add(Layout.next(nodes, Role.PEER, on(host, free))));
+      transactors.forEach(host -> nodes.add(Layout.next(nodes, Role.TRANSACTOR, on(host, free))));
+      indexers.forEach(host -> nodes.add(Layout.next(nodes, Role.INDEXER, on(host, free))));
+      relays.forEach(host -> nodes.add(Layout.next(nodes, Role.RELAY, on(host, free))));
       for (int i = 0; i < storage.size(); i++) {
         boolean log = i < Layout.logMembers(storage.size());
         nodes.add(
-            Layout.next(nodes, Role.STORAGE, on(storage.get(i)), log, segments.isEmpty() || !log));
+            Layout.next(
+                nodes, Role.STORAGE, on(storage.get(i), free), log, segments.isEmpty() || !log));
       }
-      segments.forEach(host -> nodes.add(Layout.next(nodes, Role.STORAGE, on(host), false, true)));
+      segments.forEach(
+          host -> nodes.add(Layout.next(nodes, Role.STORAGE, on(host, free), false, true)));
       dir.initialise(Layout.sorted(nodes), importing);
       Console.note(
           "Copy cluster.json, token-hashes and each node's own credentials to its host, with"
@@ -115,12 +119,16 @@ final class Deploy {
       return 0;
     }
 
-    private Supplier<Address> on(String host) {
+    private Supplier<Address> on(String host, Ports free) {
       if (!host.matches("[A-Za-z0-9._-]+")) {
         throw VarveException.invalid(
             "\"" + host + "\" is not a host name or an IPv4 address; ports come from --port");
       }
-      return () -> Address.parse(host + ":" + (port - 1 + nextPorts.merge(host, 1, Integer::sum)));
+      return () -> {
+        int next =
+            port == 0 ? free.take().port() : port - 1 + nextPorts.merge(host, 1, Integer::sum);
+        return Address.parse(host + ":" + next);
+      };
     }
   }
 

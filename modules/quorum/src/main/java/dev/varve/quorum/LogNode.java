@@ -28,6 +28,9 @@ public final class LogNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final Duration REOPEN_PAUSE = Duration.ofSeconds(1);
 
+  /** A disk gets so many tries to come back, before what it cannot read is given up. */
+  private static final int TRIES_BEFORE_SALVAGE = 5;
+
   private final Host host;
   private final Cluster cluster;
   private final LogConfig config;
@@ -38,6 +41,7 @@ public final class LogNode implements AutoCloseable {
   private volatile String trouble = "it is reading its disk";
   private volatile long trimmedElsewhereT;
   private volatile boolean closed;
+  private int failedLoads;
 
   private LogNode(Host host, Cluster cluster, LogConfig config) {
     this.host = host;
@@ -120,10 +124,15 @@ public final class LogNode implements AutoCloseable {
 
   private void load() {
     try {
-      Replay.Result disk = Replay.of(host.disk(), cluster, config);
+      // A node on its own has the only copy, so it gives up nothing.
+      boolean salvage =
+          failedLoads >= TRIES_BEFORE_SALVAGE && cluster.nodes(Role.STORAGE).size() > 1;
+      Replay.Result disk = Replay.of(host.disk(), cluster, config, salvage);
       disk.shed(host.disk(), trimmedElsewhereT);
+      failedLoads = 0;
       loop.execute(() -> begin(disk));
     } catch (IOException | RuntimeException e) {
+      failedLoads++;
       reopenLater("its disk cannot be used: " + e.getMessage());
     }
   }

@@ -170,7 +170,7 @@ final class LogReader {
     Place place = span.place();
     byte[] bytes;
     try (Disk.OpenFile file = disk.open(JournalFormat.path(place.file()))) {
-      bytes = file.read(place.offset(), place.length());
+      bytes = Salvage.read(file, place.offset(), place.length()).bytes();
     }
     List<LogRecord> records = new ArrayList<>();
     long wanted = span.last().hash();

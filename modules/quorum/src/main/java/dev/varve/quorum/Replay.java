@@ -48,6 +48,7 @@ final class Replay {
 
   private final Disk disk;
   private final Cluster cluster;
+  private final boolean salvage;
   private final List<Long> files = new ArrayList<>();
   private final Map<Long, Value> values = new TreeMap<>();
   private State state;
@@ -55,8 +56,11 @@ final class Replay {
   private long states;
   private Mark reached = Mark.ORIGIN;
   private long committedT;
+  private int lastLost;
+  private boolean endIsLost;
 
-  private Replay(Disk disk, Cluster cluster) throws IOException {
+  private Replay(Disk disk, Cluster cluster, boolean salvage) throws IOException {
+    this.salvage = salvage;
     files.addAll(JournalFormat.files(disk));
     this.disk = disk;
     this.cluster = cluster;
@@ -72,15 +76,21 @@ final class Replay {
             Damage.NONE);
   }
 
-  static Result of(Disk disk, Cluster cluster, LogConfig config) throws IOException {
-    Replay replay = new Replay(disk, cluster);
+  /**
+   * Reads the journal of a node that is starting.
+   *
+   * @param salvage whether to give up bytes that cannot be read, as damage, rather than fail
+   */
+  static Result of(Disk disk, Cluster cluster, LogConfig config, boolean salvage)
+      throws IOException {
+    Replay replay = new Replay(disk, cluster, salvage);
     replay.cutTornTail();
     return replay.run(config);
   }
 
   /** Reads a stopped node's journal, and leaves even a torn tail as it is. */
   static Result untouched(Disk disk, Cluster cluster) throws IOException {
-    return new Replay(disk, cluster).run(LogConfig.defaults());
+    return new Replay(disk, cluster, false).run(LogConfig.defaults());
   }
 
   private Result run(LogConfig config) throws IOException {
@@ -103,7 +113,7 @@ final class Replay {
           new Damage(damage.parts(), furthest, Math.max(committedT, damage.committedT()))
               .with(Damage.LOG);
     }
-    if (states > stateNumber) {
+    if (states > stateNumber || endIsLost) {
       damage = damage.with(Damage.PROMISES);
     }
     Registers refs = new Registers();
@@ -161,6 +171,8 @@ final class Replay {
     for (Found found : entries) {
       end = found.place().offset() == end ? found.place().end() : end;
     }
+    // A torn write can be read. What cannot may have been acknowledged, and may have held anything.
+    endIsLost = lastLost >= end;
     try (Disk.OpenFile file = disk.open(JournalFormat.path(last))) {
       if (file.size() > end) {
         LOG.info("cutting {} torn bytes off {}", file.size() - end, JournalFormat.path(last));
@@ -174,8 +186,20 @@ final class Replay {
     disk.syncDirectory(JournalFormat.DIRECTORY);
   }
 
+  private byte[] read(String path) throws IOException {
+    Salvage content;
+    try (Disk.OpenFile file = disk.open(path)) {
+      content = Salvage.read(file, 0, Math.toIntExact(file.size()));
+    }
+    lastLost = content.lastLost();
+    if (lastLost >= 0 && !salvage) {
+      throw new IOException(path + " has a sector that cannot be read, near byte " + lastLost);
+    }
+    return content.bytes();
+  }
+
   private List<Found> scan(long file) throws IOException {
-    List<Found> entries = JournalFormat.scan(file, 0, disk.readAll(JournalFormat.path(file)));
+    List<Found> entries = JournalFormat.scan(file, 0, read(JournalFormat.path(file)));
     for (Found found : entries) {
       if (found.entry() instanceof State saved && !saved.database().equals(cluster.database())) {
         throw VarveException.invalid(

@@ -128,6 +128,72 @@ class DiskTest {
   }
 
   @Test
+  void aMemberWithAnUnreadableSectorAnywhereMendsAndVotes() {
+    filled(3, 40)
+        .world
+        .disk("s1")
+        .files()
+        .forEach((path, size) -> {
+          for (int at : List.of(0, size / 2, size - 1)) {
+            Rig rig = filled(3, 40);
+            rig.world.disk("s1").setReadable(path, at, false);
+            rig.restartAll();
+            rig.run(8000);
+            assertThat(rig.votes("s1")).as("%s at %d", path, at).isTrue();
+            rig.host("s2").kill();
+            rig.write(rig.writer("b"), 41, 42);
+            rig.run(300);
+            rig.host("s3").kill();
+            assertThat(rig.read(0)).hasSize(42);
+            assertThat(Rig.text(rig.await(rig.admin().refs().peek("r")))).isEqualTo("1:value");
+          }
+        });
+  }
+
+  @Test
+  void aRunningMemberMendsAnUnreadableSectorWithNoReader() {
+    Rig rig = filled(3, 100);
+    SimDisk disk = rig.world.disk("s1");
+    String path = List.copyOf(disk.files().keySet()).get(disk.files().size() / 2);
+    disk.setReadable(path, disk.files().get(path) / 2, false);
+    rig.run(15_000);
+    assertThat(rig.figure("s1", "log_disk_failures")).isPositive();
+    assertThat(rig.votes("s1")).isTrue();
+    rig.host("s2").kill();
+    rig.host("s3").kill();
+    assertThat(rig.read(0)).hasSize(100);
+  }
+
+  @Test
+  void anEndThatNoMemberCanReadIsNotTakenForATornWrite() {
+    Rig rig = filled(3, 20);
+    List.of("s1", "s2", "s3").forEach(node -> setEndReadable(rig, node, false));
+    rig.restartAll();
+    rig.run(8000);
+    assertThat(rig.await(rig.admin().status()).nodes())
+        .allMatch(node -> node.state() == LogStatus.State.DAMAGED);
+  }
+
+  @Test
+  void aLoneNodeGivesUpNothingThatItCannotRead() {
+    Rig rig = filled(1, 20);
+    setEndReadable(rig, "s1", false);
+    rig.restartAll();
+    rig.run(20_000);
+    assertThat(rig.await(rig.admin().status()).nodes().getFirst().detail())
+        .contains("has a sector that cannot be read");
+    setEndReadable(rig, "s1", true);
+    rig.run(2000);
+    assertThat(rig.writer("b").start().t()).isEqualTo(20);
+  }
+
+  private static void setEndReadable(Rig rig, String node, boolean readable) {
+    SimDisk disk = rig.world.disk(node);
+    Map.Entry<String, Integer> last = List.copyOf(disk.files().entrySet()).getLast();
+    disk.setReadable(last.getKey(), last.getValue() - 1, readable);
+  }
+
+  @Test
   void aFullDiskOrAFailedSyncMakesAMemberStandAsideAndComeBack() {
     Rig rig = Rig.of(3);
     LogWriter writer = rig.writer("a");

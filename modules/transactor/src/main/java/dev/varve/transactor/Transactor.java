@@ -69,6 +69,9 @@ public final class Transactor implements AutoCloseable {
   private volatile @Nullable LiveDb current;
   private volatile Supplier<Position> committed = () -> Position.start(false);
 
+  /** The last thing that kept this transactor from writing, which may be trouble with storage. */
+  private volatile String whyStandby = "it is reading the database";
+
   /** The keys that were unanswered when the last term ended. */
   private volatile Set<String> keysInDoubt = Set.of();
 
@@ -160,7 +163,8 @@ public final class Transactor implements AutoCloseable {
   }
 
   private VarveException standby() {
-    return new VarveException(ErrorCode.UNAVAILABLE, host.name() + " is a standby");
+    return new VarveException(
+        ErrorCode.UNAVAILABLE, host.name() + " is not writing: " + whyStandby);
   }
 
   private CompletableFuture<Long> takeOver() {
@@ -202,6 +206,7 @@ public final class Transactor implements AutoCloseable {
         why = VarveException.from(e);
       }
       refuseTakeOver(why);
+      whyStandby = String.valueOf(why.getMessage());
       if (why.code() == ErrorCode.INTERNAL) {
         LOG.error("{} failed, and starts again as a standby", host.name(), why);
       } else if (!why.getMessage().equals(lastTrouble)) {
@@ -278,6 +283,7 @@ public final class Transactor implements AutoCloseable {
           return awaitUnlessClosing(acquiring);
         } catch (VarveException e) {
           acquiring.thenAccept(LogWriter::close);
+          whyStandby = String.valueOf(e.getMessage());
           LOG.debug("{} stands by: {}", host.name(), e.getMessage());
           if (forced) {
             refuseTakeOver(e);

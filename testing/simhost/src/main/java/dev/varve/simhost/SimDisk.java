@@ -133,6 +133,9 @@ public final class SimDisk {
       if (position + length > file.size()) {
         throw new EOFException("the file ends at " + file.size());
       }
+      if (!file.isReadable((int) position, length)) {
+        throw new IOException("Input/output error");
+      }
       return file.read((int) position, length);
     }
 
@@ -142,7 +145,10 @@ public final class SimDisk {
       if (closed) {
         throw new java.nio.channels.ClosedChannelException();
       }
-      return slowness == 1 && position + length <= file.size() && scheduler.random.nextBoolean()
+      return slowness == 1
+              && position + length <= file.size()
+              && file.isReadable((int) position, length)
+              && scheduler.random.nextBoolean()
           ? file.read((int) position, length)
           : null;
     }
@@ -238,6 +244,12 @@ public final class SimDisk {
   public void flipByte(String path, int position) {
     SimFile file = Objects.requireNonNull(visible.get(path), path);
     file.flip(Objects.checkIndex(position, file.size()));
+  }
+
+  /** Fails every read that touches the sector at a position, or lets them succeed again. */
+  public void setReadable(String path, int position, boolean readable) {
+    SimFile file = Objects.requireNonNull(visible.get(path), path);
+    file.setReadable(Objects.checkIndex(position, file.size()), readable);
   }
 
   public Image copy() {

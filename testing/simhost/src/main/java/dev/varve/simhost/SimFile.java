@@ -2,6 +2,7 @@ package dev.varve.simhost;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ final class SimFile {
   private final Content visible = new Content();
   private final Content durable = new Content();
   private final ArrayDeque<Change> unsynced = new ArrayDeque<>();
+  private final BitSet unreadable = new BitSet();
   private long changes;
   Consumer<byte[]> onSynced = _ -> {};
 
@@ -65,6 +67,15 @@ final class SimFile {
 
   byte[] read(int position, int length) {
     return Arrays.copyOfRange(visible.bytes, position, position + length);
+  }
+
+  void setReadable(int position, boolean readable) {
+    unreadable.set(position / SECTOR, !readable);
+  }
+
+  boolean isReadable(int position, int length) {
+    int next = unreadable.nextSetBit(position / SECTOR);
+    return next < 0 || length == 0 || next * SECTOR >= position + length;
   }
 
   /** Writes bytes at a position, or truncates there if there are none. */

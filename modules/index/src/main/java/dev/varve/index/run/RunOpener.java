@@ -34,6 +34,7 @@ public final class RunOpener {
   private volatile boolean serving;
 
   public RunOpener(Host host, SegmentReader reader, RunConfig config) {
+    Compression.load();
     this.host = host;
     this.config = config;
     this.fetcher = new BlockFetcher(host, reader, config.blockCacheBytes());
