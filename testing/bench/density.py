@@ -32,7 +32,7 @@ WINDOW_S = 10
 LEAST_LEAD_S = 15
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 DRIVING_ROLES = ("peers", "remote-peers", "writers")
-FETCHES = re.compile(r'^varve_relay_fetches_total\{.*rounds="(\d)".*\} (\S+)$', re.MULTILINE)
+FETCHES = re.compile(r'^varve_relay_entities_rounds_(\d)_total (\S+)$', re.MULTILINE)
 ROWS = {
     "CLAIM": "whole claim",
     "NEWEST": "  newest",
