@@ -31,7 +31,8 @@ final class Exchange<R> {
   /** What the writer says to an attempt. */
   sealed interface Reply<R> {}
 
-  record Done<R>(R result) implements Reply<R> {}
+  /** A result, and what is to be done just before the caller gets it, if the caller still waits. */
+  record Done<R>(R result, Runnable beforeAnswer) implements Reply<R> {}
 
   /** The request is not to be sent again. */
   record Refused<R>(VarveException why) implements Reply<R> {}
@@ -138,13 +139,20 @@ final class Exchange<R> {
           .whenComplete((reply, failure) -> {
             switch (reply) {
               case null -> failed(finding, VarveException.from(failure));
-              case Done<R> done -> answer.complete(done.result());
+              case Done<R> done -> succeeded(done);
               case Refused<R> refused -> refused(route, number, refused.why());
               case Again<R> _ -> again(route);
             }
           });
     } catch (RuntimeException e) {
       failed(finding, VarveException.from(e));
+    }
+  }
+
+  private void succeeded(Done<R> done) {
+    if (!answer.isDone()) {
+      done.beforeAnswer().run();
+      answer.complete(done.result());
     }
   }
 

@@ -117,9 +117,9 @@ public final class WriterClient implements AutoCloseable {
 
   private Exchange.Reply<TxResult> heard(WriterSearch.Finding asked, TxProtocol.Answer answer) {
     search.renew(asked, answer.ticket());
-    if (answer.result() != null) {
-      onSaved.accept(answer.result().t());
-      return new Exchange.Done<>(answer.result());
+    TxResult result = answer.result();
+    if (result != null) {
+      return new Exchange.Done<>(result, () -> onSaved.accept(result.t()));
     }
     return answer.refusal() == null
         ? new Exchange.Again<>()
@@ -137,7 +137,7 @@ public final class WriterClient implements AutoCloseable {
             (finding, _, limit) ->
                 host.network()
                     .call(finding.writer(), rpc, Unit.UNIT, limit)
-                    .thenApply(Exchange.Done::new)));
+                    .thenApply(reply -> new Exchange.Done<>(reply, () -> {}))));
   }
 
   private <R> CompletableFuture<R> start(Exchange<R> exchange) {
