@@ -27,6 +27,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Tiering](tiering.md) | Which runs to merge, and why four at a time |
 | [Runs or one tree](one-tree.md) | Both built and given the standard load: what each writes, and what a read costs |
 | [The sealed log](sealed-log.md) | Keeping every transaction and its proof for ever, under a catalog of a few KB |
+| [Knowing that storage has recovered](recovery.md) | Why a count from the last repair pass lost data, what replaced it, and rebuilding from the log |
 | [Segment placement](segment-placement.md) | Placing, repairing and serving segments, and knowing when one is gone |
 
 ## Reading

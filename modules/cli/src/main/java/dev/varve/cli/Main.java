@@ -49,6 +49,7 @@ public final class Main {
           Tokens.class,
           Handover.class,
           Members.class,
+          CanLose.class,
           Members.Recover.class,
           Deploy.Init.class,
           Deploy.Create.class,

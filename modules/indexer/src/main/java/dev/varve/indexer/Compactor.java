@@ -102,6 +102,10 @@ final class Compactor<T> {
 
   /** A merge of imported pieces, or one that is behind, is not paced, and a standby may do it. */
   private Unit merge(List<T> neighbours, boolean imported) {
+    if (!new HashSet<>(pieces.listed(term.catalog())).containsAll(neighbours)) {
+      // One of them was lost, and has been made again.
+      return Unit.UNIT;
+    }
     SegmentId.Job job = term.begin(pieces.kind());
     try {
       Task task = pieces.task(job, neighbours, term.catalog());

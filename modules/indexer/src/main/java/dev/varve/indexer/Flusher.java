@@ -172,7 +172,7 @@ final class Flusher {
     return schema != null ? schema : workshop.schema(term.catalog().root().runs());
   }
 
-  private static boolean shapesSchema(Frame frame) {
+  static boolean shapesSchema(Frame frame) {
     for (Frame.Cursor at = frame.cursor(); at.next(); ) {
       if (BuiltIns.shapesSchema(at.a())) {
         return true;

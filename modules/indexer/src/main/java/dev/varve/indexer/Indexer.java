@@ -180,11 +180,13 @@ public final class Indexer implements AutoCloseable {
   private void startDuties(Term current) {
     Crew crew = new Crew(host, current, others, config);
     Flusher flusher = new Flusher(host, current, log, workshop, crew, config);
+    Rebuilder rebuilder = new Rebuilder(host, current, log, store, config);
     Duration stallLimit = config.timing().lease().multipliedBy(STALL_LEASES);
     current.repeat(
         "renewing the lease",
         () -> {
-          if (!flusher.isStuck(stallLimit)) {
+          // A flush may be waiting for a lost run, and a successor would start that run again.
+          if (!flusher.isStuck(stallLimit) || rebuilder.hasWorkedWithin(stallLimit)) {
             current.update(catalog -> catalog);
           }
           return beat;
@@ -203,6 +205,12 @@ public final class Indexer implements AutoCloseable {
           runs.step();
           stretches.step();
           return config.timing().poll();
+        });
+    current.repeat(
+        "looking for lost segments",
+        () -> {
+          rebuilder.step();
+          return config.timing().idle();
         });
     Collector collector = new Collector(host, current, log, store, config.timing().grace());
     current.repeat(

@@ -25,7 +25,8 @@ public record IndexerConfig(
    *
    * @param poll the pause when there is nothing to do
    * @param flush the longest that a transaction waits for a flush to start
-   * @param idle how often a root is published only to carry a watermark
+   * @param idle how often a root is published only to carry a watermark, and storage is searched
+   *     for lost segments
    * @param lease how long the catalog must stand still before a standby takes over
    * @param grace how long readers have to move off a replaced run
    */

@@ -113,6 +113,11 @@ final class RemoteStorage implements LogStore, Refs, SegmentStore {
   }
 
   @Override
+  public CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids) {
+    return call("unseen", () -> rig.segments.unseen(ids));
+  }
+
+  @Override
   public CompletableFuture<List<SegmentId.Job>> jobs() {
     return call("jobs", rig.segments::jobs);
   }

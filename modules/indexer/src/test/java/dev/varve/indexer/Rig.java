@@ -66,6 +66,7 @@ final class Rig {
   boolean copying = true;
   Supplier<Duration> putTime = () -> Duration.ZERO;
   Position position;
+  private final List<SegmentId.Job> lost = new ArrayList<>();
   private Catalog last;
   private String broken;
 
@@ -104,13 +105,23 @@ final class Rig {
     if (last.root().indexed().isAfter(now.root().indexed())
         || last.lease().epoch() > now.lease().epoch()) {
       broken = "the catalog went back from " + last + " to " + now;
-    } else if (!segments.jobs().join().containsAll(listed())) {
+    } else if (!segments.jobs().join().containsAll(spared())) {
       broken = "the catalog lists a deleted job: " + now;
     } else if (log.trimmedT() > now.log().lastT()) {
       broken = "the tail is trimmed past the sealed log";
     }
     last = now;
     return result;
+  }
+
+  /** Loses every copy of these segments. */
+  void lose(List<SegmentId> ids) {
+    ids.forEach(segments::lose);
+    ids.forEach(id -> lost.add(id.job()));
+  }
+
+  private List<SegmentId.Job> spared() {
+    return listed().stream().filter(job -> !lost.contains(job)).toList();
   }
 
   List<SegmentId.Job> listed() {

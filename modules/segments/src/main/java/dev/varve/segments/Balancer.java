@@ -13,6 +13,7 @@ import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.segment.SegmentProtocol.Holding;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,9 +34,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Owners never drop. A node that confirms under one list drops only under a later one, after
  * that list's owners have confirmed, so the confirmations can never form a circle.
+ *
+ * <p>There are three kinds of pass. New segments are checked within a moment, and offered only if
+ * their put has had time to finish. What an owner lacks is offered again until it is confirmed. A
+ * full pass runs now and then, and at once when a keeper restarts, falls silent or answers again.
  */
 final class Balancer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
+
+  /** Lets the causes of one pass gather. */
+  private static final Duration MOMENT = Duration.ofMillis(50);
 
   private final Host host;
   private final SegmentConfig config;
@@ -45,12 +52,13 @@ final class Balancer implements AutoCloseable {
   private final Mender mender;
   private final SegmentClient client;
   private final Loop loop;
-  private final Map<String, Long> silentSinceNs = new HashMap<>();
+  private final Neighbours neighbours;
+  private final Shortfall shortfall = new Shortfall();
   private final AtomicBoolean hurried = new AtomicBoolean();
-  private final AtomicInteger misplaced = new AtomicInteger();
   private final LongAdder droppedCount;
-  private List<SegmentId> unconfirmed = List.of();
   private long nextFullPassNs;
+  private long nextOfferNs;
+  private long offerPauseNs;
   private @Nullable Timer nextPass;
 
   Balancer(
@@ -67,21 +75,52 @@ final class Balancer implements AutoCloseable {
     this.mender = mender;
     this.client = client;
     this.loop = host.newLoop("segment-balance");
+    this.neighbours = new Neighbours(host, config, shelf, this::doubt);
+    shelf.listen(this::arrived, this::doubt);
     Metrics metrics = host.metrics();
     droppedCount =
         metrics.counter("segments_handed_over", "Copies dropped once their owners had them");
     metrics.gauge(
-        "segments_misplaced", "Segments held here that an owner has not confirmed", misplaced::get);
+        "segments_misplaced",
+        "Segments held or owned here that may lack a copy; at least 1 while that is unknown",
+        this::misplaced);
   }
 
-  /** Makes a pass soon, leaving other keepers a moment to see the same list. */
-  void hurry() {
+  private int misplaced() {
+    Keepers keepers = shelf.keepers();
+    return keepers == null
+        ? 1
+        : shortfall.size() + shelf.damaged().size() + neighbours.lacking(keepers);
+  }
+
+  void beat() {
+    neighbours.beat();
+  }
+
+  Neighbours.Echo answer(Neighbours.Heartbeat heartbeat) {
+    if (neighbours.hear(heartbeat)) {
+      neighbours.beat();
+    }
+    return new Neighbours.Echo(
+        neighbours.life(), shortfall.lackingOn(heartbeat.keeper(), heartbeat.keepersVersion()));
+  }
+
+  private void arrived(SegmentId id) {
+    shortfall.arrived(id, host.nowNs());
+    hurry();
+  }
+
+  private void doubt() {
+    shortfall.doubt();
+    hurry();
+  }
+
+  private void hurry() {
     if (hurried.compareAndSet(false, true)) {
       loop.schedule(
-          config.keepersPoll(),
+          MOMENT,
           () -> {
             hurried.set(false);
-            nextFullPassNs = host.nowNs();
             run();
           });
     }
@@ -91,88 +130,126 @@ final class Balancer implements AutoCloseable {
     if (nextPass != null) {
       nextPass.cancel();
     }
-    boolean settled = false;
+    Duration pause = config.keepersPoll().dividedBy(4);
     try {
+      long doubts = shortfall.doubts();
       Keepers keepers = shelf.keepers();
       Keeper me = keepers == null ? null : keepers.named(host.name()).orElse(null);
-      settled = keepers == null || me == null || pass(keepers, me);
+      if (keepers != null && me != null) {
+        makeDuePasses(keepers, me, doubts);
+      } else if (keepers != null) {
+        shortfall.checked(withNoneLacking(shortfall.arrivals().keySet()));
+        shortfall.checked(withNoneLacking(shortfall.unconfirmed()));
+        shortfall.clear(doubts, keepers.version());
+      }
     } catch (VarveException e) {
       LOG.warn(
           "{} could not finish checking its segments' owners: {}", host.name(), e.getMessage());
+      pause = config.repairPause().dividedBy(10);
     } finally {
-      long pauseNs = config.repairPause().toNanos() / (settled ? 1 : 10);
-      nextPass =
-          loop.schedule(
-              Duration.ofNanos(host.random().nextLong(pauseNs / 2, pauseNs + 1)), this::run);
+      nextPass = loop.schedule(shortfall.arrivals().isEmpty() ? pause : MOMENT, this::run);
     }
   }
 
-  /**
-   * Returns whether everything is where it belongs. The quick passes between full ones look only at
-   * what was not, so a dead keeper costs the others little.
-   */
-  private boolean pass(Keepers keepers, Keeper me) {
-    shelf.damaged().forEach(mender::want);
-    boolean full = unconfirmed.isEmpty() || host.nowNs() - nextFullPassNs >= 0;
+  private void makeDuePasses(Keepers keepers, Keeper me, long doubts) {
+    checkArrivals(keepers, me);
+    long startNs = host.nowNs();
+    boolean full = shortfall.isInDoubt() || startNs - nextFullPassNs >= 0;
+    if (!full && startNs - nextOfferNs < 0) {
+      return;
+    }
+    List<SegmentId> waiting = shortfall.unconfirmed();
+    Set<SegmentId> ids = new LinkedHashSet<>(waiting);
     if (full) {
-      nextFullPassNs = host.nowNs() + config.repairPause().toNanos();
+      long pauseNs = config.repairPause().toNanos();
+      nextFullPassNs = startNs + host.random().nextLong(pauseNs / 2, pauseNs + 1);
+      mender.findVanished();
+      Set<SegmentId> arrivals = shortfall.arrivals().keySet();
+      shelf.segments().stream().filter(id -> !arrivals.contains(id)).forEach(ids::add);
     }
-    List<SegmentId> held =
-        (full ? shelf.segments() : unconfirmed).stream().filter(shelf::has).toList();
-    Map<Keeper, Map<SegmentId, Holding>> replies = offer(keepers, me, held);
-    Set<SegmentId.Job> deleted = new LinkedHashSet<>();
-    List<SegmentId> waiting = new ArrayList<>();
-    for (SegmentId id : held) {
-      boolean mine = false;
-      boolean confirmed = true;
-      for (Keeper owner : keepers.owners(id.shard())) {
-        Holding holding = replies.getOrDefault(owner, Map.of()).get(id);
-        mine |= owner.equals(me);
-        confirmed &= owner.equals(me) || holding == Holding.SOUND;
-        if (holding == Holding.DELETED) {
-          deleted.add(id.job());
-        }
-      }
-      if (!confirmed) {
-        waiting.add(id);
-      } else if (!mine && host.await(shelf.drop(id, keepers.version()))) {
-        droppedCount.increment();
-      }
+    shelf.damaged().forEach(mender::want);
+    shortfall.checked(pass(keepers, me, ids, true));
+    if (full) {
+      shortfall.clear(doubts, keepers.version());
     }
-    unconfirmed = waiting;
-    misplaced.set(waiting.size());
-    if (!deleted.isEmpty()) {
-      host.await(shelf.delete(List.copyOf(deleted)));
-    }
+    // Passes that confirm nothing grow rare, so a dead keeper costs the others little.
+    boolean moving = full || shortfall.unconfirmed().size() < waiting.size();
+    long leastNs = Math.max(MOMENT.toNanos(), 10 * (host.nowNs() - startNs));
+    offerPauseNs =
+        Math.min(
+            moving ? leastNs : 2 * offerPauseNs + leastNs, config.repairPause().toNanos() / 10);
+    nextOfferNs = host.nowNs() + offerPauseNs;
     if (me.draining() && shelf.segments().isEmpty()) {
       leave(keepers, me);
     }
-    return waiting.isEmpty() && !me.draining();
   }
 
-  /** Offers each segment to its owners, or to stand-ins for those long silent. */
-  private Map<Keeper, Map<SegmentId, Holding>> offer(
-      Keepers keepers, Keeper me, List<SegmentId> held) {
-    Map<Long, Set<Keeper>> targets = new HashMap<>();
-    Map<Keeper, List<SegmentId>> offers = new LinkedHashMap<>();
+  /** An owner that is offered a segment while the put is still on its way would fetch it too. */
+  private void checkArrivals(Keepers keepers, Keeper me) {
+    List<SegmentId> recent = new ArrayList<>();
+    List<SegmentId> overdue = new ArrayList<>();
+    long dueNs = host.nowNs() - config.keepersPoll().toNanos();
+    shortfall.arrivals().forEach((id, atNs) -> (atNs - dueNs > 0 ? recent : overdue).add(id));
+    Map<SegmentId, List<String>> lackingOwners = pass(keepers, me, recent, false);
+    lackingOwners.values().removeIf(owners -> !owners.isEmpty());
+    shortfall.checked(lackingOwners);
+    shortfall.checked(pass(keepers, me, overdue, true));
+  }
+
+  /** Returns, for each segment, the other owners that have not confirmed it. */
+  private Map<SegmentId, List<String>> pass(
+      Keepers keepers, Keeper me, Collection<SegmentId> ids, boolean offer) {
+    Map<SegmentId, List<String>> lackingOwners = withNoneLacking(ids);
+    List<SegmentId> held = ids.stream().filter(shelf::has).toList();
+    Map<Keeper, Map<SegmentId, Holding>> replies = survey(keepers, me, held, offer);
+    Set<SegmentId.Job> deleted = new LinkedHashSet<>();
     for (SegmentId id : held) {
-      for (Keeper target : targets.computeIfAbsent(id.shard(), shard -> targets(keepers, shard))) {
-        offers.computeIfAbsent(target, _ -> new ArrayList<>()).add(id);
+      List<Keeper> owners = keepers.owners(id.shard());
+      List<String> lacking = new ArrayList<>(0);
+      for (Keeper owner : owners) {
+        Holding holding = replies.getOrDefault(owner, Map.of()).get(id);
+        if (holding == Holding.DELETED) {
+          deleted.add(id.job());
+        }
+        if (holding != Holding.SOUND && !owner.equals(me)) {
+          lacking.add(owner.name());
+        }
+      }
+      lackingOwners.put(id, lacking);
+      if (lacking.isEmpty()
+          && !owners.contains(me)
+          && host.await(shelf.drop(id, keepers.version()))) {
+        droppedCount.increment();
       }
     }
-    offers.remove(me);
-    Map<Keeper, CompletableFuture<Map<SegmentId, Holding>>> calls = new LinkedHashMap<>();
-    offers.forEach((to, ids) -> calls.put(to, client.survey(to, keepers.version(), true, ids)));
-    silentSinceNs.keySet().retainAll(offers.keySet().stream().map(Keeper::name).toList());
-    Map<Keeper, Map<SegmentId, Holding>> replies = new HashMap<>();
-    calls.forEach((keeper, call) -> {
-      try {
-        replies.put(keeper, host.await(call));
-        silentSinceNs.remove(keeper.name());
-      } catch (VarveException silent) {
-        silentSinceNs.putIfAbsent(keeper.name(), host.nowNs());
+    if (!deleted.isEmpty()) {
+      host.await(shelf.delete(List.copyOf(deleted)));
+    }
+    return lackingOwners;
+  }
+
+  private static Map<SegmentId, List<String>> withNoneLacking(Collection<SegmentId> ids) {
+    Map<SegmentId, List<String>> lackingOwners = new LinkedHashMap<>();
+    ids.forEach(id -> lackingOwners.put(id, List.of()));
+    return lackingOwners;
+  }
+
+  /** Asks each segment's owners that answer, and stand-ins for those long silent. */
+  private Map<Keeper, Map<SegmentId, Holding>> survey(
+      Keepers keepers, Keeper me, List<SegmentId> held, boolean offer) {
+    Map<Long, Set<Keeper>> targets = new HashMap<>();
+    Map<Keeper, List<SegmentId>> asks = new LinkedHashMap<>();
+    for (SegmentId id : held) {
+      for (Keeper target : targets.computeIfAbsent(id.shard(), shard -> targets(keepers, shard))) {
+        asks.computeIfAbsent(target, _ -> new ArrayList<>()).add(id);
       }
-    });
+    }
+    asks.keySet().removeIf(keeper -> keeper.equals(me) || !neighbours.answers(keeper));
+    Map<Keeper, CompletableFuture<Map<SegmentId, Holding>>> calls = new LinkedHashMap<>();
+    asks.forEach((to, ids) -> calls.put(to, client.survey(to, keepers.version(), offer, ids)));
+    Map<Keeper, Map<SegmentId, Holding>> replies = new HashMap<>();
+    calls.forEach(
+        (keeper, call) -> replies.put(keeper, host.await(call.exceptionally(_ -> Map.of()))));
     return replies;
   }
 
@@ -189,8 +266,7 @@ final class Balancer implements AutoCloseable {
   }
 
   private boolean longSilent(Keeper keeper) {
-    Long sinceNs = silentSinceNs.get(keeper.name());
-    return sinceNs != null && host.nowNs() - sinceNs >= config.standInAfter().toNanos();
+    return neighbours.isSilentFor(keeper, config.standInAfter());
   }
 
   /** Only the drained node knows that it is empty and will stay so, so it strikes itself off. */

@@ -65,6 +65,11 @@ final class Mender implements AutoCloseable {
     }
   }
 
+  /** Counts as damaged the files that were removed behind this node's back. Blocks. */
+  void findVanished() {
+    host.await(shelf.vanished()).forEach(id -> damaged(id, "its file is gone"));
+  }
+
   /** Queues a segment. One that does not fit, or that cannot be had now, is offered again later. */
   void want(SegmentId id) {
     synchronized (this) {

@@ -15,9 +15,9 @@ import java.time.Duration;
  * @param replyBytes a soft limit on one reply. A scan's is a quarter of it
  * @param hotShardRate messages a second for one shard above which readers are told to spread them
  * @param pendingPutBytes memory for segments on their way to the disk
- * @param keepersPoll how often the keeper list is looked at
- * @param repairPause between checks that the other owners have this node's segments. It is a tenth
- *     of this while something is out of place
+ * @param keepersPoll how often the keeper list is looked at, and the other keepers are greeted
+ * @param repairPause between checks that the other owners have this node's segments. It is at most
+ *     a tenth of this while something is out of place
  * @param standInAfter how long an owner may be silent before the next keeper takes a copy for it
  * @param scrubPause between two passes over every stored byte
  */

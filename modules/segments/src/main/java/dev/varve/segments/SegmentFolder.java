@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,10 @@ public final class SegmentFolder implements SegmentStore {
 
   /** Has a running node list every segment that it holds. */
   public static final Rpc<Unit, Ids> LIST = Rpc.restricted("segments.list", Unit.class, Ids.class);
+
+  /** As {@link #LIST}, once the node has marked as damaged the files that its disk has lost. */
+  public static final Rpc<Unit, Ids> LIST_CHECKED =
+      Rpc.restricted("segments.listChecked", Unit.class, Ids.class);
 
   /** Has a running node {@link #inspect} a few segments, and mend those that are damaged. */
   public static final Rpc<Ids, Copies> INSPECT =
@@ -141,6 +146,11 @@ public final class SegmentFolder implements SegmentStore {
   @Override
   public CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids) {
     return attempt(() -> new HashSet<>(list()).containsAll(ids));
+  }
+
+  @Override
+  public CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids) {
+    return attempt(() -> ids.stream().filter(Predicate.not(Set.copyOf(list())::contains)).toList());
   }
 
   @Override

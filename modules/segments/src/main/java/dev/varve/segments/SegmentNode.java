@@ -59,7 +59,6 @@ public final class SegmentNode implements AutoCloseable {
   private final Loop loop;
   private final AtomicLong pendingPutBytes = new AtomicLong();
   private final AtomicBoolean polling = new AtomicBoolean();
-  private final AtomicBoolean announced = new AtomicBoolean();
   private final AtomicReference<@Nullable String> refusal = new AtomicReference<>("it is starting");
   private final CompletableFuture<Unit> firstLoad = new CompletableFuture<>();
   private final LongAdder putCount;
@@ -95,6 +94,7 @@ public final class SegmentNode implements AutoCloseable {
     node.serve(
         SegmentFolder.LIST,
         _ -> host.spawn(() -> new SegmentFolder.Ids(List.copyOf(node.shelf.segments()))));
+    node.serve(SegmentFolder.LIST_CHECKED, _ -> host.spawn(node::listChecked));
     node.serve(
         SegmentFolder.INSPECT,
         request -> host.spawnHeavy("inspect", () -> node.inspect(request.ids())));
@@ -102,12 +102,7 @@ public final class SegmentNode implements AutoCloseable {
         SegmentFolder.INSPECT_DELETED,
         _ -> host.spawnHeavy("inspect", () -> SegmentFolder.inspectDeleted(host.disk())));
     node.serve(SegmentProtocol.DELETE, request -> node.shelf.delete(request.jobs()));
-    node.serve(
-        SegmentProtocol.STARTED,
-        _ -> {
-          node.balancer.hurry();
-          return Unit.done();
-        });
+    node.serve(Neighbours.HEARTBEAT, beat -> host.spawn(() -> node.balancer.answer(beat)));
     node.loop.execute(node::load);
     return node;
   }
@@ -134,6 +129,7 @@ public final class SegmentNode implements AutoCloseable {
       refusal.set(null);
       poll();
       loop.every(config.keepersPoll(), this::poll);
+      loop.every(config.keepersPoll(), balancer::beat);
     } catch (VarveException e) {
       if (!e.getMessage().equals(refusal.getAndSet(e.getMessage()))) {
         LOG.error("{} cannot open its segments, and keeps trying: {}", host.name(), e.getMessage());
@@ -166,13 +162,7 @@ public final class SegmentNode implements AutoCloseable {
         .thenApply(newer -> {
           if (newer) {
             mender.forget();
-            balancer.hurry();
-          }
-          if (announced.compareAndSet(false, true) && shelf.takesSegments()) {
-            for (Keepers.Keeper other : keepers.all()) {
-              host.network()
-                  .call(other.address(), SegmentProtocol.STARTED, Unit.UNIT, config.keepersPoll());
-            }
+            balancer.beat();
           }
           return Unit.UNIT;
         });
@@ -281,6 +271,11 @@ public final class SegmentNode implements AutoCloseable {
         .filter(copy -> copy.hash() == null)
         .forEach(copy -> mender.damaged(copy.id(), copy.damage()));
     return new SegmentFolder.Copies(copies);
+  }
+
+  private SegmentFolder.Ids listChecked() {
+    mender.findVanished();
+    return new SegmentFolder.Ids(List.copyOf(shelf.segments()));
   }
 
   private Jobs jobs() {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Queue;
@@ -28,6 +29,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,8 @@ final class Shelf implements AutoCloseable {
   private final AtomicLong temporaries = new AtomicLong();
   private final LongAdder directorySyncs;
   private volatile @Nullable Keepers keepers;
+  private volatile Consumer<SegmentId> onArrival = _ -> {};
+  private volatile Runnable onNewKeepers = () -> {};
 
   Shelf(Host host, UUID database, SegmentConfig config) {
     this.host = host;
@@ -81,6 +85,12 @@ final class Shelf implements AutoCloseable {
     directorySyncs = metrics.counter("segment_directory_syncs", "Syncs that listed new segments");
     metrics.gauge("segments_held", "Segments on this node", listed::size);
     metrics.gauge("segments_damaged", "Segments that wait to be mended", damaged::size);
+  }
+
+  /** Names who hears of each segment as it is listed, and of each keeper list as it is adopted. */
+  void listen(Consumer<SegmentId> arrivals, Runnable newKeepers) {
+    onArrival = arrivals;
+    onNewKeepers = newKeepers;
   }
 
   static String path(SegmentId id) {
@@ -165,6 +175,7 @@ final class Shelf implements AutoCloseable {
       boolean newer = next.version() > keepersVersion();
       if (newer) {
         keepers = next;
+        onNewKeepers.run();
       }
       return newer;
     });
@@ -201,6 +212,14 @@ final class Shelf implements AutoCloseable {
       return false;
     }
     return fresh;
+  }
+
+  /** Returns the listed segments whose files are no longer on the disk. */
+  CompletableFuture<List<SegmentId>> vanished() {
+    return onLoop(() -> {
+      Set<String> names = new HashSet<>(disk.list(DIRECTORY));
+      return listed.stream().filter(id -> !names.contains(fileName(id))).toList();
+    });
   }
 
   List<SegmentId> damaged() {
@@ -269,6 +288,7 @@ final class Shelf implements AutoCloseable {
     directorySyncs.increment();
     for (Staged next : renamed) {
       listed.add(next.id);
+      onArrival.accept(next.id);
       damaged.remove(next.id);
       next.done.complete(Unit.UNIT);
     }

@@ -219,7 +219,8 @@ class RepairTest {
     List.of("s0", "s1").forEach(w::start);
     w.world.runFor(Duration.ofSeconds(3));
     assertThat(w.total("segments_held")).isEqualTo(100_000);
-    assertThat(w.world.network().calls().get("segments.survey")).isEqualTo(50);
+    // Each keeper asks in 25 pages, and once more to confirm the segment that was copied.
+    assertThat(w.world.network().calls().get("segments.survey")).isEqualTo(52);
     assertThat(w.world.await(w.client.jobs())).hasSize(100);
   }
 }

@@ -22,6 +22,9 @@ public interface SegmentStore extends SegmentReader {
    */
   CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids);
 
+  /** Returns those of these segments of which no node that answers reports a sound copy. */
+  CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids);
+
   /** Returns the jobs that have a segment on any node that answers. */
   CompletableFuture<List<SegmentId.Job>> jobs();
 

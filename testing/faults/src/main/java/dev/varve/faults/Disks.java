@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Harm to a storage node's directory. */
@@ -27,9 +28,10 @@ final class Disks {
     }
   }
 
-  static boolean holdsSegments(Path dir) {
-    String[] names = dir.toFile().list((_, name) -> name.endsWith(".seg"));
-    return names != null && names.length > 0;
+  /** Returns the names of a node's segment files. */
+  static Set<String> segments(Path data) {
+    String[] names = data.resolve("segments").toFile().list((_, name) -> name.endsWith(".seg"));
+    return names == null ? Set.of() : Set.copyOf(List.of(names));
   }
 
   /** Inverts one byte in each of a few files of a directory, and returns how many. */

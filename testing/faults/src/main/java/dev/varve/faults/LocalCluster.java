@@ -128,6 +128,15 @@ final class LocalCluster implements Closeable {
         .isPresent();
   }
 
+  /** Says whether a storage node votes, and knows of no segment that lacks a copy. */
+  boolean reportsRecovery(String storage) {
+    return health(storage)
+        .filter(health ->
+            health.path("voting").asBoolean(false)
+                && health.path("misplacedSegments").asLong(1) == 0)
+        .isPresent();
+  }
+
   private Optional<JsonNode> health(String name) {
     try (InputStream in =
         URI.create(Server.url(cluster.node(name).http()) + "/health").toURL().openStream()) {

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,16 +19,23 @@ import org.slf4j.LoggerFactory;
  * Hurts a cluster on this machine in rounds. A round has every kind of fault, in an order and with
  * victims and lengths that the seed decides. After each, every peer must work again unaided.
  *
- * <p>It stays within what Varve assumes: only one storage node of the three ever loses data.
+ * <p>It stays within what Varve assumes: until the cluster says that it has recovered, only one
+ * storage node of the three loses data.
  */
 final class Nemesis {
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
   private static final List<Role> ROLES =
       List.of(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER, Role.RELAY, Role.PEER);
   private static final int FLIPPED_SEGMENTS = 20;
+  private static final Duration MISSED_WRITES = Duration.ofSeconds(9);
+  private static final Duration DELETION = Duration.ofSeconds(1);
 
   private interface Fault {
     void inflict() throws IOException, InterruptedException;
+  }
+
+  private interface Signal {
+    void await(String spared) throws IOException;
   }
 
   private final LocalCluster cluster;
@@ -52,6 +61,7 @@ final class Nemesis {
         new ArrayList<>(
             List.of(
                 this::wipe,
+                this::wipeInTurn,
                 this::putBackOldDisk,
                 this::flipBytes,
                 this::killEverything,
@@ -89,6 +99,57 @@ final class Nemesis {
     startWeakAndLoseWriter();
   }
 
+  /** One node misses writes. The other two then lose their disks, each once the cluster agrees. */
+  private void wipeInTurn() throws IOException, InterruptedException {
+    awaitAllVoting();
+    List<String> others = new ArrayList<>(cluster.running(Role.STORAGE));
+    others.remove(weak);
+    LOG.info("Freezing {}, and then emptying the disks of {} in turn", weak, others);
+    cluster.pause(weak);
+    Thread.sleep(MISSED_WRITES);
+    cluster.resume(weak);
+    awaitLeave(others.getFirst(), this::awaitRecoveredMetrics);
+    emptyDisk(others.getFirst());
+    awaitLeave(others.getLast(), name -> await("spare " + name, _ -> true, "can-lose", name));
+    emptyDisk(others.getLast());
+    awaitLeave(weak, this::awaitRecoveredMetrics);
+  }
+
+  private void emptyDisk(String name) throws IOException {
+    cluster.kill(List.of(name));
+    Disks.wipe(cluster.data(name));
+    cluster.start(name);
+  }
+
+  private void awaitRecoveredMetrics(String spared) throws IOException {
+    List<String> storage = cluster.running(Role.STORAGE);
+    if (!Workload.eventually(() -> storage.stream().allMatch(cluster::reportsRecovery))) {
+      throw new IOException("the metrics never said that " + spared + " could be spared");
+    }
+  }
+
+  /** Waits for word that a node can be spared, and then requires the others to hold everything. */
+  private void awaitLeave(String spared, Signal signal) throws IOException, InterruptedException {
+    List<String> storage = cluster.running(Role.STORAGE);
+    Set<String> older = new TreeSet<>();
+    storage.forEach(name -> older.addAll(Disks.segments(cluster.data(name))));
+    signal.await(spared);
+    List<Set<String>> held =
+        storage.stream()
+            .filter(name -> !name.equals(spared))
+            .map(name -> Disks.segments(cluster.data(name)))
+            .toList();
+    older.removeIf(file -> held.stream().allMatch(files -> files.contains(file)));
+    // Those that were being deleted at that moment are soon gone everywhere.
+    Thread.sleep(DELETION);
+    Set<String> kept = new TreeSet<>();
+    storage.forEach(name -> kept.addAll(Disks.segments(cluster.data(name))));
+    older.retainAll(kept);
+    if (!older.isEmpty()) {
+      throw new IOException(spared + " was said to be spare while these lacked a copy: " + older);
+    }
+  }
+
   private void putBackOldDisk() throws IOException, InterruptedException {
     LOG.info("Putting back an old disk of {}", weak);
     Path copy = cluster.data(weak + ".old");
@@ -112,7 +173,7 @@ final class Nemesis {
   private void flipBytes() throws IOException {
     awaitAllVoting();
     Path segments = cluster.data(weak).resolve("segments");
-    if (!Workload.eventually(() -> Disks.holdsSegments(segments))) {
+    if (!Workload.eventually(() -> !Disks.segments(cluster.data(weak)).isEmpty())) {
       throw new IOException(weak + " has no segment to damage");
     }
     cluster.kill(List.of(weak));

@@ -89,6 +89,17 @@ public final class MemorySegments implements SegmentStore {
   }
 
   @Override
+  public synchronized CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids) {
+    return CompletableFuture.completedFuture(
+        ids.stream().filter(id -> !segments.containsKey(id)).toList());
+  }
+
+  /** Loses every copy of one segment. */
+  public synchronized void lose(SegmentId id) {
+    segments.remove(id);
+  }
+
+  @Override
   public synchronized CompletableFuture<List<SegmentId.Job>> jobs() {
     return CompletableFuture.completedFuture(
         segments.keySet().stream().map(SegmentId::job).distinct().toList());

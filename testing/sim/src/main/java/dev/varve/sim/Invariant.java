@@ -38,6 +38,8 @@ public enum Invariant {
   AT_MOST_ONCE,
   /** 8: nothing throws but the failures that the interface names, and no task dies. */
   NO_INTERNAL_ERROR,
+  /** 11: storage says that it has recovered only while every segment in use has its copies. */
+  RECOVERED_MEANS_COPIED,
   /** 11: a majority serves on its own, and once faults stop all recover with no operator. */
   PROGRESS
 }

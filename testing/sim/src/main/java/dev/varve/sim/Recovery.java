@@ -124,15 +124,19 @@ final class Recovery {
     return Catalog.decode(world.await(rig.quorum.refs().read(Catalog.REF)));
   }
 
+  /** Returns how the paths of the catalog's segments start. */
+  List<String> listedJobs() {
+    Catalog catalog = catalog();
+    return Stream.concat(
+            catalog.root().runs().stream().map(RunRef::job),
+            catalog.log().stretches().stream().map(Stretch::job))
+        .map(job -> "segments/%x-%x-".formatted(job.epoch(), job.number()))
+        .toList();
+  }
+
   /** Looks at the disks themselves: three must hold the same bytes for each file in use. */
   private boolean isRepaired() {
-    Catalog catalog = catalog();
-    List<String> jobs =
-        Stream.concat(
-                catalog.root().runs().stream().map(RunRef::job),
-                catalog.log().stretches().stream().map(Stretch::job))
-            .map(job -> "segments/%x-%x-".formatted(job.epoch(), job.number()))
-            .toList();
+    List<String> jobs = listedJobs();
     Map<List<Object>, Integer> copies = new HashMap<>();
     for (String node : operator.storage()) {
       world
@@ -149,7 +153,7 @@ final class Recovery {
   }
 
   /** Waits for a condition, which may block or fail. */
-  private void await(String what, BooleanSupplier done) {
+  void await(String what, BooleanSupplier done) {
     LOG.debug("waiting for {}", what);
     Duration end = world.elapsed().plus(LIMIT);
     while (!holds(done)) {

@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
-/** One seed: a cluster under load, perhaps an outage, and a storm or two with a calm after each. */
+/**
+ * One seed: a cluster under load, perhaps an outage, a storm or two with a calm after each, and
+ * perhaps a rotation of disks.
+ */
 public final class Simulation implements LongFunction<Outcome> {
   private final List<Fault> only;
 
@@ -49,6 +52,11 @@ public final class Simulation implements LongFunction<Outcome> {
       new Nemesis(
               rig, trial.operator, only.isEmpty() ? List.of(Fault.values()) : only, onlyTransactors)
           .storm(Chance.upTo(random, 8000).plusSeconds(3));
+      trial.recovery.demand();
+    }
+    if (only.isEmpty() && !onlyTransactors && random.nextInt(4) == 0) {
+      new Rotation(trial)
+          .play(Chance.upTo(random, 3000), Chance.among(random, List.of(Rotation.Signal.values())));
       trial.recovery.demand();
     }
   }

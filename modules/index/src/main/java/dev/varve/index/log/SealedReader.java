@@ -10,6 +10,7 @@ import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -84,6 +85,31 @@ public final class SealedReader {
     return decode(fetch(log.holding(t), t, 1).getFirst(), t);
   }
 
+  /**
+   * Looks for the block that holds t in whatever is left of a job's stretch, with no need of its
+   * directory or of a catalog that lists it. The search ends at the first part that is missing.
+   */
+  public Optional<LogBlock> salvage(SegmentId.Job job, long t) {
+    byte[] key = LogBlock.key(t);
+    try {
+      for (int part = 0; ; part++) {
+        BlockRequest request = new BlockRequest(Stretch.part(job, part), key, key, 0, 1);
+        List<Block> blocks = read(request);
+        if (!blocks.isEmpty()) {
+          return Optional.of(decode(blocks.getFirst(), t));
+        }
+      }
+    } catch (VarveException unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  private List<Block> read(BlockRequest request) {
+    return host.await(segments.read(List.of(request), SegmentReader.Priority.SCAN))
+        .getFirst()
+        .blocks();
+  }
+
   /** Returns the block that holds t, and perhaps some that follow it. */
   private List<Block> fetch(Stretch stretch, long t, int maxBytes) {
     int part = stretch.parts() == 1 ? 0 : fetch(stretch.directory(), t, 1).getFirst().number();
@@ -93,10 +119,7 @@ public final class SealedReader {
   private List<Block> fetch(SegmentId segment, long t, int maxBytes) {
     BlockRequest request =
         new BlockRequest(segment, LogBlock.key(t), LogBlock.key(Long.MAX_VALUE), 0, maxBytes);
-    List<Block> blocks =
-        host.await(segments.read(List.of(request), SegmentReader.Priority.SCAN))
-            .getFirst()
-            .blocks();
+    List<Block> blocks = read(request);
     if (blocks.isEmpty()) {
       throw VarveException.corrupt(segment + " ends before transaction " + t);
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Segments on a cluster's keepers. Thread-safe. It has no threads or standing timers, so it needs
@@ -106,6 +107,31 @@ public final class SegmentClient implements SegmentStore {
       });
       return lacking.isEmpty();
     }
+  }
+
+  /** Most segments are found on their first owner, so only the rest are asked of everyone. */
+  @Override
+  public CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids) {
+    Keepers keepers = roster.keepers();
+    return unseen(keepers, ids, id -> keepers.owners(id.shard()).subList(0, 1))
+        .thenCompose(rest -> unseen(keepers, rest, _ -> keepers.all()));
+  }
+
+  private CompletableFuture<List<SegmentId>> unseen(
+      Keepers keepers, List<SegmentId> ids, Function<SegmentId, List<Keeper>> whomToAsk) {
+    Map<Keeper, List<SegmentId>> asks = new LinkedHashMap<>();
+    for (SegmentId id : ids) {
+      whomToAsk.apply(id).forEach(to -> asks.computeIfAbsent(to, _ -> new ArrayList<>()).add(id));
+    }
+    List<CompletableFuture<Map<SegmentId, SegmentProtocol.Holding>>> surveys = new ArrayList<>();
+    asks.forEach((to, asked) ->
+        surveys.add(survey(to, keepers.version(), false, asked).exceptionally(_ -> Map.of())));
+    return collect(surveys)
+        .thenApply(replies ->
+            ids.stream()
+                .filter(id ->
+                    replies.stream().noneMatch(had -> had.get(id) == SegmentProtocol.Holding.SOUND))
+                .toList());
   }
 
   /**

@@ -26,10 +26,6 @@ public final class SegmentProtocol {
   public static final Rpc<Unit, Jobs> JOBS = internal("jobs", Unit.class, Jobs.class);
   public static final Rpc<Jobs, Unit> DELETE = internal("delete", Jobs.class, Unit.class);
 
-  /** Tells a keeper that the caller has started, and may lack segments. */
-  public static final Rpc<Unit, Unit> STARTED =
-      Rpc.restricted("segments.started", Unit.class, Unit.class, Role.STORAGE);
-
   /**
    * A {@link BlockRequest} on the wire.
    *

@@ -1,0 +1,158 @@
+package dev.varve.audit;
+
+import dev.varve.index.root.Catalog;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.LogStatus;
+import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.segments.SegmentFolder;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.segment.Keepers;
+import dev.varve.storage.segment.Keepers.Keeper;
+import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.segment.SegmentProtocol.Holding;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Says whether a running cluster can lose one storage node, disk and all. Each answer comes from
+ * asking the other nodes there and then, and never counts on the node in question.
+ */
+public final class Margin {
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A put completes on two copies, and a member hears of a commit late: both get a moment. */
+  private static final int LOOKS = 5;
+
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private final Host host;
+  private final Cluster cluster;
+  private final QuorumClient quorum;
+  private final SegmentClient client;
+  private final Source source;
+
+  /** Takes a host with an operator's credentials. */
+  public Margin(Host admin, Cluster cluster) {
+    this.host = admin;
+    this.cluster = cluster;
+    quorum = new QuorumClient(admin, cluster, LogConfig.defaults());
+    client = new SegmentClient(admin, cluster, quorum.refs());
+    source = RunningSource.of(admin, cluster, Integer.MAX_VALUE);
+  }
+
+  /** Returns a sentence for each reason why a storage node must stay, or none. Blocks. */
+  public List<String> objections(String node) {
+    List<String> objections = new ArrayList<>();
+    try {
+      objections.addAll(ofLog(node));
+      objections.addAll(ofSegments(node));
+    } catch (VarveException e) {
+      objections.add("the copies cannot be counted: " + e.getMessage());
+    }
+    return objections;
+  }
+
+  /** The other members must make a quorum that votes, and has everything committed so far. */
+  private List<String> ofLog(String node) {
+    LogStatus status = host.await(quorum.status());
+    long committedT = status.committedT();
+    for (int look = 1; ; look++) {
+      Map<String, String> unfit = new LinkedHashMap<>();
+      for (LogStatus.Node member : status.nodes()) {
+        if (member.state() != LogStatus.State.VOTING) {
+          unfit.put(member.name(), "does not vote");
+        } else if (member.committedT() < committedT) {
+          unfit.put(member.name(), "is behind");
+        }
+      }
+      unfit.remove(node);
+      if (status.group().isQuorum(name -> !name.equals(node) && !unfit.containsKey(name))) {
+        return List.of();
+      }
+      if (look == LOOKS || unfit.isEmpty()) {
+        List<String> causes = new ArrayList<>(List.of("the log would have no quorum"));
+        unfit.forEach((name, why) -> causes.add(name + " " + why));
+        return List.of(String.join("; ", causes));
+      }
+      host.await(host.delay(PAUSE));
+      status = host.await(quorum.status());
+    }
+  }
+
+  /**
+   * Every segment that the catalog lists, or may come to list, must have all but one of its copies
+   * on the other keepers, and at least one.
+   */
+  private List<String> ofSegments(String node) {
+    Keepers keepers = Keepers.of(cluster, host.await(quorum.refs().read(Keepers.REF)));
+    List<Keeper> others = keepers.all().stream().filter(k -> !k.name().equals(node)).toList();
+    int needed = Math.max(1, keepers.copies() - 1);
+    Set<SegmentId> wanting = new LinkedHashSet<>(source.outlastCollection(source::segmentsOf));
+    Set<String> silent = new TreeSet<>();
+    for (int look = 1; ; look++) {
+      Map<SegmentId, Integer> copies = soundCopies(keepers, others, silent);
+      if (look == 1) {
+        wanting.addAll(copies.keySet());
+      }
+      Catalog catalog = Catalog.decode(host.await(quorum.refs().read(Catalog.REF)));
+      Set<SegmentId.Job> dead =
+          Set.copyOf(catalog.dead(wanting.stream().map(SegmentId::job).distinct().toList()));
+      wanting.removeIf(id -> copies.getOrDefault(id, 0) >= needed || dead.contains(id.job()));
+      if (wanting.isEmpty()) {
+        return List.of();
+      }
+      if (look == LOOKS || !silent.isEmpty()) {
+        return List.of(describe(wanting, copies, needed, silent));
+      }
+      host.await(host.delay(PAUSE));
+    }
+  }
+
+  /** Counts the sound copies on some keepers, and adds those that do not answer to a set. */
+  private Map<SegmentId, Integer> soundCopies(
+      Keepers keepers, List<Keeper> asked, Set<String> silent) {
+    Map<Keeper, CompletableFuture<Map<SegmentId, Holding>>> surveys = new LinkedHashMap<>();
+    for (Keeper keeper : asked) {
+      surveys.put(
+          keeper,
+          host.network()
+              .call(keeper.address(), SegmentFolder.LIST_CHECKED, Unit.UNIT, ANSWER_TIMEOUT)
+              .thenCompose(held -> client.survey(keeper, keepers.version(), false, held.ids())));
+    }
+    Map<SegmentId, Integer> copies = new LinkedHashMap<>();
+    surveys.forEach((keeper, survey) -> {
+      try {
+        host.await(survey)
+            .forEach((id, has) -> copies.merge(id, has == Holding.SOUND ? 1 : 0, Integer::sum));
+      } catch (VarveException noAnswer) {
+        silent.add(keeper.name());
+      }
+    });
+    return copies;
+  }
+
+  private static String describe(
+      Set<SegmentId> wanting, Map<SegmentId, Integer> copies, int needed, Set<String> silent) {
+    SegmentId worst =
+        wanting.stream().min(Comparator.comparing(id -> copies.getOrDefault(id, 0))).orElseThrow();
+    return "%d segments would have fewer than %d copies, such as %s with %d%s"
+        .formatted(
+            wanting.size(),
+            needed,
+            SegmentFolder.fileName(worst),
+            copies.getOrDefault(worst, 0),
+            silent.isEmpty() ? "" : "; no answer from " + String.join(", ", silent));
+  }
+}

@@ -1,0 +1,65 @@
+package dev.varve.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.runtime.Role;
+import dev.varve.segments.SegmentFolder;
+import dev.varve.storage.SegmentId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MarginTest {
+  private final Rig rig = Rig.withClaims(1, 40);
+  private final Margin margin = new Margin(rig.admin, rig.cluster);
+
+  private List<String> objections(String node) {
+    return rig.world.run(() -> margin.objections(node));
+  }
+
+  @Test
+  void anyOneNodeOfASoundClusterMayGo() {
+    assertThat(rig.cluster.nodes(Role.STORAGE))
+        .allSatisfy(node -> assertThat(objections(node.name())).isEmpty());
+  }
+
+  @Test
+  void aFileThatWasRemovedUnderARunningNodeIsNotCounted() throws IOException {
+    rig.settle();
+    SegmentId first = rig.catalog().log().stretches().getFirst().segments().getFirst();
+    rig.world.network().drop(m -> m.rpc().equals("segments.read") && m.from().equals("storage-2"));
+    rig.host("storage-2").disk().delete("segments/" + SegmentFolder.fileName(first));
+    assertThat(objections("storage-1"))
+        .singleElement()
+        .asString()
+        .contains(SegmentFolder.fileName(first));
+  }
+
+  @Test
+  void whileOneIsCutOffOnlyThatOneMayGo() {
+    rig.world.network().isolate("storage-3");
+    assertThat(objections("storage-3")).isEmpty();
+    assertThat(objections("storage-1"))
+        .satisfiesExactly(
+            log -> assertThat(log).contains("no quorum", "storage-3 does not vote"),
+            segments -> assertThat(segments).contains("fewer than 2", "no answer from storage-3"));
+  }
+
+  @Test
+  void aNodeThatVotesAgainButLacksSegmentsHoldsTheOthersBack() {
+    try (var _ =
+        rig.world
+            .network()
+            .drop(m ->
+                (m.rpc().equals("segments.put") && m.to().equals("storage-3"))
+                    || (m.rpc().equals("segments.read") && m.from().equals("storage-3")))) {
+      rig.write(10);
+      rig.world.runFor(Duration.ofSeconds(3));
+      assertThat(objections("storage-1")).singleElement().asString().contains("with 1");
+      assertThat(objections("storage-3")).isEmpty();
+    }
+    rig.world.runFor(Duration.ofSeconds(8));
+    assertThat(objections("storage-1")).isEmpty();
+  }
+}

@@ -1,0 +1,137 @@
+package dev.varve.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.index.log.Stretch;
+import dev.varve.index.run.RunRef;
+import dev.varve.simhost.SimHost;
+import dev.varve.storage.SegmentId;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Segments that lose every copy. */
+class RebuildTest {
+  private final Rig rig = new Rig(1, false);
+
+  private void trickle(int rounds) {
+    for (int i = 0; i < rounds; i++) {
+      rig.write(8);
+      rig.awaitIndexed();
+    }
+  }
+
+  private void lose(Predicate<SegmentId> chosen) {
+    List<SegmentId> ids = rig.segments.segments().keySet().stream().filter(chosen).toList();
+    assertThat(ids).isNotEmpty();
+    rig.lose(ids);
+  }
+
+  private static boolean isOfRun(SegmentId id) {
+    return Term.Kind.of(id.job()) == Term.Kind.RUN;
+  }
+
+  private static double figure(SimHost host, String name) {
+    return host.metrics().values().get(name);
+  }
+
+  @Test
+  void aRunThatLosesOneSegmentIsMadeAgainAndNothingElseIs() {
+    SimHost host = rig.start("a").host();
+    trickle(60);
+    rig.settleAndCheck();
+    RunRef largest = rig.catalog().root().runs().getFirst();
+    assertThat(figure(host, "indexer_rebuilt")).isZero();
+
+    lose(id -> id.job().equals(largest.job()) && id.part() == 1);
+    rig.settleAndCheck();
+
+    assertThat(figure(host, "indexer_rebuilt")).isEqualTo(1);
+    assertThat(figure(host, "indexer_lost")).isZero();
+    assertThat(rig.catalog().root().runs().getFirst().digest()).isEqualTo(largest.digest());
+  }
+
+  @Test
+  void mergesThatMeetALostRunGoOnOnceItIsBack() {
+    rig.start("a");
+    trickle(20);
+    lose(RebuildTest::isOfRun);
+    trickle(60);
+    rig.settleAndCheck();
+    assertThat(rig.catalog().root().runs()).hasSizeLessThan(10);
+  }
+
+  @Test
+  void aNewIndexerKeepsItsLeaseThroughARebuildThatHoldsUpItsFlushes() {
+    SimHost first = rig.start("a").host();
+    trickle(60);
+    first.kill();
+    lose(RebuildTest::isOfRun);
+    rig.putTime = () -> Duration.ofMillis(700);
+    rig.write(8);
+    long epoch = rig.catalog().lease().epoch();
+    Duration start = rig.world.elapsed();
+
+    rig.start("b");
+    rig.start("c");
+    rig.world.runUntil(
+        () -> rig.catalog().root().indexed().t() == rig.position.t(), Duration.ofMinutes(10));
+
+    assertThat(rig.world.elapsed().minus(start)).isGreaterThan(Duration.ofSeconds(20));
+    assertThat(rig.catalog().lease().epoch()).isEqualTo(epoch + 1);
+    rig.putTime = () -> Duration.ZERO;
+    rig.settleAndCheck();
+  }
+
+  @Test
+  void everythingIsMadeAgainFromATailThatWasNotTrimmed() {
+    rig.copying = false;
+    rig.start("a");
+    trickle(40);
+    lose(_ -> true);
+    rig.world.runFor(Duration.ofSeconds(5));
+    rig.copying = true;
+    rig.settleAndCheck();
+  }
+
+  @Test
+  void aMergedStretchIsMadeAgainFromThoseThatItReplaced() {
+    SimHost host = rig.start("a").host();
+    trickle(2);
+    rig.settleAndCheck();
+    Stretch first = rig.catalog().log().stretches().getFirst();
+    rig.copying = false;
+    while (rig.catalog().log().stretches().contains(first)) {
+      trickle(1);
+    }
+    rig.world.runFor(Duration.ofSeconds(5));
+    Stretch merged = rig.catalog().log().stretches().getFirst();
+    assertThat(rig.log.trimmedT()).isPositive();
+
+    rig.lose(merged.segments());
+    rig.world.runFor(Duration.ofSeconds(5));
+    rig.copying = true;
+
+    rig.settleAndCheck();
+    assertThat(figure(host, "indexer_rebuilt")).isEqualTo(1);
+  }
+
+  @Test
+  void whatCannotBeMadeAgainIsReportedAndIndexingGoesOn() {
+    SimHost host = rig.start("a").host();
+    trickle(60);
+    rig.settleAndCheck();
+    Stretch first = rig.catalog().log().stretches().getFirst();
+    RunRef last = rig.catalog().root().runs().getLast();
+    assertThat(last.afterT()).isGreaterThanOrEqualTo(first.lastT());
+
+    lose(id -> id.job().equals(first.job()) || id.job().equals(last.job()));
+    rig.world.runFor(Duration.ofSeconds(5));
+    trickle(3);
+
+    assertThat(rig.catalog().log().stretches()).contains(first);
+    assertThat(figure(host, "indexer_lost")).isEqualTo(1);
+    assertThat(figure(host, "indexer_rebuilt")).isEqualTo(1);
+  }
+}
