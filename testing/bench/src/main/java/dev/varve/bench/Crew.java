@@ -36,28 +36,33 @@ final class Crew {
         workers,
         _ -> {
           try {
-            work();
+            for (boolean more = true; more; ) {
+              more = callNext();
+            }
           } finally {
             recalls.release();
           }
         });
   }
 
-  private void work() {
-    boolean due = true;
-    while (due) {
-      long intendedNs = take();
-      Runnable call;
-      try {
-        call = intendedNs == Long.MAX_VALUE ? () -> {} : calls.apply(intendedNs);
-        due = clock.reach(intendedNs);
-      } finally {
-        handOver();
-      }
-      if (due) {
-        call.run();
-      }
+  /**
+   * Returns false once no call is left. It is a method of its own because a worker's loop turns too
+   * seldom ever to be compiled.
+   */
+  private boolean callNext() {
+    boolean due;
+    long intendedNs = take();
+    Runnable call;
+    try {
+      call = intendedNs == Long.MAX_VALUE ? () -> {} : calls.apply(intendedNs);
+      due = clock.reach(intendedNs);
+    } finally {
+      handOver();
     }
+    if (due) {
+      call.run();
+    }
+    return due;
   }
 
   private long take() {
