@@ -11,8 +11,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NoSuchElementException;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,54 +42,47 @@ public final class Answer implements Iterable<@Nullable Object> {
   private static final int PULL_TOGETHER = 128;
 
   private final Find find;
-  private final List<@Nullable Object[]> tuples;
+  private final Slice slice;
 
   /** Closed. Pulls go on with the time that it has left. */
   private final Budget budget;
 
   private final List<Puller> pullers;
-  private final boolean more;
-  private final @Nullable Part nextPart;
   private final Stage plan;
   private final IntPredicate entityColumns;
-  private @Nullable Supplier<Answer> rest;
 
   Answer(
       Find find,
-      List<@Nullable Object[]> tuples,
+      Slice slice,
       Budget budget,
       List<Puller> pullers,
-      boolean more,
-      @Nullable Part nextPart,
       Stage plan,
       IntPredicate entityColumns) {
     this.entityColumns = entityColumns;
     this.find = find;
-    this.tuples = tuples;
+    this.slice = slice;
     this.budget = budget;
     this.pullers = pullers;
-    this.more = more;
-    this.nextPart = nextPart;
     this.plan = plan;
   }
 
-  Answer continuedBy(Function<Part, Answer> run) {
-    Part part = nextPart;
-    rest = part == null ? null : () -> run.apply(part);
-    return this;
-  }
-
-  /** Returns how to get a streamed answer's next part, or null if this is the last. */
+  /** Returns null: an answer has one part. */
   public @Nullable Supplier<Answer> rest() {
-    return rest;
+    return null;
   }
 
   public Shape shape() {
     return find.shape();
   }
 
+  /** Returns the number of rows, unless the answer is streamed. */
   public int size() {
-    return tuples.size();
+    return ((Slice.Whole) slice).tuples().size();
+  }
+
+  /** Returns a name for each column: its key, or else its variable or aggregate. */
+  public List<String> columns() {
+    return find.names();
   }
 
   /** Tells whether the longs in a column are entity ids. */
@@ -99,9 +90,9 @@ public final class Answer implements Iterable<@Nullable Object> {
     return entityColumns.test(column);
   }
 
-  /** Tells whether a limit left rows out. */
+  /** Tells whether a limit left rows out of an answer that is not streamed. */
   public boolean hasMore() {
-    return more;
+    return slice instanceof Slice.Whole whole && whole.more() && !find.shape().isSingle();
   }
 
   /** Returns a line for each step that ran, with its method and its rows in and out. Ask once. */
@@ -111,13 +102,15 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   /** Returns the whole answer, which must fit within the query's memory. */
   public List<@Nullable Object> toList() {
-    List<@Nullable Object> items = new ArrayList<>(tuples.size());
+    List<@Nullable Object> items = new ArrayList<>();
+    if (!(slice instanceof Slice.Whole whole) || pullers.isEmpty()) {
+      forEach(items::add);
+      return items;
+    }
     try (Budget rest = budget.rest()) {
-      if (!pullers.isEmpty()) {
-        tuples.forEach(tuple -> rest.hold(Rows.bytes(tuple)));
-      }
-      for (int from = 0; from < tuples.size(); from += PULL_TOGETHER) {
-        items.addAll(batch(from, rest));
+      whole.tuples().forEach(tuple -> rest.hold(Rows.bytes(tuple)));
+      for (Iterator<@Nullable Object[]> tuples = slice.iterator(); tuples.hasNext(); ) {
+        items.addAll(batch(tuples, rest));
       }
     }
     return items;
@@ -126,37 +119,45 @@ public final class Answer implements Iterable<@Nullable Object> {
   /** Streams the rows, as lists or maps, or the values of a collection or scalar. */
   @Override
   public Iterator<@Nullable Object> iterator() {
+    Iterator<@Nullable Object[]> tuples = slice.iterator();
     return new Iterator<>() {
-      private List<@Nullable Object> batch = List.of();
+      private Iterator<@Nullable Object> batch = Collections.emptyIterator();
       private Budget last = budget;
-      private int next;
 
       @Override
       public boolean hasNext() {
-        return next < tuples.size();
+        return batch.hasNext() || tuples.hasNext();
       }
 
       @Override
       public @Nullable Object next() {
-        if (!hasNext()) {
-          throw new NoSuchElementException();
+        if (pullers.isEmpty()) {
+          return shaped(columnsOf(tuples.next()));
         }
-        if (next % PULL_TOGETHER == 0) {
-          try (Budget rest = last.rest()) {
+        if (!batch.hasNext()) {
+          try (Budget rest = slice instanceof Slice.Whole ? last.rest() : last.renewed()) {
             last = rest;
-            batch = batch(next, rest);
+            batch = batch(tuples, rest).iterator();
           }
         }
-        return batch.get(next++ % PULL_TOGETHER);
+        return batch.next();
       }
     };
   }
 
-  private List<@Nullable Object> batch(int from, Budget within) {
+  /** Frees the file of a streamed answer that will not be read to its end. */
+  public void close() {
+    slice.close();
+  }
+
+  private @Nullable Object[] columnsOf(@Nullable Object[] tuple) {
+    return Arrays.copyOf(tuple, find.columns().size());
+  }
+
+  private List<@Nullable Object> batch(Iterator<@Nullable Object[]> tuples, Budget within) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    for (@Nullable Object[] tuple :
-        tuples.subList(from, Math.min(tuples.size(), from + PULL_TOGETHER))) {
-      rows.add(Arrays.copyOf(tuple, find.columns().size()));
+    while (rows.size() < PULL_TOGETHER && tuples.hasNext()) {
+      rows.add(columnsOf(tuples.next()));
     }
     for (Puller puller : pullers) {
       long[] entities = new long[rows.size()];

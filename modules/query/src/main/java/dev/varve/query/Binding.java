@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -105,8 +106,11 @@ sealed interface Binding {
     }
   }
 
+  /** A map is a collection of pairs. */
   private static List<Object> parts(Object value, String wanted) {
-    if (!(Given.plain(value) instanceof Collection<?> items)) {
+    Object whole =
+        Given.plain(value) instanceof Map<?, ?> map ? Ordering.items(map) : Given.plain(value);
+    if (!(whole instanceof Collection<?> items)) {
       throw VarveException.invalid(Coercion.describe(Given.plain(value)) + " is not " + wanted);
     }
     List<Object> parts = new ArrayList<>(items.size());

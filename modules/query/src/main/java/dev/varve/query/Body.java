@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,36 @@ record Body(List<Term.Variable> head, List<Clause> clauses, List<Symbol> variabl
     }
     String missing = unbound(head, bound);
     return missing.isEmpty() ? null : "no clause binds " + missing;
+  }
+
+  /** Returns the parameters that are not among the known ones. */
+  List<Term.Variable> asked(BitSet known) {
+    return IntStream.range(0, head.size()).filter(i -> !known.get(i)).mapToObj(head::get).toList();
+  }
+
+  /**
+   * Passes on the first row for a question, unless its values cannot fit the head.
+   *
+   * @param asker kept in one slot more than the body has
+   */
+  void start(int[] known, List<Object> values, Object asker, Consumer<@Nullable Object[]> out) {
+    @Nullable Object[] row = new Object[variables.size() + 1];
+    row[row.length - 1] = asker;
+    for (int i = 0; i < known.length; i++) {
+      if (!Rows.unify(row, head.get(known[i]), values.get(i))) {
+        return;
+      }
+    }
+    out.accept(row);
+  }
+
+  /** Returns what a finished row has for the parameters that were asked for. */
+  static List<Object> answer(@Nullable Object[] row, List<Term.Variable> asked) {
+    List<Object> values = new ArrayList<>(asked.size());
+    for (Term.Variable variable : asked) {
+      values.add(Objects.requireNonNullElse(Given.plain(variable.in(row)), Given.Nil.NIL));
+    }
+    return values;
   }
 
   private static String why(Clause stuck, BitSet bound) {

@@ -10,6 +10,7 @@ import dev.varve.runtime.Hurry;
 import dev.varve.runtime.Pauses;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,9 @@ final class Budget implements AutoCloseable {
 
   private static final Duration REST = Duration.ofMillis(50);
 
+  private static final long MOST_PLANNED_BYTES = 64 << 20;
+  private static final int BUFFERS = 16;
+
   /** What all of a peer's queries share. */
   record Shared(Host host, Lanes lanes, PauseDebt debt, Supplier<Allowance> memory) {}
 
@@ -50,7 +54,10 @@ final class Budget implements AutoCloseable {
   private final Host host;
   private final long timeoutNs;
   private final long maxBytes;
+  private final long bufferBytes;
+  private final long batchBytes;
   private final Allowance allowance;
+  private List<SpillFile> files = List.of();
   private final long startNs;
   private long spentNs;
   private long usedBytes;
@@ -66,11 +73,14 @@ final class Budget implements AutoCloseable {
   private @Nullable Pauses pausesSeen;
   private long readsBefore = Long.MAX_VALUE;
 
-  Budget(Shared shared, Duration timeout, long maxBytes) {
+  /** Takes the memory by which to size buffers, which may be less than the limit. */
+  Budget(Shared shared, Duration timeout, long maxBytes, long plannedBytes) {
     this.shared = shared;
     this.host = shared.host();
     this.timeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
     this.maxBytes = maxBytes;
+    this.bufferBytes = Math.min(plannedBytes, MOST_PLANNED_BYTES) / BUFFERS;
+    this.batchBytes = bufferBytes / 4;
     this.allowance = shared.memory().get();
     allowance.watch(this::count);
     this.startNs = host.nowNs();
@@ -78,11 +88,17 @@ final class Budget implements AutoCloseable {
 
   /** Opens a budget with the time that this closed one has left. */
   Budget rest() {
-    Budget rest = new Budget(shared, Duration.ofNanos(timeoutNs), maxBytes);
+    Budget rest = renewed();
     rest.spentNs = spentNs;
+    rest.waitedNs = waitedNs;
+    return rest;
+  }
+
+  /** Opens a budget with the whole time limit again, for a query that still counts as long. */
+  Budget renewed() {
+    Budget rest = new Budget(shared, Duration.ofNanos(timeoutNs), maxBytes, bufferBytes * BUFFERS);
     rest.steps = steps;
     rest.checkAt = checkAt;
-    rest.waitedNs = waitedNs;
     rest.readsBefore = readsBefore;
     return rest;
   }
@@ -113,8 +129,32 @@ final class Budget implements AutoCloseable {
     return allowance;
   }
 
-  long maxBytes() {
-    return maxBytes;
+  /** Returns how much memory a batch of rows may take. */
+  long batchBytes() {
+    return batchBytes;
+  }
+
+  /** Returns how much memory a sort, or a rule's old answers, may take. */
+  long bufferBytes() {
+    return bufferBytes;
+  }
+
+  /** Returns how much memory one more hash table may take. */
+  long tableBytes() {
+    return Math.min(2 * bufferBytes, 5 * bufferBytes - usedBytes);
+  }
+
+  /** Opens a file that is closed with this budget. */
+  SpillFile newFile() {
+    Hurry.beforeSlowWork();
+    files = new ArrayList<>(files);
+    files.add(new SpillFile());
+    return files.getLast();
+  }
+
+  /** Leaves the closing of a file to the caller. */
+  void forget(SpillFile file) {
+    files.remove(file);
   }
 
   /** Fetches together what some short scans need, and returns the value to read them from. */
@@ -136,6 +176,7 @@ final class Budget implements AutoCloseable {
       allowance.markLong();
     }
     allowance.close();
+    files.forEach(SpillFile::close);
   }
 
   private void count(long bytes) {
@@ -145,7 +186,7 @@ final class Budget implements AutoCloseable {
           ErrorCode.TOO_LARGE,
           "the query needs more than its "
               + maxBytes
-              + " bytes of memory: narrow it, aggregate, or ask for a page with :limit");
+              + " bytes of memory: stream its answer if that is large, or else narrow its arguments and recursive rules");
     }
     if (bytes >= 0) {
       read(bytes);
@@ -227,6 +268,6 @@ final class Budget implements AutoCloseable {
             + " ms"
             + (rested
                 ? ", having rested for other reads: give it longer, or use a quieter peer"
-                : ""));
+                : ": give it longer, or narrow it"));
   }
 }

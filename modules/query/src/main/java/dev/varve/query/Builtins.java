@@ -37,6 +37,7 @@ final class Builtins {
   static {
     comparisons();
     arithmetic();
+    dates();
     text();
     collections();
     database();
@@ -157,6 +158,14 @@ final class Builtins {
         1,
         1,
         args -> ((Instant) Coercion.to(ValueType.INSTANT, args.value(0))).toEpochMilli());
+  }
+
+  private static void dates() {
+    define("year", 2, 2, args -> (long) Dates.of(args).getYear());
+    define("quarter", 2, 2, args -> (Dates.of(args).getMonthValue() + 2L) / 3);
+    define("month", 2, 2, args -> (long) Dates.of(args).getMonthValue());
+    define("day", 2, 2, args -> (long) Dates.of(args).getDayOfMonth());
+    define("date", 2, 2, args -> Dates.of(args).toString());
   }
 
   private static void text() {

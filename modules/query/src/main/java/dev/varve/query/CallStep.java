@@ -6,6 +6,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -89,10 +90,11 @@ final class CallStep implements Step {
     Object result;
     try {
       result = call.function().implementation().apply(new Builtin.Arguments(arguments(row), db));
-      if (binding != null && result != null) {
+      if (binding != null && result != null && !(binding instanceof Binding.Scalar)) {
         binding.check(result, context.budget(), (_, _) -> {});
       }
     } catch (ArithmeticException
+        | DateTimeException
         | IndexOutOfBoundsException
         | IllegalArgumentException
         | VarveException e) {
@@ -109,6 +111,10 @@ final class CallStep implements Step {
     }
     if (binding == null && Builtins.isTrue(result)) {
       out.add(row);
+    } else if (binding instanceof Binding.Scalar(Term term) && result != null) {
+      if (Rows.unify(row, term, result)) {
+        out.add(row);
+      }
     } else if (binding != null && result != null) {
       long bytes = Rows.bytes(result);
       context.budget().hold(bytes);

@@ -1,11 +1,13 @@
 package dev.varve.query;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.model.text.EdnList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClauseParser {
   private static final int MAX_CLAUSES = 500;
+  private static final Keyword INSTALLED = Keyword.of("db.install/attribute");
+  private static final Keyword SCHEMA_PARTITION = Keyword.of("db.part/db");
 
   private final RuleSet rules;
   private final Symbol defaultSource;
@@ -125,7 +129,7 @@ final class ClauseParser {
       return Syntax.at(text, () -> call(text, source, name, call.subList(1, call.size()), rest));
     }
     if (!(first instanceof Symbol name) || Syntax.isVariable(name) || Syntax.is(name, "_")) {
-      return new Clause.Pattern(text, source, Syntax.at(text, () -> terms(parts)));
+      return new Clause.Pattern(text, source, Syntax.at(text, () -> terms(ofAttributes(parts))));
     }
     return switch (name.text()) {
       case "not" -> nameless(form, source, sharedWithOthers(form, rest), List.of(rest), true);
@@ -144,6 +148,15 @@ final class ClauseParser {
               Syntax.at(text, () -> terms(rest)),
               false);
     };
+  }
+
+  /** Datomic lists the attributes under its schema partition. Here they are what has a type. */
+  private static List<?> ofAttributes(List<?> pattern) {
+    return pattern.size() == 3
+            && INSTALLED.equals(pattern.get(1))
+            && (Syntax.is(pattern.getFirst(), "_") || SCHEMA_PARTITION.equals(pattern.getFirst()))
+        ? Arrays.asList(pattern.getLast(), Keyword.of("db/valueType"))
+        : pattern;
   }
 
   private Clause call(String text, Symbol source, Symbol name, List<?> args, List<?> binding) {

@@ -26,6 +26,9 @@ public final class Datalog {
   /** More than any stream can reach, and yet a few such numbers add up without overflow. */
   private static final long MOST_ROWS = 1L << 60;
 
+  /** Small enough to be admitted while other large reads hold most of a peer's memory. */
+  private static final long CROWDED_BYTES = 8 << 20;
+
   /**
    * How much of an answer is wanted, and what it may cost.
    *
@@ -84,42 +87,41 @@ public final class Datalog {
    * @param arguments one for each of {@link #inputs}. A database is a {@link Source}
    */
   public Answer run(Object query, List<@Nullable Object> arguments, Limits limits) {
-    return run(query, arguments, limits, Part.WHOLE);
+    return run(query, arguments, limits, false, limits.maxBytes());
   }
 
   /**
-   * As {@link #run}, for an answer of any size that will only be iterated. The limits of time and
-   * memory apply to each {@link Part}.
+   * As {@link #run}, for an answer of any size that will be iterated once. It waits on disk if it
+   * is large.
    */
   public Answer stream(Object query, List<@Nullable Object> arguments, Limits limits) {
-    return stream(query, arguments, limits, Part.first(limits.maxBytes()));
-  }
-
-  private Answer stream(Object query, List<@Nullable Object> arguments, Limits limits, Part part) {
     try {
-      return run(query, arguments, limits, part)
-          .continuedBy(next -> stream(query, arguments, limits, next));
+      return run(query, arguments, limits, true, limits.maxBytes());
     } catch (VarveException e) {
-      Part smaller = part.smaller();
-      if (e.code() != ErrorCode.OVERLOADED || smaller == null) {
+      if (e.code() != ErrorCode.OVERLOADED || limits.maxBytes() <= CROWDED_BYTES) {
         throw e;
       }
-      return stream(query, arguments, limits, smaller);
+      return run(query, arguments, limits, true, CROWDED_BYTES);
     }
   }
 
-  private Answer run(Object query, List<@Nullable Object> arguments, Limits limits, Part part) {
+  private Answer run(
+      Object query,
+      List<@Nullable Object> arguments,
+      Limits limits,
+      boolean streamed,
+      long plannedBytes) {
     List<String> names = inputs(query);
     if (names.size() != arguments.size()) {
       throw new IllegalArgumentException(arguments.size() + " arguments for " + names);
     }
-    try (Budget budget = new Budget(shared, limits.timeout(), limits.maxBytes())) {
+    try (Budget budget = new Budget(shared, limits.timeout(), limits.maxBytes(), plannedBytes)) {
       Object rules = names.contains("%") ? arguments.get(names.indexOf("%")) : null;
       Program ready =
           query instanceof String text && (rules == null || rules instanceof String)
               ? parsed.get(new Text(text, (String) rules), _ -> parse(query, rules))
               : parse(query, rules);
-      return run(ready, new Arguments(ready, arguments, budget), limits, part, budget);
+      return run(ready, new Arguments(ready, arguments, budget), limits, streamed, budget);
     } catch (StackOverflowError e) {
       throw new VarveException(
           ErrorCode.TOO_LARGE, "the query's rules or values are nested too deeply", e);
@@ -150,32 +152,31 @@ public final class Datalog {
     return textOrData;
   }
 
-  private Answer run(Program query, Arguments arguments, Limits limits, Part part, Budget budget) {
+  private Answer run(
+      Program query, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
     Context context = new Context(arguments.named(), budget, steering);
     Find find = query.find();
-    int slots = query.body().variables().size();
+    int slots = query.flat().variables().size();
     Checks.run(context, query, arguments.values());
     List<Answer.Puller> pullers = pullers(context, find);
 
     long start = Math.min(find.offset(), MOST_ROWS) + Math.min(limits.skip(), MOST_ROWS);
-    long skip = Math.max(0, start - part.passed());
     long end =
         start
-            - part.passed()
             + Math.min(
                 Math.min(limits.rows(), find.limit()), find.shape().isSingle() ? 1 : MOST_ROWS);
-    boolean streaming =
+    boolean mayRepeat =
         find.aggregates()
-            && arguments.bound(binding -> !binding.isSingle()).isEmpty()
-            && Distinctness.isCertain(context, query, arguments.bound(_ -> true));
+            && !(arguments.bound(binding -> !binding.isSingle()).isEmpty()
+                && Distinctness.isCertain(context, query, arguments.bound(_ -> true)));
     Results results =
         new Results(
             find,
             budget,
-            column -> Aggregates.start(column.function(), count(context, column), budget),
-            streaming,
+            column -> count(context, column),
+            mayRepeat,
             end + 1,
-            part);
+            streamed || start > 0);
 
     Stage.Plan plan =
         new Stage.Plan(
@@ -191,26 +192,20 @@ public final class Datalog {
                         rows <= end
                             && find.columns().get(puller.column()).variable().equals(entity))
                     .flatMapToInt(
-                        puller -> IntStream.of(Pull.selected(puller.db(), puller.pattern()))));
-    Stage first =
-        new Stage(
-            plan,
-            query.body().clauses().stream().filter(clause -> !Arguments.isGround(clause)).toList(),
-            arguments.bound(_ -> true));
+                        puller -> IntStream.of(Pull.selected(puller.db(), puller.pattern()))),
+            0);
+    Stage first = new Stage(plan, query.flat().clauses(), arguments.bound(_ -> true));
     arguments.rows(slots, new Rows.Out(budget, first));
+    first.finish();
 
-    List<@Nullable Object[]> tuples = results.finish();
-    List<@Nullable Object[]> page =
-        tuples.subList((int) Math.min(skip, tuples.size()), (int) Math.min(end, tuples.size()));
+    Sorter sorted = results.finish();
     return new Answer(
         find,
-        tuples instanceof Packed ? page : new ArrayList<>(page),
+        streamed
+            ? Slice.streamed(sorted, start, end, budget)
+            : Slice.whole(sorted, start, end, budget),
         budget,
         pullers,
-        tuples.size() > end && end > skip && !find.shape().isSingle(),
-        results.isPartial() && tuples.size() < end
-            ? part.next(tuples.getLast(), tuples.size())
-            : null,
         first,
         column -> EntityColumns.includes(context, query, column));
   }

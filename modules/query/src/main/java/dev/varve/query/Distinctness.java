@@ -18,11 +18,11 @@ final class Distinctness {
   static boolean isCertain(Context context, Program query, BitSet fixed) {
     BitSet decided = Term.slots(query.find().variables());
     decided.or(fixed);
-    List<Clause> left = new ArrayList<>(query.body().clauses());
+    List<Clause> left = new ArrayList<>(query.flat().clauses());
     while (left.removeIf(clause -> decides(context, clause, decided))) {
       // Each pass may decide variables that an earlier clause needed.
     }
-    return left.isEmpty() && decided.cardinality() == query.body().variables().size();
+    return left.isEmpty() && decided.cardinality() == query.flat().variables().size();
   }
 
   /**

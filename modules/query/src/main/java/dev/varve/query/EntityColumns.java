@@ -16,8 +16,7 @@ final class EntityColumns {
   static boolean includes(Context context, Program query, int column) {
     Find.Column found = query.find().columns().get(column);
     boolean keepsValues =
-        !(found instanceof Find.Aggregated aggregated)
-            || Set.of("min", "max", "distinct").contains(aggregated.function());
+        !(found instanceof Find.Aggregated aggregated) || aggregated.function().keepsValues();
     return keepsValues && new EntityColumns(context).isEntity(query.body(), found.variable());
   }
 

@@ -1,7 +1,9 @@
 package dev.varve.query;
 
+import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +33,35 @@ record Find(
   record Pulled(Term.Variable variable, Symbol source, Object pattern) implements Column {}
 
   /** The count is that of {@code (min 3 ?x)}: a number, the name of an argument, or null. */
-  record Aggregated(Term.Variable variable, String function, @Nullable Object count, String text)
+  record Aggregated(Term.Variable variable, Aggregate function, @Nullable Object count, String text)
       implements Column {}
 
   /** A position among the columns and then the {@code with} variables. */
   record Order(int position, boolean descending) {}
 
   boolean aggregates() {
-    return columns.stream().anyMatch(Aggregated.class::isInstance);
+    for (Column column : columns) {
+      if (column instanceof Aggregated) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns each column's key, or else a name such as {@code amount} or {@code sum_amount}. */
+  List<String> names() {
+    if (!keys.isEmpty()) {
+      return keys.stream()
+          .map(key -> key instanceof Keyword(String text) ? text : key.toString())
+          .toList();
+    }
+    return columns.stream()
+        .map(column ->
+            (column instanceof Aggregated aggregated
+                    ? aggregated.function().name().toLowerCase(Locale.ROOT) + "_"
+                    : "")
+                + column.variable().name().text().substring(1))
+        .toList();
   }
 
   /** Returns the variable of each column, and then those of {@code with}. */

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,23 +21,21 @@ import org.jspecify.annotations.Nullable;
  * <p>A goal is a rule with values for its known parameters. A row that needs a goal waits on it,
  * and is given each of its answers once, whenever that is found. So recursion ends as soon as no
  * goal has news, and only what the query asks about is ever derived.
+ *
+ * <p>Where a rule ends by calling itself, and passes the answers on as they are, no new goal is
+ * made. The same goal carries on from the new values, so a chain of n links holds n answers, and
+ * not those of every link.
  */
 final class Fixpoint {
   private static final int ENTRY_BYTES = 96;
 
   /** One question to a rule, and its answers so far: the values of the other parameters. */
   final class Goal {
-    private final Table table;
-    private final List<Object> known;
     private final Set<List<Object>> seen = new HashSet<>();
     private final List<List<Object>> answers = new ArrayList<>();
     private final List<Waiter> waiters = new ArrayList<>();
+    private Set<List<Object>> carriedOnFrom = Set.of();
     private boolean hasNews;
-
-    private Goal(Table table, List<Object> known) {
-      this.table = table;
-      this.known = known;
-    }
 
     boolean holds() {
       return !answers.isEmpty();
@@ -68,6 +65,17 @@ final class Fixpoint {
     }
   }
 
+  /** The values from which a goal is to run its rule's bodies. */
+  private record Start(Table table, Goal goal, List<Object> known) {}
+
+  /** The end of one of a table's bodies. */
+  private record End(Table table, List<Term.Variable> asked) implements Rows.Sink {
+    @Override
+    public void accept(List<@Nullable Object[]> rows) {
+      rows.forEach(row -> goalOf(row).answer(Body.answer(row, asked)));
+    }
+  }
+
   private static final class Waiter {
     final Consumer<List<Object>> consumer;
     final Rows.Out out;
@@ -90,18 +98,9 @@ final class Fixpoint {
       this.rule = rule;
       this.known = parameters.stream().toArray();
       for (Body body : rule.bodies) {
-        List<Term.Variable> asked =
-            IntStream.range(0, body.head().size())
-                .filter(i -> !parameters.get(i))
-                .mapToObj(body.head()::get)
-                .toList();
+        List<Term.Variable> asked = body.asked(parameters);
         Stage.Plan plan =
-            new Stage.Plan(
-                context,
-                Fixpoint.this,
-                Term.slots(asked),
-                rows -> rows.forEach(row -> answer(row, asked)),
-                false);
+            new Stage.Plan(context, Fixpoint.this, Term.slots(asked), new End(this, asked), false);
         context.budget().work(body.clauses().size());
         stages.add(new Stage(plan, body.clauses(), Rule.slots(body, parameters)));
       }
@@ -111,11 +110,37 @@ final class Fixpoint {
       Goal goal = goals.get(values);
       if (goal == null) {
         hold(3L * ENTRY_BYTES + Rows.bytes(values));
-        goal = new Goal(this, values);
+        goal = new Goal();
         goals.put(values, goal);
-        unstarted.add(goal);
+        unstarted.add(new Start(this, goal, values));
       }
       return goal;
+    }
+
+    /** Tells whether some terms of a use become, unchanged, an answer of this same table. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isAnsweredAsIs(Rows.Sink end, List<Term> terms) {
+      return end instanceof End(Table table, List<Term.Variable> asked)
+          && table == this
+          && !asked.isEmpty()
+          && asked.equals(terms)
+          && Set.copyOf(asked).size() == asked.size();
+    }
+
+    /** Has a row's goal carry on from some values, unless those have a goal to wait on. */
+    boolean carryOn(@Nullable Object[] row, List<Object> values) {
+      if (goals.containsKey(values)) {
+        return false;
+      }
+      Goal goal = goalOf(row);
+      if (goal.carriedOnFrom.isEmpty()) {
+        goal.carriedOnFrom = new HashSet<>();
+      }
+      if (goal.carriedOnFrom.add(values)) {
+        hold(ENTRY_BYTES + Rows.bytes(values));
+        unstarted.add(new Start(this, goal, values));
+      }
+      return true;
     }
 
     /**
@@ -124,46 +149,14 @@ final class Fixpoint {
     double estimate(List<Object> values) {
       double rows = 0;
       for (int i = 0; i < stages.size(); i++) {
-        List<@Nullable Object[]> sample =
-            start(rule.bodies.get(i), List.of(new Goal(this, values)));
+        List<@Nullable Object[]> sample = new ArrayList<>(1);
+        rule.bodies.get(i).start(known, values, this, sample::add);
         rows +=
             sample.isEmpty()
                 ? 0
                 : Math.max(2, stages.get(i).guessRows(sample).orElse(known.length > 0 ? 4 : 1e6));
       }
       return rows;
-    }
-
-    List<String> describe() {
-      List<String> lines = new ArrayList<>();
-      for (Stage stage : stages) {
-        List<String> steps = stage.describe();
-        for (int i = 0; i < steps.size(); i++) {
-          lines.add((i == 0 ? "- " : "  ") + steps.get(i));
-        }
-      }
-      return lines;
-    }
-
-    /** Returns a row for each goal, with the goal itself in one slot more than the body has. */
-    private List<@Nullable Object[]> start(Body body, List<Goal> started) {
-      List<@Nullable Object[]> rows = new ArrayList<>(started.size());
-      for (Goal goal : started) {
-        @Nullable Object[] row = new Object[body.variables().size() + 1];
-        row[row.length - 1] = goal;
-        if (IntStream.range(0, known.length)
-            .allMatch(i -> Rows.unify(row, body.head().get(known[i]), goal.known.get(i)))) {
-          rows.add(row);
-        }
-      }
-      return rows;
-    }
-
-    private static void answer(@Nullable Object[] row, List<Term.Variable> asked) {
-      List<Object> values = new ArrayList<>(asked.size());
-      asked.forEach(variable ->
-          values.add(Objects.requireNonNullElse(Given.plain(variable.in(row)), Given.Nil.NIL)));
-      ((Goal) Objects.requireNonNull(row[row.length - 1])).answer(values);
     }
   }
 
@@ -174,7 +167,7 @@ final class Fixpoint {
   private final Set<Table> described = new HashSet<>();
   private final List<Goal> waitedOn = new ArrayList<>();
   private final Deque<Goal> news = new ArrayDeque<>();
-  private List<Goal> unstarted = new ArrayList<>();
+  private List<Start> unstarted = new ArrayList<>();
   private boolean running;
   private long heldBytes;
 
@@ -190,16 +183,18 @@ final class Fixpoint {
    * Describes a table the first time that it is asked to, since a recursive one contains itself.
    */
   List<String> describeOnce(Table table) {
-    return described.add(table) ? table.describe() : List.of();
+    return described.add(table) ? Stage.describe(table.stages) : List.of();
   }
 
   /**
    * Completes every goal and tells every waiter. From inside a rule it leaves that to the outer
    * call.
+   *
+   * @return the memory that the goals came to hold
    */
-  void complete() {
+  long complete() {
     if (running) {
-      return;
+      return heldBytes;
     }
     running = true;
     while (!unstarted.isEmpty() || !news.isEmpty()) {
@@ -209,21 +204,32 @@ final class Fixpoint {
     running = false;
     waitedOn.forEach(goal -> goal.waiters.clear());
     waitedOn.clear();
-    if (heldBytes > context.budget().maxBytes() / 16) {
+    long mostBytes = heldBytes;
+    if (heldBytes > context.budget().bufferBytes()) {
       tables.values().forEach(table -> table.goals.clear());
       hold(-heldBytes);
     }
+    return mostBytes;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  private static Goal goalOf(@Nullable Object[] row) {
+    return (Goal) Objects.requireNonNull(row[row.length - 1]);
   }
 
   private void startGoals() {
-    Map<Table, List<Goal>> byTable = new LinkedHashMap<>();
+    Map<Table, List<Start>> byTable = new LinkedHashMap<>();
     unstarted.forEach(
-        goal -> byTable.computeIfAbsent(goal.table, _ -> new ArrayList<>()).add(goal));
+        start -> byTable.computeIfAbsent(start.table(), _ -> new ArrayList<>()).add(start));
     unstarted = new ArrayList<>();
-    byTable.forEach((table, goals) -> {
+    byTable.forEach((table, starts) -> {
       for (int i = 0; i < table.stages.size(); i++) {
+        Body body = table.rule.bodies.get(i);
         Rows.Out out = new Rows.Out(context.budget(), table.stages.get(i));
-        table.start(table.rule.bodies.get(i), goals).forEach(out::add);
+        starts.forEach(start -> body.start(table.known, start.known(), start.goal(), out::add));
         out.flush();
       }
     });

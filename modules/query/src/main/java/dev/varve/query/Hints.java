@@ -88,10 +88,10 @@ final class Hints {
    * @param candidates how many entities are about to be read for those tests
    */
   @SuppressWarnings("ReferenceEquality")
-  Sieve sieve(List<@Nullable Object[]> rows, int candidates) {
+  Sieve sieve(List<Probe> probes, int candidates) {
     Sieve all = Sieve.OPEN;
     for (Clause.Pattern test : tests) {
-      Held value = valueOf(test, rows);
+      Held value = valueOf(test, probes);
       Sieve one = value == null ? Sieve.OPEN : db.sieve(value.a(), value.v(), candidates);
       if (!one.equals(Sieve.OPEN)) {
         all = test == pattern ? one.and(all) : all.and(one);
@@ -100,9 +100,9 @@ final class Hints {
     return all;
   }
 
-  private @Nullable Held valueOf(Clause.Pattern test, List<@Nullable Object[]> rows) {
-    Object name = common(test.at(Probe.A), rows);
-    Object held = common(test.at(Probe.V), rows);
+  private @Nullable Held valueOf(Clause.Pattern test, List<Probe> probes) {
+    Object name = common(test.at(Probe.A), probes);
+    Object held = common(test.at(Probe.V), probes);
     Attribute attribute = name == null ? null : Probe.attribute(db, name);
     Object value =
         attribute == null
@@ -114,10 +114,10 @@ final class Hints {
     return attribute == null || value == null ? null : new Held(attribute.id(), value);
   }
 
-  private static @Nullable Object common(Term term, List<@Nullable Object[]> rows) {
-    Object first = term.in(rows.getFirst());
-    for (int i = 1; term instanceof Term.Variable && i < rows.size(); i++) {
-      if (!Objects.equals(first, term.in(rows.get(i)))) {
+  private static @Nullable Object common(Term term, List<Probe> probes) {
+    Object first = term.in(probes.getFirst().row());
+    for (int i = 1; term instanceof Term.Variable && i < probes.size(); i++) {
+      if (!Objects.equals(first, term.in(probes.get(i).row()))) {
         return null;
       }
     }

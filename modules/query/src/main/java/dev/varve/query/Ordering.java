@@ -20,7 +20,24 @@ final class Ordering {
    * As {@link Values#compare}, but numbers of different types sort by value, and sets and maps
    * last.
    */
+  @SuppressWarnings("ReferenceEquality")
   static int compare(@Nullable Object left, @Nullable Object right) {
+    if (left == right) {
+      return 0;
+    }
+    if (left instanceof Long a && right instanceof Long b) {
+      return Long.compare(a, b);
+    }
+    if (left instanceof String a && right instanceof String b) {
+      return Values.compareText(a, b);
+    }
+    if (left instanceof BigDecimal a && right instanceof BigDecimal b) {
+      return a.compareTo(b);
+    }
+    return compareAny(left, right);
+  }
+
+  private static int compareAny(@Nullable Object left, @Nullable Object right) {
     if (left instanceof Number a && right instanceof Number b && a.getClass() != b.getClass()) {
       int byValue = Numbers.compare(a, b);
       return byValue != 0 ? byValue : Values.compare(a, b);
@@ -64,13 +81,20 @@ final class Ordering {
     return value instanceof BigDecimal a && than instanceof BigDecimal b && a.scale() > b.scale();
   }
 
+  /** Gives a tuple the finer spelling of each value of an equal one. */
+  static void keepFinest(@Nullable Object[] kept, @Nullable Object[] same) {
+    for (int i = 0; i < kept.length; i++) {
+      kept[i] = isFiner(same[i], kept[i]) ? same[i] : kept[i];
+    }
+  }
+
   private static int kind(@Nullable Object value) {
     return value instanceof Long || value instanceof String
         ? 0
         : value instanceof List ? 1 : value instanceof Set ? 2 : value instanceof Map ? 3 : 0;
   }
 
-  private static Collection<?> items(@Nullable Object value) {
+  static Collection<?> items(@Nullable Object value) {
     return value instanceof Map<?, ?> map
         ? map.entrySet().stream()
             .map(entry -> Arrays.asList(entry.getKey(), entry.getValue()))

@@ -19,23 +19,25 @@ final class Page {
   private final Term.Variable key;
   private final Comparator<@Nullable Object> order;
   private final long wanted;
-  private final Supplier<List<@Nullable Object>> keysFound;
+  private final Supplier<@Nullable Object @Nullable []> lastWanted;
+  private final int position;
   private long passed;
 
   /**
    * Starts with no rows.
    *
-   * @param keysFound gives the key of each distinct tuple so far
+   * @param lastWanted gives the last tuple of a full page, or null while the page is not full
    */
   Page(
       Term.Variable key,
-      boolean descending,
+      Find.Order by,
       long wanted,
-      Supplier<List<@Nullable Object>> keysFound) {
+      Supplier<@Nullable Object @Nullable []> lastWanted) {
     this.key = key;
-    this.order = descending ? (a, b) -> Ordering.compare(b, a) : Ordering::compare;
+    this.order = by.descending() ? (a, b) -> Ordering.compare(b, a) : Ordering::compare;
+    this.position = by.position();
     this.wanted = wanted;
-    this.keysFound = keysFound;
+    this.lastWanted = lastWanted;
   }
 
   /** Tells whether some rows are so many that it pays to sort them before these clauses. */
@@ -65,11 +67,9 @@ final class Page {
   }
 
   private void dropLate(List<@Nullable Object[]> rows) {
-    List<@Nullable Object> found = keysFound.get();
-    if (found.size() >= wanted) {
-      found.sort(order);
-      Object last = found.get((int) wanted - 1);
-      rows.removeIf(row -> order.compare(keyOf(row), last) > 0);
+    @Nullable Object[] last = lastWanted.get();
+    if (last != null) {
+      rows.removeIf(row -> order.compare(keyOf(row), last[position]) > 0);
     }
   }
 

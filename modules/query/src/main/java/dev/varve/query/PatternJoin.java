@@ -15,14 +15,18 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Joins rows with the datoms that match a data pattern. For each batch it either seeks once a row,
- * fetching what is cold together, or walks the attribute once and finds the rows by hash.
+ * fetching what is cold together, or walks the attribute once and finds the rows by hash. Once many
+ * rows have come, a {@link BulkJoin} takes over.
  */
 final class PatternJoin implements Step {
   /** What one seek costs, in datoms walked. */
@@ -54,6 +58,12 @@ final class PatternJoin implements Step {
   private @Nullable Scan firstSought;
   private @Nullable Scan firstWalked;
   private boolean sieved;
+  private long probesSeen;
+  private @Nullable BulkJoin bulk;
+  private Set<String> bulkMethods = Set.of();
+
+  /** Whether a match only has to fill in the value, or nothing, of a row that knows its entity. */
+  private boolean plain;
 
   /** Takes the clauses still to run, for their {@link Hints}. */
   PatternJoin(
@@ -124,7 +134,10 @@ final class PatternJoin implements Step {
   @Override
   public void run(List<@Nullable Object[]> rows, Rows.Out out) {
     // A row that names no attribute may have a probe for each, so fewer are taken at once.
-    int together = pattern.at(Probe.A).isBound(bound) ? rows.size() : SEEK_COST;
+    int together =
+        pattern.at(Probe.A).isBound(bound)
+            ? rows.size()
+            : Math.max(SEEK_COST, Rows.BATCH / db.schema().attributes().size());
     for (int from = 0; from < rows.size(); from += together) {
       join(
           rows.size() <= together
@@ -135,8 +148,16 @@ final class PatternJoin implements Step {
   }
 
   @Override
+  public void finish(Rows.Out out) {
+    if (bulk != null) {
+      bulk.finish(out);
+      bulk = null;
+    }
+  }
+
+  @Override
   public List<String> describe() {
-    List<String> methods = new ArrayList<>();
+    List<String> methods = new ArrayList<>(bulkMethods);
     if (firstSought != null) {
       boolean narrow =
           firstSought.firstE() == firstSought.lastE() || firstSought.soleValue() != null;
@@ -160,13 +181,109 @@ final class PatternJoin implements Step {
     return hints;
   }
 
-  private List<Probe> probes(List<@Nullable Object[]> rows) {
+  List<Probe> probes(List<@Nullable Object[]> rows) {
     return Syntax.at(pattern.text(), () -> Probe.of(db, pattern, rows, budget));
   }
 
   private void join(List<@Nullable Object[]> rows, Rows.Out out) {
     List<Probe> probes = probes(rows);
-    Sieve sieve = probes.isEmpty() ? Sieve.OPEN : sieve(rows, probes);
+    if (probes.isEmpty()) {
+      return;
+    }
+    probesSeen += probes.size();
+    Attribute attribute =
+        probes.size() == 1 ? probes.getFirst().attribute() : soleAttribute(probes);
+    if (attribute != null && isBulk(probes, attribute)) {
+      Objects.requireNonNull(bulk).join(probes, out);
+    } else if (attribute != null || probes.getFirst().e() != Ids.NONE) {
+      joinBatch(probes, out);
+    } else {
+      Map<@Nullable Attribute, List<Probe>> byAttribute = new LinkedHashMap<>();
+      probes.forEach(probe ->
+          byAttribute.computeIfAbsent(probe.attribute(), _ -> new ArrayList<>()).add(probe));
+      byAttribute.values().forEach(some -> joinBatch(some, out));
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static @Nullable Attribute soleAttribute(List<Probe> probes) {
+    Attribute first = probes.getFirst().attribute();
+    for (Probe probe : probes) {
+      if (probe.attribute() != first) {
+        return null;
+      }
+    }
+    return first;
+  }
+
+  /** Tells whether some probes are for the bulk join, which this starts when it is due. */
+  private boolean isBulk(List<Probe> probes, Attribute attribute) {
+    Probe first = probes.getFirst();
+    JoinKey key = keyOf(first);
+    // With no index each batch costs a whole scan, so a second one is already too many.
+    boolean due = probesSeen >= Rows.BATCH || (probesSeen > probes.size() && !first.isNarrow());
+    if (key == JoinKey.NONE
+        || !steering.uses(Steering.Method.BULK, due)
+        || (key == JoinKey.VALUE && first.isNarrow() && haveOneValue(probes))) {
+      return false;
+    }
+    if (bulk == null) {
+      BitSet live = (BitSet) plan.wanted().clone();
+      left.forEach(clause -> live.or(clause.slots()));
+      bulk = new BulkJoin(this, budget, attribute, key, plan.isToldOfTheEnd() ? live : null);
+      plain = pattern.terms().size() <= Probe.TX && !pattern.at(Probe.V).isBound(bound);
+    }
+    return bulk.isFor(attribute);
+  }
+
+  private static boolean haveOneValue(List<Probe> probes) {
+    return probes.stream().allMatch(probe -> Objects.equals(probe.v(), probes.getFirst().v()));
+  }
+
+  private JoinKey keyOf(Probe probe) {
+    return probe.e() != Ids.NONE
+        ? JoinKey.ENTITY
+        : probe.v() != null
+            ? JoinKey.VALUE
+            : pattern.at(Probe.TX).isBound(bound) ? JoinKey.TRANSACTION : JoinKey.NONE;
+  }
+
+  Object key(JoinKey key, Probe probe) {
+    return switch (key) {
+      case ENTITY -> probe.e();
+      case VALUE -> Objects.requireNonNull(probe.v());
+      case TRANSACTION ->
+          Probe.entity(db, Objects.requireNonNull(pattern.at(Probe.TX).in(probe.row())));
+      case NONE -> Unit.UNIT;
+    };
+  }
+
+  /** Notes a method of the bulk join, for the plan. */
+  void ran(String method) {
+    if (!bulkMethods.contains(method)) {
+      bulkMethods = new LinkedHashSet<>(bulkMethods);
+      bulkMethods.add(method);
+    }
+  }
+
+  long estimate(Scan scan) {
+    return db.estimate(scan);
+  }
+
+  Iterator<Datom> walk(Scan scan) {
+    return read(budget.fetch(db, List.of(scan)), scan, Sieve.OPEN, null);
+  }
+
+  static long bytes(Datom datom) {
+    return 48 + Rows.bytes(datom.v());
+  }
+
+  /** Joins one batch, with no thought for any other. It may change the list. */
+  void joinBatch(List<Probe> probes, Rows.Out out) {
+    if (probes.isEmpty()) {
+      return;
+    }
+    Sieve sieve = sieve(probes);
     if (!sieve.equals(Sieve.OPEN)) {
       sieved = true;
       probes.removeIf(probe -> probe.e() != Ids.NONE && !sieve.admits(probe.e()));
@@ -201,7 +318,7 @@ final class PatternJoin implements Step {
     probes.addAll(doubtful);
   }
 
-  private Sieve sieve(List<@Nullable Object[]> rows, List<Probe> probes) {
+  private Sieve sieve(List<Probe> probes) {
     Probe first = probes.getFirst();
     boolean known = first.e() != Ids.NONE;
     boolean worthIt =
@@ -209,7 +326,7 @@ final class PatternJoin implements Step {
             ? probes.size() >= WORTH_SIEVING
             : first.v() == null || first.attribute() == null || !first.attribute().isUnique();
     return !history && steering.uses(Steering.Method.SIEVE, worthIt)
-        ? hints().sieve(rows, known ? probes.size() : 0)
+        ? hints().sieve(probes, known ? probes.size() : 0)
         : Sieve.OPEN;
   }
 
@@ -253,30 +370,20 @@ final class PatternJoin implements Step {
 
   private void walk(Scan scan, List<Probe> probes, Sieve sieve, Rows.Out out) {
     firstWalked = firstWalked == null ? scan : firstWalked;
-    Probe first = probes.getFirst();
+    JoinKey key = keyOf(probes.getFirst());
     Map<Object, List<Probe>> byKey = new HashMap<>();
     for (Probe probe : probes) {
-      byKey.computeIfAbsent(key(first, probe.e(), probe.v()), _ -> new ArrayList<>(1)).add(probe);
+      byKey.computeIfAbsent(JoinKey.hashed(key(key, probe)), _ -> new ArrayList<>(1)).add(probe);
     }
     for (Iterator<Datom> datoms = read(budget.fetch(db, List.of(scan)), scan, sieve, null);
         datoms.hasNext(); ) {
       Datom datom = datoms.next();
       budget.tick();
-      List<Probe> matching = byKey.get(key(first, datom.e(), datom.v()));
+      List<Probe> matching = byKey.get(JoinKey.hashed(key.of(datom)));
       if (matching != null && sieve.admits(datom.e())) {
         matching.forEach(probe -> match(probe, datom, out));
       }
     }
-  }
-
-  /**
-   * Hashes by whichever of the entity and the value the probes know. Families are spread over a
-   * table's low bits.
-   */
-  private static Object key(Probe like, long e, @Nullable Object v) {
-    return like.e() != Ids.NONE
-        ? (Object) (e ^ Ids.family(e))
-        : like.v() != null ? Values.key(Objects.requireNonNull(v)) : Unit.UNIT;
   }
 
   /**
@@ -286,6 +393,9 @@ final class PatternJoin implements Step {
   private @Nullable Scan walkIfCheaper(List<Probe> probes) {
     Probe first = probes.getFirst();
     Attribute attribute = first.attribute();
+    if (attribute == null && first.e() == Ids.NONE && !history) {
+      return first.scan();
+    }
     if (attribute == null || (first.v() == null && scan(first).index() == Index.AVET)) {
       return null;
     }
@@ -337,7 +447,7 @@ final class PatternJoin implements Step {
    * The entity and the attribute of a probe have been matched already, and so has a value that the
    * caller gave.
    */
-  private void match(Probe probe, Datom datom, Rows.Out out) {
+  void match(Probe probe, Datom datom, Rows.Out out) {
     budget.tick();
     if (probe.v() != null && Values.compare(probe.v(), datom.v()) != 0) {
       return;
@@ -353,6 +463,22 @@ final class PatternJoin implements Step {
                 && Rows.unify(row, pattern.at(Probe.ADDED), datom.added())))) {
       out.add(row);
     }
+  }
+
+  /**
+   * As {@link #match}, for a bulk join. A row that can match only once is filled in, not copied.
+   */
+  void matchByEntity(Probe probe, Datom datom, Rows.Out out) {
+    if (!plain || history) {
+      match(probe, datom, out);
+      return;
+    }
+    @Nullable Object[] row =
+        Objects.requireNonNull(probe.attribute()).everMany() ? probe.row().clone() : probe.row();
+    if (pattern.at(Probe.V) instanceof Term.Variable value) {
+      row[value.slot()] = datom.v();
+    }
+    out.add(row);
   }
 
   private boolean fillTx(@Nullable Object[] row, long tx) {

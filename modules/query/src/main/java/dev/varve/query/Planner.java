@@ -70,7 +70,7 @@ final class Planner {
     for (Priced scan : whole) {
       boolean unrelated =
           selective != null
-              && !selective.option().clause().slots().intersects(scan.option().clause().slots());
+              && !narrowing(selective.option().clause()).intersects(scan.option().clause().slots());
       best =
           better(
               best,
@@ -84,15 +84,23 @@ final class Planner {
     return Objects.requireNonNull(best).option();
   }
 
+  /**
+   * Returns the variables that would spare a clause work. No index finds a transaction's datoms.
+   */
+  private static BitSet narrowing(Clause clause) {
+    return clause instanceof Clause.Pattern pattern && pattern.terms().size() > Probe.TX
+        ? Term.slots(pattern.terms().subList(0, Probe.TX))
+        : clause.slots();
+  }
+
   /** Tells whether some other clause could then run on what a clause binds. */
+  @SuppressWarnings("ReferenceEquality")
   private static boolean leadsOn(Clause clause, List<Clause> left, BitSet bound) {
     BitSet own = clause.slots();
     BitSet after = clause.slots();
     after.or(bound);
     for (Clause other : left) {
-      if (other.slots().intersects(own)
-          && other.canRun(after)
-          && !other.text().equals(clause.text())) {
+      if (other != clause && other.slots().intersects(own) && other.canRun(after)) {
         return true;
       }
     }

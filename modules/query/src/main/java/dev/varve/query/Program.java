@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A parsed query with its rules, which any number of threads may run.
  *
+ * @param flat the body as it is run, from the {@link Inliner}
  * @param bound the variables that the arguments bind
  * @param rules every rule that the body uses, at any depth
  */
-record Program(Find find, List<Input> inputs, Body body, BitSet bound, Set<Rule> rules) {
+record Program(Find find, List<Input> inputs, Body body, Body flat, BitSet bound, Set<Rule> rules) {
   /** One entry of {@code :in}. A source, the rules and a pull pattern have only a name. */
   record Input(Symbol name, @Nullable Binding binding) {}
 }

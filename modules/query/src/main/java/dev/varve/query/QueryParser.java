@@ -83,7 +83,7 @@ final class QueryParser {
     if (obstacle != null) {
       throw VarveException.invalid(obstacle);
     }
-    return new Program(find, List.copyOf(inputs), body, bound, used);
+    return new Program(find, List.copyOf(inputs), body, Inliner.flatten(body), bound, used);
   }
 
   private Find find(ClauseParser parser) {
@@ -124,10 +124,10 @@ final class QueryParser {
     }
     String name = String.valueOf(call.getFirst());
     if (!name.equals("pull")) {
-      Syntax.at(Edn.print(form), () -> Aggregates.check(name, call.size() - 1));
+      Aggregate function = Syntax.at(Edn.print(form), () -> Aggregate.named(name, call.size() - 1));
       return new Find.Aggregated(
           parser.variable(call.getLast()),
-          name,
+          function,
           call.size() == 3 ? call.get(1) : null,
           Edn.print(form));
     }

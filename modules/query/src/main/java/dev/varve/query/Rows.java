@@ -1,16 +1,23 @@
 package dev.varve.query;
 
 import dev.varve.model.Bytes;
+import dev.varve.model.Keyword;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
 /** Rows: arrays with a slot for each variable, which is null until it is bound. */
 final class Rows {
+  /** The most rows in a batch. */
+  static final int BATCH = 4096;
+
   /** Where a step sends its rows, a batch at a time. */
   interface Sink {
     void accept(List<@Nullable Object[]> rows);
@@ -18,9 +25,6 @@ final class Rows {
 
   /** Gathers rows into batches. */
   static final class Out {
-    private static final int MAX_ROWS = 4096;
-    private static final long MAX_BYTES = 1 << 20;
-
     private final Budget budget;
     private final Sink next;
     private List<@Nullable Object[]> rows = new ArrayList<>();
@@ -36,7 +40,7 @@ final class Rows {
       budget.read(size);
       rows.add(row);
       bytes += size;
-      if (rows.size() >= MAX_ROWS || bytes >= MAX_BYTES) {
+      if (rows.size() >= BATCH || bytes >= budget.batchBytes()) {
         flush();
       }
     }
@@ -54,7 +58,35 @@ final class Rows {
     }
   }
 
+  /** An iterator that is written as one method. */
+  abstract static class Reader implements Iterator<@Nullable Object[]> {
+    private @Nullable Object @Nullable [] ahead;
+
+    /** Returns the next row, or null ever after the last. */
+    abstract @Nullable Object @Nullable [] advance();
+
+    @Override
+    public final boolean hasNext() {
+      ahead = ahead == null ? advance() : ahead;
+      return ahead != null;
+    }
+
+    @Override
+    public final @Nullable Object[] next() {
+      @Nullable Object[] row = ahead == null ? advance() : ahead;
+      if (row == null) {
+        throw new NoSuchElementException();
+      }
+      ahead = null;
+      return row;
+    }
+  }
+
   private Rows() {}
+
+  static @Nullable Object @Nullable [] poll(Iterator<@Nullable Object[]> rows) {
+    return rows.hasNext() ? rows.next() : null;
+  }
 
   /** Binds a term in a row, or checks the value that it has. Returns false if they differ. */
   static boolean unify(@Nullable Object[] row, Term term, Object value) {
@@ -69,7 +101,7 @@ final class Rows {
     return true;
   }
 
-  private static long rowBytes(@Nullable Object[] row) {
+  static long rowBytes(@Nullable Object[] row) {
     long bytes = 16;
     for (Object slot : row) {
       bytes += slot == null || slot instanceof Given ? 4 : slot instanceof Long ? 24 : bytes(slot);
@@ -79,15 +111,26 @@ final class Rows {
 
   /** Estimates the heap that a row or a value takes. */
   static long bytes(@Nullable Object value) {
+    if (value instanceof Long || value instanceof Instant) {
+      return 24;
+    }
+    if (value instanceof String text) {
+      return 48L + 2L * text.length();
+    }
+    if (value instanceof BigDecimal number) {
+      return 40L + number.precision() / 2;
+    }
+    return value instanceof Keyword ? 32 : rarerBytes(value);
+  }
+
+  private static long rarerBytes(@Nullable Object value) {
     return switch (value) {
       case null -> 4;
-      case Long _ -> 24;
+      case Tally tally -> tally.bytes();
       case @Nullable Object[] row -> rowBytes(row);
-      case String text -> 48L + 2L * text.length();
       case Bytes bytes -> 40L + bytes.length();
       case Collection<?> items -> 24 + rowBytes(items.toArray());
       case Map<?, ?> map -> 32L * map.size() + bytes(map.keySet()) + bytes(map.values());
-      case BigDecimal number -> 40L + number.precision() / 2;
       case BigInteger number -> 56L + number.bitLength() / 8;
       default -> 32;
     };

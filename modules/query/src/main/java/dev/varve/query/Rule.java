@@ -30,6 +30,7 @@ final class Rule {
   final BitSet required = new BitSet();
 
   private final Map<BitSet, Optional<String>> obstacles = new HashMap<>();
+  private @Nullable Boolean recursive;
 
   Rule(String name) {
     this.name = name;
@@ -54,6 +55,14 @@ final class Rule {
           bodies.stream().flatMap(body -> Stream.ofNullable(obstacle(body, known))).findFirst());
     }
     return Objects.requireNonNull(obstacles.get(known)).orElse(null);
+  }
+
+  /** Tells whether it uses itself, at any depth. Ask only once every rule has its bodies. */
+  synchronized boolean isRecursive() {
+    if (recursive == null) {
+      recursive = bodies.stream().anyMatch(body -> reachableFrom(body.clauses()).contains(this));
+    }
+    return recursive;
   }
 
   /** Returns the slots of a body that are bound when these parameters are. */

@@ -8,19 +8,36 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins rows with a rule's answers or, for {@code not}, keeps the rows that have none. */
 final class RuleStep implements Step {
+  /** Each use of a {@link Union} has a plan of its own, so nesting them multiplies the plans. */
+  private static final int DEEPEST_UNION = 3;
+
+  private static final int FIRST_RECURSIVE_ROWS = 32;
+
+  private final Stage.Plan plan;
   private final Budget budget;
   private final Fixpoint rules;
   private final Fixpoint.Table table;
-  private final boolean negated;
+  private final Clause.Use use;
+  private final BitSet knownParameters;
   private final List<Term> known = new ArrayList<>();
   private final List<Term> asked = new ArrayList<>();
+  private final boolean last;
+  private @Nullable Union union;
 
-  /** A negation needs finished answers, so it takes a fixpoint that nothing else uses. */
-  RuleStep(Context context, Fixpoint rules, Clause.Use use, BitSet knownParameters) {
-    this.budget = context.budget();
-    this.rules = rules;
+  /** How many rows are answered together. A recursive rule may hold many answers for each. */
+  private int together;
+
+  /** Takes whether no other clause of the body is left to run. */
+  RuleStep(Stage.Plan plan, Clause.Use use, BitSet knownParameters, boolean last) {
+    this.plan = plan;
+    this.budget = plan.context().budget();
+    // A negation needs finished answers, so it takes a fixpoint that nothing else uses.
+    this.rules = use.negated() ? new Fixpoint(plan.context()) : plan.rules();
     this.table = rules.table(use.rule(), knownParameters);
-    this.negated = use.negated();
+    this.use = use;
+    this.knownParameters = knownParameters;
+    this.last = last;
+    this.together = use.rule().isRecursive() ? FIRST_RECURSIVE_ROWS : Rows.BATCH;
     for (int i = 0; i < use.args().size(); i++) {
       (knownParameters.get(i) ? known : asked).add(use.args().get(i));
     }
@@ -39,33 +56,33 @@ final class RuleStep implements Step {
 
   @Override
   public void run(List<@Nullable Object[]> rows, Rows.Out out) {
-    List<Fixpoint.Goal> goals = rows.stream().map(row -> table.goal(question(row))).toList();
-    for (int i = 0; !negated && i < rows.size(); i++) {
-      @Nullable Object[] row = rows.get(i);
-      goals.get(i).await(answer -> join(row, answer, out), out, Rows.bytes(row));
+    if (isUnion()) {
+      if (union == null) {
+        union = new Union(plan, use.rule(), knownParameters, this, out);
+      }
+      union.run(rows, this::question);
+      return;
     }
-    rules.complete();
-    for (int i = 0; negated && i < rows.size(); i++) {
-      if (!goals.get(i).holds()) {
-        out.add(rows.get(i));
+    for (int from = 0, to; from < rows.size(); from = to) {
+      to = Math.min(rows.size(), from + together);
+      long grownBytes = askTable(rows.subList(from, to), out);
+      if (grownBytes > budget.bufferBytes() * 2) {
+        together = Math.max(1, together / 2);
+      } else if (grownBytes < budget.bufferBytes() / 4 && to - from == together) {
+        together = Math.min(Rows.BATCH, together * 4);
       }
     }
   }
 
   @Override
   public List<String> describe() {
-    List<String> lines = new ArrayList<>(rules.describeOnce(table));
-    lines.addFirst(negated ? "anti-join" : "rule");
+    List<String> lines =
+        new ArrayList<>(union != null ? union.describe() : rules.describeOnce(table));
+    lines.addFirst(use.negated() ? "anti-join" : "rule");
     return lines;
   }
 
-  private List<Object> question(@Nullable Object[] row) {
-    List<Object> values = new ArrayList<>(known.size());
-    known.forEach(term -> values.add(Objects.requireNonNull(term.in(row))));
-    return values;
-  }
-
-  private void join(@Nullable Object[] row, List<Object> answer, Rows.Out out) {
+  void join(@Nullable Object[] row, List<Object> answer, Rows.Out out) {
     budget.tick();
     @Nullable Object[] next = row.clone();
     for (int i = 0; i < asked.size(); i++) {
@@ -74,5 +91,41 @@ final class RuleStep implements Step {
       }
     }
     out.add(next);
+  }
+
+  /** A query that asks for all of a recursive rule's answers tables only the uses inside it. */
+  private boolean isUnion() {
+    return !asked.isEmpty()
+        && (use.rule().isRecursive()
+            ? known.isEmpty() && plan.depth() == 0
+            : plan.depth() < DEEPEST_UNION);
+  }
+
+  /** Returns how much memory the goals took. */
+  private long askTable(List<@Nullable Object[]> rows, Rows.Out out) {
+    boolean tailCall = last && table.isAnsweredAsIs(plan.end(), asked);
+    List<Fixpoint.Goal> goals = new ArrayList<>();
+    long before = rules.heldBytes();
+    for (@Nullable Object[] row : rows) {
+      List<Object> question = question(row);
+      if (use.negated()) {
+        goals.add(table.goal(question));
+      } else if (!(tailCall && table.carryOn(row, question))) {
+        table.goal(question).await(answer -> join(row, answer, out), out, Rows.bytes(row));
+      }
+    }
+    long grownBytes = rules.complete() - before;
+    for (int i = 0; i < goals.size(); i++) {
+      if (!goals.get(i).holds()) {
+        out.add(rows.get(i));
+      }
+    }
+    return grownBytes;
+  }
+
+  private List<Object> question(@Nullable Object[] row) {
+    List<Object> values = new ArrayList<>(known.size());
+    known.forEach(term -> values.add(Objects.requireNonNull(term.in(row))));
+    return values;
   }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +22,14 @@ final class Stage implements Rows.Sink {
   private static final int KEPT_DOUBTS = 3;
   private static final int STEPS_PER_OPTION = 4;
   private static final int WORTH_THINNING = 64;
+  private static final int UNTHINNED_BATCHES = 32;
 
   /**
    * What every stage of a body shares.
    *
    * @param wanted the variables that the end of the body reads
    * @param lenient whether rows reach the end even though some clauses cannot run
+   * @param depth 0 for the query's own body, and one more for each {@link Union} around it
    */
   record Plan(
       Context context,
@@ -35,9 +38,22 @@ final class Stage implements Rows.Sink {
       Rows.Sink end,
       boolean lenient,
       @Nullable Page page,
-      Pulled pulled) {
+      Pulled pulled,
+      int depth) {
+    private static final int TABLED = Integer.MAX_VALUE;
+
     Plan(Context context, Fixpoint rules, BitSet wanted, Rows.Sink end, boolean lenient) {
-      this(context, rules, wanted, end, lenient, null, Pulled.NOTHING);
+      this(context, rules, wanted, end, lenient, null, Pulled.NOTHING, TABLED);
+    }
+
+    Plan inside(BitSet innerWanted, Rows.Sink innerEnd) {
+      return new Plan(
+          context, rules, innerWanted, innerEnd, false, null, Pulled.NOTHING, depth + 1);
+    }
+
+    /** Tells whether its stages are told when the last row has come, and so may hold rows back. */
+    boolean isToldOfTheEnd() {
+      return depth == 0;
     }
   }
 
@@ -62,6 +78,9 @@ final class Stage implements Rows.Sink {
   private @Nullable Choice choice;
   private long rowsIn;
   private boolean paged;
+
+  /** The count of rows from which thinning is tried again, after it has saved little. */
+  private long thinFrom;
 
   Stage(Plan plan, List<Clause> left, BitSet bound) {
     this(plan, left, bound, null);
@@ -97,9 +116,31 @@ final class Stage implements Rows.Sink {
     choice
         .step()
         .run(
-            before == null || rows.size() < WORTH_THINNING ? rows : thin(rows, before),
+            before == null || rows.size() < WORTH_THINNING || rowsIn < thinFrom
+                ? rows
+                : thin(rows, before),
             choice.out());
     choice.out().flush();
+  }
+
+  /** Has each step from here on pass on the rows that it held back. */
+  void finish() {
+    for (Choice each = choice; each != null; each = each.next().choice) {
+      each.step().finish(each.out());
+      each.out().flush();
+    }
+  }
+
+  /** Describes the bodies of a rule. */
+  static List<String> describe(List<Stage> bodies) {
+    List<String> lines = new ArrayList<>();
+    for (Stage body : bodies) {
+      List<String> steps = body.describe();
+      for (int i = 0; i < steps.size(); i++) {
+        lines.add((i == 0 ? "- " : "  ") + steps.get(i));
+      }
+    }
+    return lines;
   }
 
   /** Returns a line for each step that has run from here on. */
@@ -124,12 +165,18 @@ final class Stage implements Rows.Sink {
     return lines;
   }
 
-  /** Guesses how many rows one row becomes, from the pattern that the body would start with. */
+  /**
+   * Guesses how many rows one row becomes: as many as its most selective pattern finds or, if none
+   * selects anything, as its largest has.
+   */
   OptionalDouble guessRows(List<@Nullable Object[]> sample) {
-    return left.stream()
-        .filter(Clause.Pattern.class::isInstance)
-        .mapToDouble(clause -> step(clause).estimate(sample).rows())
-        .min();
+    List<Step.Estimate> estimates =
+        left.stream()
+            .filter(Clause.Pattern.class::isInstance)
+            .map(clause -> step(clause).estimate(sample))
+            .toList();
+    DoubleStream rows = estimates.stream().mapToDouble(Step.Estimate::rows);
+    return estimates.stream().allMatch(Step.Estimate::whole) ? rows.max() : rows.min();
   }
 
   private @Nullable Choice choose(List<@Nullable Object[]> rows) {
@@ -190,9 +237,7 @@ final class Stage implements Rows.Sink {
           };
       case Clause.Call call ->
           new CallStep(context, call, (row, failure) -> doubt(call, row, failure));
-      case Clause.Use use ->
-          new RuleStep(
-              context, use.negated() ? new Fixpoint(context) : plan.rules(), use, use.known(bound));
+      case Clause.Use use -> new RuleStep(plan, use, use.known(bound), left.size() == 1);
     };
   }
 
@@ -241,6 +286,9 @@ final class Stage implements Rows.Sink {
         thinned[slot] = null;
       }
       distinct.putIfAbsent(Arrays.asList(thinned), thinned);
+    }
+    if (distinct.size() > rows.size() - rows.size() / 8) {
+      thinFrom = rowsIn + (long) UNTHINNED_BATCHES * rows.size();
     }
     return new ArrayList<>(distinct.values());
   }

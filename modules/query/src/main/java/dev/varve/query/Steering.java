@@ -18,7 +18,9 @@ public interface Steering {
     /** Leap over those entities inside a scan. */
     LEAP,
     /** Sort rows as soon as a limited answer's order is known, and stop when it is full. */
-    PAGE
+    PAGE,
+    /** Treat a join as one of very many rows: merge, make a table, or hold the rows back. */
+    BULK
   }
 
   /** Returns which of the clauses that can run goes next, or -1 to leave it to the planner. */

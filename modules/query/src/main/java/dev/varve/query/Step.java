@@ -32,6 +32,9 @@ interface Step {
 
   void run(List<@Nullable Object[]> rows, Rows.Out out);
 
+  /** Passes on any rows that it held back, once it has been given the last. */
+  default void finish(Rows.Out out) {}
+
   /** Says how it ran, and then gives a line for each step inside it. */
   List<String> describe();
 }

@@ -39,9 +39,13 @@ final class Syntax {
     try {
       return step.get();
     } catch (VarveException e) {
-      throw e.code() == ErrorCode.INVALID
-          ? new VarveException(ErrorCode.INVALID, place + ": " + e.getMessage(), e)
-          : e;
+      throw placed(place, e);
     }
+  }
+
+  static VarveException placed(String place, VarveException e) {
+    return e.code() == ErrorCode.INVALID
+        ? new VarveException(ErrorCode.INVALID, place + ": " + e.getMessage(), e)
+        : e;
   }
 }

@@ -53,6 +53,9 @@ class AnyPlanTest {
   /** Small enough that sieves are gathered, and that their eras are joined. */
   private static final DbConfig TINY = new DbConfig(96 << 10, 1 << 20, 1 << 10, 128, 64, 80 << 20);
 
+  /** So little that rows go to disk, and that few attributes fit in a hash table. */
+  private static final long CRAMPED_BYTES = 48 << 10;
+
   private static final Steering PLAIN =
       new Steering() {
         @Override
@@ -115,9 +118,11 @@ class AnyPlanTest {
         String query = queries.apply(random);
         String wanted = STATUSES.get(random.nextInt(3));
         List<String> plan = new ArrayList<>();
-        String expected = outcome(plain, db, query, wanted, plan);
-        for (Datalog other : List.of(planned, forced, forced)) {
-          assertThat(outcome(other, db, query, wanted, plan))
+        String expected = outcome(plain, db, false, query, wanted, plan);
+        boolean cramped = true;
+        for (Datalog other : List.of(planned, forced, forced, forced)) {
+          cramped = !cramped;
+          assertThat(outcome(other, db, cramped, query, wanted, plan))
               .as("%s at %d", query, db.t())
               .isEqualTo(expected);
         }
@@ -130,9 +135,10 @@ class AnyPlanTest {
   }
 
   private static String outcome(
-      Datalog datalog, Db db, String query, String wanted, List<String> plan) {
+      Datalog datalog, Db db, boolean cramped, String query, String wanted, List<String> plan) {
     try {
-      Answer answer = Desk.ask(datalog, db, query, RULES, wanted);
+      Answer answer =
+          Desk.ask(datalog, db, cramped ? CRAMPED_BYTES : 16 << 20, cramped, query, RULES, wanted);
       plan.addAll(answer.plan());
       return Edn.print(answer.toList());
     } catch (VarveException e) {

@@ -97,10 +97,17 @@ final class Desk {
   }
 
   static Answer ask(Datalog datalog, Db db, String query, Object... args) {
+    return ask(datalog, db, 16 << 20, false, query, args);
+  }
+
+  static Answer ask(
+      Datalog datalog, Db db, long maxBytes, boolean streamed, String query, Object... args) {
     List<@Nullable Object> arguments = new ArrayList<>(Arrays.asList(args));
     arguments.addFirst(new Source.Facts(db, false));
-    return datalog.run(
-        query, arguments, new Datalog.Limits(0, Long.MAX_VALUE, Duration.ofMinutes(1), 16 << 20));
+    Datalog.Limits limits = new Datalog.Limits(0, Long.MAX_VALUE, Duration.ofMinutes(1), maxBytes);
+    return streamed
+        ? datalog.stream(query, arguments, limits)
+        : datalog.run(query, arguments, limits);
   }
 
   private Runs open() {

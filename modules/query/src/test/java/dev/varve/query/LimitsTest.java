@@ -25,8 +25,7 @@ class LimitsTest {
     List<Integer> many = IntStream.range(0, 20_000).boxed().toList();
     assertTooLarge("[:find ?a ?b :in $ [[?a ...] [?b ...]]]", List.of(many, many));
     assertTooLarge(
-        "[:find ?a ?b :in $ ?n :where [(range ?n) ?r] [(tuple ?r ?r) [[?a ...] [?b ...]]]]",
-        20_000);
+        "[:find ?a ?b :in $ ?n :where [(range ?n) ?r] [(tuple ?r ?r) [[?a ...] [?b ...]]]]", 1000);
   }
 
   @Test

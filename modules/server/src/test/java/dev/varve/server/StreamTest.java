@@ -60,13 +60,13 @@ class StreamTest {
               "?n (sum ?k) :where [?c :claim/count ?k] [?c :claim/number ?n]")) {
         String fields = "'timeoutMs': 60000, 'query': '[:find " + query + "]'";
         List<Object> streamed =
-            rows(http.ok("query", "{" + fields + ", 'stream': true, 'maxBytes': 8000000}"));
+            rows(http.ok("query", "{" + fields + ", 'stream': true, 'maxBytes': 3000000}"));
         assertThat(streamed.equals(http.ok("query", "{" + fields + "}").at("result")))
             .as(query)
             .isTrue();
       }
       assertThat(
-              http.post("query", "{'query': '[:find ?k ?n " + where + "]', 'maxBytes': 8000000}")
+              http.post("query", "{'query': '[:find ?k ?n " + where + "]', 'maxBytes': 3000000}")
                   .outcome())
           .isEqualTo("413 too-large");
       assertThat(http.post("query", "{'query': '[:find ?x]', 'stream': true}").outcome())

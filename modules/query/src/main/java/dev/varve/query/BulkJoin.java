@@ -1,0 +1,246 @@
+package dev.varve.query;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.Scan;
+import dev.varve.model.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes over a {@link PatternJoin} with one attribute once many rows have come, so that its time
+ * grows with the rows plus the datoms, and never with their product. It uses the first way that
+ * works:
+ *
+ * <ol>
+ *   <li>a {@link Sweep}, while rows come in the order of their entities;
+ *   <li>a hash table of the whole attribute, if that is small;
+ *   <li>holding the rows back in a {@link Sorter} until the last has come, and then merging.
+ * </ol>
+ */
+final class BulkJoin {
+  /** Walking past so many datoms for a row is still cheaper than sorting the row. */
+  private static final int SORT_COST = 16;
+
+  /** What a seek costs among so many that few are cached, in datoms walked. */
+  private static final int COLD_SEEK_COST = 10 * PatternJoin.SEEK_COST;
+
+  private static final int ENTRY_BYTES = 80;
+
+  private final PatternJoin join;
+  private final Budget budget;
+  private final Attribute attribute;
+  private final JoinKey key;
+  private final Scan all;
+  private final long datoms;
+  private final Sweep sweep;
+
+  /** The slots that later clauses read, or null if rows cannot be held back. */
+  private final @Nullable BitSet live;
+
+  private @Nullable Map<Object, List<Datom>> table;
+  private long tableBytes;
+  private boolean triedTable;
+
+  /** Each row that is held back has its key in one more slot. */
+  private @Nullable Sorter held;
+
+  private long heldRows;
+  private long heldBytes;
+  private boolean narrow;
+
+  BulkJoin(
+      PatternJoin join, Budget budget, Attribute attribute, JoinKey key, @Nullable BitSet live) {
+    this.join = join;
+    this.budget = budget;
+    this.attribute = attribute;
+    this.key = key;
+    this.live = live;
+    this.all = Scan.attribute(attribute.id());
+    this.datoms = join.estimate(all);
+    this.sweep = new Sweep(join, attribute);
+  }
+
+  boolean isFor(Attribute other) {
+    return attribute.id() == other.id();
+  }
+
+  void join(List<Probe> batch, Rows.Out out) {
+    List<Probe> probes = batch;
+    if (table == null && held == null && key == JoinKey.ENTITY) {
+      if (!(sweep.hasPassed(probes) && makeTable())) {
+        probes = sweep(probes, live == null ? COLD_SEEK_COST : SORT_COST, out);
+        if (probes.size() <= batch.size() / SORT_COST + PatternJoin.SEEK_COST) {
+          join.joinBatch(probes, out);
+          return;
+        }
+      }
+    }
+    if (held == null && makeTable()) {
+      joinByTable(probes, out);
+    } else if (live != null) {
+      holdBack(probes, live);
+    } else {
+      join.joinBatch(probes, out);
+    }
+  }
+
+  /** Joins the rows that were held back. */
+  void finish(Rows.Out out) {
+    table = null;
+    budget.hold(-tableBytes);
+    if (held == null) {
+      return;
+    }
+    Iterator<@Nullable Object[]> rows = held.finish().iterator();
+    if (key == JoinKey.ENTITY) {
+      join.ran("sort");
+      while (rows.hasNext()) {
+        join.joinBatch(sweep(nextBatch(rows), COLD_SEEK_COST, out), out);
+      }
+    } else if (narrow ? heldRows * COLD_SEEK_COST < datoms * SORT_COST : isOneBatch()) {
+      while (rows.hasNext()) {
+        join.joinBatch(nextBatch(rows), out);
+      }
+    } else {
+      mergeWithSortedDatoms(rows, out);
+    }
+    held.close();
+  }
+
+  private List<Probe> sweep(List<Probe> probes, int datomsPerRow, Rows.Out out) {
+    List<Probe> others = sweep.join(probes, datomsPerRow, out);
+    if (others.size() < probes.size()) {
+      join.ran("merge join with AEVT");
+    }
+    return others;
+  }
+
+  /** Tells whether there is a table, making it the first time if it fits. */
+  private boolean makeTable() {
+    long maxBytes = budget.tableBytes();
+    if (!triedTable && datoms * 2 * ENTRY_BYTES <= maxBytes) {
+      Map<Object, List<Datom>> byKey = new HashMap<>();
+      long bytes = 0;
+      for (Iterator<Datom> each = join.walk(all); bytes <= maxBytes && each.hasNext(); ) {
+        Datom datom = each.next();
+        byKey.computeIfAbsent(JoinKey.hashed(key.of(datom)), _ -> new ArrayList<>(1)).add(datom);
+        bytes += ENTRY_BYTES + PatternJoin.bytes(datom);
+      }
+      if (bytes <= maxBytes) {
+        budget.hold(bytes);
+        tableBytes = bytes;
+        table = byKey;
+        join.ran("hash table of AEVT");
+      }
+    }
+    triedTable = true;
+    return table != null;
+  }
+
+  private void joinByTable(List<Probe> probes, Rows.Out out) {
+    Map<Object, List<Datom>> byKey = Objects.requireNonNull(table);
+    for (Probe probe : probes) {
+      for (Datom datom : byKey.getOrDefault(JoinKey.hashed(join.key(key, probe)), List.of())) {
+        if (key == JoinKey.ENTITY) {
+          join.matchByEntity(probe, datom, out);
+        } else {
+          join.match(probe, datom, out);
+        }
+      }
+    }
+  }
+
+  private void holdBack(List<Probe> probes, BitSet slots) {
+    if (held == null) {
+      held = new Sorter(budget, BulkJoin::compareKeys, null);
+      narrow = probes.getFirst().isNarrow();
+    }
+    for (Probe probe : probes) {
+      @Nullable Object[] row = new Object[probe.row().length + 1];
+      for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+        row[slot] = probe.row()[slot];
+      }
+      row[row.length - 1] = join.key(key, probe);
+      heldBytes += Rows.rowBytes(row);
+      held.add(row);
+    }
+    heldRows += probes.size();
+  }
+
+  private boolean isOneBatch() {
+    return heldRows <= Rows.BATCH && heldBytes <= budget.batchBytes();
+  }
+
+  private List<Probe> nextBatch(Iterator<@Nullable Object[]> sorted) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (long bytes = 0; rows.size() < Rows.BATCH && bytes < budget.batchBytes(); ) {
+      @Nullable Object[] row = Rows.poll(sorted);
+      if (row == null) {
+        break;
+      }
+      rows.add(Arrays.copyOf(row, row.length - 1));
+      bytes += Rows.rowBytes(rows.getLast());
+    }
+    return join.probes(rows);
+  }
+
+  /** One key may have any number of datoms, so even those wait in a sorter. */
+  private void mergeWithSortedDatoms(Iterator<@Nullable Object[]> rows, Rows.Out out) {
+    join.ran("sort, merge join with sorted AEVT");
+    try (Sorter byKey = new Sorter(budget, BulkJoin::compareKeys, null)) {
+      join.walk(all)
+          .forEachRemaining(datom ->
+              byKey.add(
+                  new Object[] {datom.e(), datom.v(), datom.t(), datom.added(), key.of(datom)}));
+      Iterator<@Nullable Object[]> sorted = byKey.finish().iterator();
+      @Nullable Object[] ahead = Rows.poll(sorted);
+      Sorter same = new Sorter(budget, (_, _) -> 0, null);
+      Iterable<@Nullable Object[]> matches = List.of();
+      Object current = null;
+      while (rows.hasNext()) {
+        for (Probe probe : nextBatch(rows)) {
+          Object wanted = join.key(key, probe);
+          if (Values.compare(wanted, current) != 0) {
+            current = wanted;
+            same.close();
+            same = new Sorter(budget, (_, _) -> 0, null);
+            for (int order;
+                ahead != null && (order = Values.compare(ahead[ahead.length - 1], wanted)) <= 0;
+                ahead = Rows.poll(sorted)) {
+              budget.tick();
+              if (order == 0) {
+                same.add(ahead);
+              }
+            }
+            matches = same.finish();
+          }
+          for (@Nullable Object[] parts : matches) {
+            join.match(probe, datom(parts), out);
+          }
+        }
+      }
+      same.close();
+    }
+  }
+
+  private Datom datom(@Nullable Object[] parts) {
+    return new Datom(
+        (Long) Objects.requireNonNull(parts[0]),
+        attribute.id(),
+        Objects.requireNonNull(parts[1]),
+        (Long) Objects.requireNonNull(parts[2]),
+        (Boolean) Objects.requireNonNull(parts[3]));
+  }
+
+  private static int compareKeys(@Nullable Object[] a, @Nullable Object[] b) {
+    return Values.compare(a[a.length - 1], b[b.length - 1]);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.varve.query;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * A temporary file of blocks, for one thread. It loses its name as it is opened, so no other user
+ * can read it, and its space is freed when it is closed or its process ends.
+ */
+final class SpillFile implements AutoCloseable {
+  /** A runaway query must not fill a disk that a storage node may share. */
+  private static final long SPARED_BYTES = 1L << 30;
+
+  private static final long CHECKED_EVERY_BYTES = 8 << 20;
+
+  private final Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+  private final FileChannel channel;
+  private final FileStore disk;
+  private long size;
+  private long checkAt;
+
+  SpillFile() {
+    try {
+      disk = Files.getFileStore(folder);
+      channel =
+          FileChannel.open(
+              Files.createTempFile(folder, "varve-query-", null),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  long size() {
+    return size;
+  }
+
+  void append(byte[] bytes, int length) {
+    try {
+      if (size >= checkAt) {
+        checkAt = size + CHECKED_EVERY_BYTES;
+        checkRoom();
+      }
+      for (ByteBuffer rest = ByteBuffer.wrap(bytes, 0, length); rest.hasRemaining(); ) {
+        size += channel.write(rest, size);
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Fills the start of an array. */
+  void read(long position, byte[] bytes, int length) {
+    try {
+      for (ByteBuffer rest = ByteBuffer.wrap(bytes, 0, length); rest.hasRemaining(); ) {
+        if (channel.read(rest, position + rest.position()) < 0) {
+          throw new EOFException();
+        }
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  private void checkRoom() throws IOException {
+    if (disk.getUsableSpace() < Math.min(SPARED_BYTES, disk.getTotalSpace() / 10)) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the query has too many rows for the space left in "
+              + folder
+              + ": free some, or point java.io.tmpdir at a larger disk");
+    }
+  }
+
+  private VarveException failure(IOException cause) {
+    return cause instanceof ClosedByInterruptException
+        ? new VarveException(ErrorCode.TIMEOUT, "the query was stopped", cause)
+        : new VarveException(
+            ErrorCode.UNAVAILABLE,
+            "the query cannot keep its rows in " + folder + " (java.io.tmpdir): " + cause,
+            cause);
+  }
+}

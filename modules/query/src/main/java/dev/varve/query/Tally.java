@@ -1,0 +1,146 @@
+package dev.varve.query;
+
+import dev.varve.model.Coercion;
+import dev.varve.model.ValueType;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One aggregate of some of a group's values, in constant space. Sums are exact, and are rounded
+ * once at the end if any value was a double. An aggregate that needs a {@link Ranking} only counts.
+ */
+final class Tally {
+  private static final Aggregate[] FUNCTIONS = Aggregate.values();
+  private static final int FLOATING = 1;
+  private static final int DECIMAL = 2;
+  private static final int BIG = 4;
+  private static final int WHOLE = 8;
+
+  private final Aggregate function;
+  private long count;
+
+  /** The types of the numbers that were added. */
+  private int types;
+
+  private BigDecimal sum = BigDecimal.ZERO;
+  private BigDecimal squares = BigDecimal.ZERO;
+  private @Nullable Object extreme;
+
+  Tally(Aggregate function) {
+    this.function = function;
+  }
+
+  static Tally read(ByteReader in) {
+    Tally tally = new Tally(FUNCTIONS[in.readByte()]);
+    tally.count = in.readVarLong();
+    tally.types = in.readByte();
+    if (tally.types != 0) {
+      tally.sum = (BigDecimal) Objects.requireNonNull(RowCodec.readValue(in));
+      tally.squares = (BigDecimal) Objects.requireNonNull(RowCodec.readValue(in));
+    }
+    tally.extreme = RowCodec.readValue(in);
+    return tally;
+  }
+
+  /** Only this same process reads it back. */
+  @SuppressWarnings("EnumOrdinal")
+  void write(ByteWriter out) {
+    out.writeByte(function.ordinal()).writeVarLong(count).writeByte(types);
+    if (types != 0) {
+      RowCodec.writeValue(out, sum);
+      RowCodec.writeValue(out, squares);
+    }
+    RowCodec.writeValue(out, extreme);
+  }
+
+  long count() {
+    return count;
+  }
+
+  long bytes() {
+    return 112 + Rows.bytes(extreme);
+  }
+
+  /** Takes a value, and returns by how many bytes that made it grow. */
+  long add(@Nullable Object value) {
+    long grownBytes = 0;
+    switch (function) {
+      case SUM, AVG, VARIANCE, STDDEV -> addNumber(Numbers.of(value));
+      case MIN, MAX -> grownBytes = offer(value);
+      default -> {}
+    }
+    count++;
+    return grownBytes;
+  }
+
+  void absorb(Tally other) {
+    if (function == Aggregate.MIN || function == Aggregate.MAX) {
+      offer(other.extreme);
+    }
+    count += other.count;
+    types |= other.types;
+    sum = sum.add(other.sum);
+    squares = squares.add(other.squares);
+  }
+
+  @Nullable Object result() {
+    return switch (function) {
+      case SUM -> total();
+      case AVG -> sum.divide(BigDecimal.valueOf(count), MathContext.DECIMAL128).doubleValue();
+      case VARIANCE -> variance();
+      case STDDEV -> Math.sqrt(variance());
+      case MIN, MAX -> extreme;
+      default -> count;
+    };
+  }
+
+  private long offer(@Nullable Object value) {
+    int order = count == 0 ? 0 : Ordering.compare(value, extreme);
+    if (count > 0
+        && (order == 0
+            ? !Ordering.isFiner(value, extreme)
+            : (order < 0) != (function == Aggregate.MIN))) {
+      return 0;
+    }
+    long grownBytes = Rows.bytes(value) - Rows.bytes(extreme);
+    extreme = value;
+    return grownBytes;
+  }
+
+  private void addNumber(Number number) {
+    boolean floating = Numbers.isFloating(number);
+    types |=
+        number instanceof BigDecimal
+            ? DECIMAL
+            : floating ? FLOATING : number instanceof BigInteger ? BIG : WHOLE;
+    BigDecimal exact = floating ? new BigDecimal(number.doubleValue()) : Numbers.decimal(number);
+    sum = sum.add(exact);
+    if (function == Aggregate.VARIANCE || function == Aggregate.STDDEV) {
+      squares = squares.add(exact.multiply(exact));
+    }
+  }
+
+  private Object total() {
+    if ((types & (FLOATING | DECIMAL)) != 0) {
+      return (types & FLOATING) != 0 ? Coercion.to(ValueType.DOUBLE, sum) : sum;
+    }
+    BigInteger whole = sum.toBigIntegerExact();
+    return (types & BIG) != 0 || whole.bitLength() >= Long.SIZE
+        ? whole
+        : (Object) whole.longValueExact();
+  }
+
+  private double variance() {
+    BigDecimal n = BigDecimal.valueOf(count);
+    return squares
+        .multiply(n)
+        .subtract(sum.multiply(sum))
+        .divide(n.multiply(n), MathContext.DECIMAL128)
+        .doubleValue();
+  }
+}

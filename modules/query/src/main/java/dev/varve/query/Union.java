@@ -1,0 +1,76 @@
+package dev.varve.query;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a rule's bodies one after another and passes their answers straight on. Unlike a {@link
+ * Fixpoint} it keeps none, so there may be any number, and one may come more than once.
+ */
+final class Union {
+  /** The rows of a batch that ask the same question. */
+  private static final class Askers {
+    final List<@Nullable Object[]> rows = new ArrayList<>(1);
+  }
+
+  private record Told(Askers askers, List<Object> answer) {}
+
+  private final Budget budget;
+  private final Rule rule;
+  private final int[] known;
+  private final RuleStep step;
+  private final Rows.Out out;
+  private final List<Stage> stages = new ArrayList<>();
+
+  Union(Stage.Plan outer, Rule rule, BitSet parameters, RuleStep step, Rows.Out out) {
+    this.budget = outer.context().budget();
+    this.rule = rule;
+    this.known = parameters.stream().toArray();
+    this.step = step;
+    this.out = out;
+    for (Body body : rule.bodies) {
+      List<Term.Variable> asked = body.asked(parameters);
+      Stage.Plan plan =
+          outer.inside(Term.slots(asked), (List<@Nullable Object[]> rows) -> tell(rows, asked));
+      stages.add(new Stage(plan, body.clauses(), Rule.slots(body, parameters)));
+    }
+  }
+
+  void run(List<@Nullable Object[]> rows, Function<@Nullable Object[], List<Object>> question) {
+    Map<List<Object>, Askers> questions = new LinkedHashMap<>();
+    for (@Nullable Object[] row : rows) {
+      Askers askers = questions.computeIfAbsent(question.apply(row), _ -> new Askers());
+      askers.rows.add(row);
+    }
+    for (int i = 0; i < stages.size(); i++) {
+      Body body = rule.bodies.get(i);
+      Rows.Out first = new Rows.Out(budget, stages.get(i));
+      questions.forEach((values, askers) -> body.start(known, values, askers, first::add));
+      first.flush();
+    }
+  }
+
+  List<String> describe() {
+    return Stage.describe(stages);
+  }
+
+  private void tell(List<@Nullable Object[]> rows, List<Term.Variable> asked) {
+    Set<Told> told = new HashSet<>();
+    for (@Nullable Object[] row : rows) {
+      Askers askers = (Askers) Objects.requireNonNull(row[row.length - 1]);
+      List<Object> answer = Body.answer(row, asked);
+      if (told.add(new Told(askers, answer))) {
+        askers.rows.forEach(asker -> step.join(asker, answer, out));
+      }
+    }
+    out.flush();
+  }
+}

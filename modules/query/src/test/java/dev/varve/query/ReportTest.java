@@ -1,0 +1,187 @@
+package dev.varve.query;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.db.Db;
+import dev.varve.db.DbConfig;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reports whose rows take many times the memory that they are given, against a plain model. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ReportTest {
+  private static final int CLAIMS = 6000;
+  private static final int DESKS = 3000;
+  private static final long LITTLE_BYTES = 512 << 10;
+  private static final String PARTS = " [?c :claim/parts ?p] [?p :claim/reserve ?r] ";
+
+  private record Part(long claim, long desk, long days, BigDecimal reserve) {}
+
+  private final Desk desk = new Desk(1, DbConfig.defaults());
+  private final Datalog datalog = desk.datalog(Steering.NONE);
+  private final List<Part> parts = new ArrayList<>();
+  private final Db db;
+
+  ReportTest() {
+    Random random = new Random(1);
+    StringBuilder data = new StringBuilder();
+    for (int i = 0; i < DESKS; i++) {
+      data.append("{:desk/number ").append(i).append("}");
+    }
+    desk.transact("[" + data + "]");
+    for (int first = 0; first < CLAIMS; first += 1000) {
+      data.setLength(0);
+      for (int claim = first; claim < first + 1000; claim++) {
+        int adjuster = random.nextInt(DESKS);
+        data.append(
+            "{:claim/number %d :claim/adjuster [:desk/number %d] :claim/parts ["
+                .formatted(claim, adjuster));
+        for (int left = claim == 77 ? 5000 : 1 + random.nextInt(4); left > 0; left--) {
+          Part part =
+              new Part(
+                  claim,
+                  adjuster,
+                  random.nextInt(2 * DESKS),
+                  BigDecimal.valueOf(random.nextInt(9000), 2));
+          parts.add(part);
+          data.append("{:claim/days %d :claim/reserve %sM}".formatted(part.days(), part.reserve()));
+        }
+        data.append("]}");
+      }
+      desk.transact("[" + data + "]");
+      if (first < 4000) {
+        desk.index();
+      }
+    }
+    db = desk.live.latest();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {LITTLE_BYTES, 64 << 20})
+  void totalsByClaim(long maxBytes) {
+    assertThat(
+            ask(
+                "[:find ?n (sum ?r) (count ?p) :where [?c :claim/number ?n]" + PARTS + "]",
+                maxBytes))
+        .isEqualTo(by(Part::claim, some -> List.of(sum(some), (long) some.size())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {LITTLE_BYTES, 64 << 20})
+  void totalsByAnEntityThatRowsMeetInNoOrder(long maxBytes) {
+    String where = " :where [?c :claim/adjuster ?d] [?d :desk/number ?n]" + PARTS;
+    assertThat(ask("[:find ?n (sum ?r) (min ?r) (max 2 ?r) :with ?p" + where + "]", maxBytes))
+        .isEqualTo(
+            by(
+                Part::desk,
+                some ->
+                    List.of(
+                        sum(some),
+                        reserves(some).getFirst(),
+                        reserves(some).reversed().stream().limit(2).toList())));
+  }
+
+  @Test
+  void theTopTenAndAPageFarDown() {
+    String query =
+        "[:find ?n (sum ?r) :with ?p :where [?c :claim/number ?n]%s :order-by [(sum ?r) :desc] %s]";
+    List<List<Object>> all = new ArrayList<>(by(Part::claim, some -> List.of(sum(some))));
+    all.sort(Comparator.comparing(row -> ((BigDecimal) row.get(1)).negate()));
+    assertThat(
+            Desk.ask(datalog, db, LITTLE_BYTES, false, query.formatted(PARTS, ":limit 10"))
+                .toList())
+        .isEqualTo(all.subList(0, 10));
+    Answer page =
+        Desk.ask(
+            datalog, db, LITTLE_BYTES, false, query.formatted(PARTS, ":offset 5900 :limit 50"));
+    assertThat(page.toList()).isEqualTo(all.subList(5900, 5950));
+    assertThat(page.hasMore()).isTrue();
+  }
+
+  @Test
+  void oneGroupWithMoreDistinctValuesThanFit() {
+    List<BigDecimal> sorted = reserves(parts);
+    BigDecimal middle =
+        sorted
+            .get(sorted.size() / 2)
+            .add(sorted.get((sorted.size() - 1) / 2))
+            .divide(BigDecimal.TWO);
+    assertThat(
+            ask(
+                "[:find (count-distinct ?r) (median ?r) (count ?p) :where" + PARTS + "]",
+                LITTLE_BYTES))
+        .containsExactly(List.of((long) Set.copyOf(sorted).size(), middle, (long) parts.size()));
+  }
+
+  @Test
+  void aJoinByAValueWithNoIndexReadsItsAttributeAFewTimes() {
+    String query =
+        "[:find ?n (count ?p) :where [?d :desk/number ?n] [?p :claim/days ?n] [?o :claim/days ?n]]";
+    long before = desk.segments.bytesRead();
+    ask("[:find (count ?p) :where [?p :claim/days]]", LITTLE_BYTES);
+    long scan = desk.segments.bytesRead() - before;
+    Answer answer = Desk.ask(datalog, db, LITTLE_BYTES, true, query);
+    assertThat(answer.toList())
+        .isEqualTo(
+            by(Part::days, some -> List.of((long) some.size())).stream()
+                .filter(row -> (Long) row.getFirst() < DESKS)
+                .toList());
+    assertThat(answer.plan().toString()).contains("merge join with sorted AEVT");
+    assertThat(desk.segments.bytesRead() - before).isLessThan(8 * scan);
+  }
+
+  @Test
+  void theBranchesOfOrAndOfARuleMayHaveAnyNumberOfAnswers() {
+    long small = parts.stream().filter(part -> part.days() < 100 || part.days() > 200).count();
+    String branches =
+        "(or-join [?p] (and [?p :claim/days ?a] [(< ?a 100)]) (and [?p :claim/days ?b] [(> ?b 200)]))";
+    assertThat(ask("[:find (count ?p) . :where " + branches + "]", LITTLE_BYTES))
+        .containsExactly(small);
+  }
+
+  @Test
+  void valuesThatCannotBeStoredSurviveTheDisk() {
+    String query =
+        """
+        [:find ?n ?half ?t ?odd :where [?c :claim/number ?n] [(subs "😀" 0 1) ?half]
+         [(* ?n 123456789012345678901.5M) ?big] [(tuple ?big nil #inst "2024-01-01T00:00:00Z") ?t]
+         [(ground [#{1 2} {:a 1.50M}]) ?odd]]
+        """;
+    assertThat(ask(query, LITTLE_BYTES)).hasSize(CLAIMS).isEqualTo(ask(query, 64 << 20));
+  }
+
+  private List<Object> ask(String query, long maxBytes) {
+    return List.copyOf(Desk.ask(datalog, db, maxBytes, true, query).toList());
+  }
+
+  private List<List<Object>> by(Function<Part, Long> key, Function<List<Part>, List<?>> totals) {
+    List<List<Object>> rows = new ArrayList<>();
+    parts.stream()
+        .collect(groupingBy(key, TreeMap::new, toList()))
+        .forEach((value, some) -> {
+          rows.add(new ArrayList<>(totals.apply(some)));
+          rows.getLast().addFirst(value);
+        });
+    return rows;
+  }
+
+  private static List<BigDecimal> reserves(List<Part> some) {
+    return some.stream().map(Part::reserve).sorted().toList();
+  }
+
+  private static BigDecimal sum(List<Part> some) {
+    return reserves(some).stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+}
