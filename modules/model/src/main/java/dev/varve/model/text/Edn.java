@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Scalars are null, {@link Boolean}, {@link String}, {@link Keyword}, {@link Symbol}, {@link
  * Long}, {@link BigInteger}, {@link BigDecimal} and {@link Double}. The tags are {@code #inst}
  * ({@link Instant}), {@code #uuid}, {@code #db/id} ({@link TempId}), {@code #bytes} (base64, {@link
- * Bytes}) and {@code #uri}. A vector is a {@link List} and a list is an {@link EdnList}. Sets and
- * maps keep the order in which they were written. From Clojure's notation, a type hint is skipped
- * and a regular expression is read as its text.
+ * Bytes}), {@code #uri} and {@code #symbol}, for a symbol whose name EDN would read as something
+ * else. A vector is a {@link List} and a list is an {@link EdnList}. Sets and maps keep the order
+ * in which they were written. From Clojure's notation, a type hint is skipped and a regular
+ * expression is read as its text.
  *
  * <p>Malformed text is an invalid error that names the line and the column.
  */
@@ -77,6 +78,7 @@ public final class Edn {
     switch (data) {
       case null -> out.append("nil");
       case String text -> quote(out, text);
+      case Symbol symbol when !readsBack(symbol) -> quote(out.append("#symbol "), symbol.text());
       case Keyword _, Symbol _, Long _, Integer _, Boolean _, Double _, Float _ -> out.append(data);
       case BigDecimal number -> out.append(number).append('M');
       case BigInteger number -> out.append(number).append('N');
@@ -103,6 +105,15 @@ public final class Edn {
         out.append('}');
       }
       default -> throw VarveException.invalid("EDN has no form for " + data.getClass().getName());
+    }
+  }
+
+  /** Tells whether a symbol's bare text means that symbol, as {@code nil} and {@code -1} do not. */
+  private static boolean readsBack(Symbol symbol) {
+    try {
+      return parse(symbol.text()).equals(symbol);
+    } catch (VarveException e) {
+      return false;
     }
   }
 

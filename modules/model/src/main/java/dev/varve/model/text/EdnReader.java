@@ -260,6 +260,7 @@ final class EdnReader {
       case "#uuid" -> Coercion.to(ValueType.UUID, body);
       case "#bytes" -> Coercion.to(ValueType.BYTES, body);
       case "#uri" -> Coercion.to(ValueType.URI, body);
+      case "#symbol" -> Coercion.to(ValueType.SYMBOL, body);
       case "#db/id" -> tempId(body);
       default -> throw VarveException.invalid("unknown tag " + tag);
     };

@@ -39,6 +39,15 @@ class EdnTest {
 
   @ParameterizedTest
   @ValueSource(
+      strings = {"nil", "true", "-1", "1M", "+0.5", "7a", "#inst", "#_a", "a/b/c", "é", "a"})
+  void aSymbolComesBackAsASymbolWhateverItsName(String name) {
+    List<Symbol> data = List.of(new Symbol(name), new Symbol("next"));
+
+    assertThat(Edn.parse(Edn.print(data))).isEqualTo(data);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
       strings = {
         "[:find (pull ?e [*]) . :in $ % [?x ...] :where [(>= ?a -1)] [_ :a/_b ?e] [(/ 4 2) ?q]]",
         "{:z 1, :a #{3 1 2}, :m nil}",
