@@ -39,9 +39,11 @@ public final class Changes {
   private static final Set<Integer> STAMP =
       Set.of(BuiltIns.TX_INSTANT, BuiltIns.TX_AUTHOR, BuiltIns.TX_USER, BuiltIns.TX_REASON);
 
+  private static final Comparator<Datom> BY_ENTITY = Index.EAVT.historyOrder();
+
   /** Oldest first; then by entity and attribute, retractions before assertions, and by value. */
   public static final Comparator<Datom> ORDER =
-      Comparator.comparingLong(Datom::t).thenComparing(Index.EAVT.historyOrder());
+      (x, y) -> x.t() != y.t() ? Long.compare(x.t(), y.t()) : BY_ENTITY.compare(x, y);
 
   /** Where a page starts: at transaction t, after so many of its rows. */
   public record Start(long t, int skipped) {
