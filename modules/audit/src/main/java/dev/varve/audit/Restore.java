@@ -1,6 +1,7 @@
 package dev.varve.audit;
 
 import dev.varve.index.root.Catalog;
+import dev.varve.index.root.ParentEnd;
 import dev.varve.index.root.Root;
 import dev.varve.model.Batch;
 import dev.varve.model.DatabaseInfo;
@@ -38,6 +39,7 @@ public final class Restore {
 
   private final BackupSource backup;
   private final Catalog catalog;
+  private long parentEnd = ParentEnd.UNKNOWN;
 
   private Restore(BackupSource backup) {
     this.backup = backup;
@@ -58,6 +60,19 @@ public final class Restore {
     return new Restore(backup);
   }
 
+  /**
+   * Says that neither the backup's database nor any that it was restored from has given a number
+   * above this one. The new database then takes higher numbers without its identity.
+   */
+  public void setParentLastT(long lastT) {
+    if (lastT < backup.lastT()) {
+      throw VarveException.invalid(
+          "the parent's last transaction cannot be %d: its backup has %d"
+              .formatted(lastT, backup.lastT()));
+    }
+    parentEnd = lastT;
+  }
+
   /** Takes a host with an operator's credentials, and returns the new database's identity. */
   public DatabaseInfo into(Host admin, Cluster cluster, Consumer<String> progress) {
     DatabaseInfo parent = catalog.root().database();
@@ -73,6 +88,7 @@ public final class Restore {
     long restoredMicros = patiently(admin, () -> fillLog(admin, quorum));
     DatabaseInfo database =
         parent.restoredAs(cluster.database(), backup.acknowledged(), restoredMicros);
+    patiently(admin, () -> writeParentEnd(admin, quorum));
     Root root = catalog.root();
     // The epoch carries on, so that no new job takes the name of a restored one.
     Catalog restored =
@@ -84,6 +100,13 @@ public final class Restore {
             catalog.tombstones());
     patiently(admin, () -> admin.await(restored.create(quorum.refs())));
     return database;
+  }
+
+  private Unit writeParentEnd(Host admin, QuorumClient quorum) {
+    if (!admin.await(ParentEnd.write(quorum.refs(), parentEnd))) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "another restore is writing to this cluster");
+    }
+    return Unit.UNIT;
   }
 
   private DatabaseInfo finishedEarlier(DatabaseInfo found) {

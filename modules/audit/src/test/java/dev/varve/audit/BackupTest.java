@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.api.Transaction;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -285,14 +286,16 @@ class BackupTest {
 
   private static void assertSamePast(Rig parent, Rig child, long lastT) {
     for (long t = 1; t <= lastT; t++) {
-      Basis basis = Basis.NEWEST.asOf(t);
+      Basis basis = Basis.NEWEST.asOf(parent.peer().bookmark(t));
       List<Object> claim = Rig.claim((int) t % Rig.CLAIMS);
       assertThat(child.peer().db(basis).pull("[*]", claim))
           .isEqualTo(parent.peer().db(basis).pull("[*]", claim));
     }
-    assertThat(child.peer().log(1, lastT))
+    UUID numbersFrom = parent.cluster.database();
+    assertThat(child.peer().log(numbersFrom, 1, lastT))
         .hasSize((int) lastT)
-        .containsExactlyElementsOf(parent.peer().log(1, lastT));
+        .map(one -> new Transaction(one.t(), one.provenance(), one.facts(), numbersFrom))
+        .containsExactlyElementsOf(parent.peer().log(numbersFrom, 1, lastT));
   }
 
   private static void assertLost(Connection peer, Basis... bases) {

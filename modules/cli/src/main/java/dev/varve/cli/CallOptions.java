@@ -17,6 +17,12 @@ final class CallOptions {
       description = "How long to wait. Default: 30000.")
   private @Nullable Long timeoutMs;
 
+  @Option(
+      names = "--db",
+      paramLabel = "ID",
+      description = "The identity of the database that the numbers given come from.")
+  private @Nullable String database;
+
   @Option(names = "--edn", description = "Print EDN instead of JSON.")
   private boolean edn;
 
@@ -24,8 +30,14 @@ final class CallOptions {
     return edn ? Format.EDN : Format.JSON;
   }
 
-  /** Puts the time limit among a request's fields, unless they have their own, and returns it. */
+  /**
+   * Puts these options among a request's fields, and returns the time limit. The fields' own limit
+   * stands unless one was given.
+   */
   Duration limit(Map<String, @Nullable Object> fields) {
+    if (database != null) {
+      fields.put("db", database);
+    }
     if (timeoutMs != null || fields.get("timeoutMs") == null) {
       fields.put("timeoutMs", timeoutMs == null ? 30_000L : timeoutMs);
     }

@@ -240,12 +240,15 @@ final class Reads {
           return page;
         }
         if (!all) {
-          Console.note("There is more: go on with --from " + next + ", or use --all");
+          Console.note(
+              "There is more: go on with --from %s --db %s, or use --all"
+                  .formatted(next, Client.field(reply, "db")));
           return page;
         }
         Console.print(options.format(), page.body());
         put("from", next);
         put("to", Client.field(reply, "t"));
+        put("db", Client.field(reply, "db"));
       }
     }
   }

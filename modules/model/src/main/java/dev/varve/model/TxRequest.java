@@ -1,7 +1,9 @@
 package dev.varve.model;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,5 +37,29 @@ public record TxRequest(
 
   public TxRequest withReason(@Nullable String newReason) {
     return new TxRequest(data, key, user, newReason);
+  }
+
+  /**
+   * Returns this request with the transaction that each {@code db/unchangedSince} names replaced.
+   */
+  public TxRequest withEachUnchangedSince(UnaryOperator<Object> replace) {
+    List<Object> replaced = null;
+    int place = 0;
+    for (Object operation : data) {
+      if (operation instanceof List<?> op && op.size() == 3 && isUnchangedSince(op.getFirst())) {
+        Object since = op.getLast();
+        if (since != null) {
+          replaced = replaced == null ? new ArrayList<>(data) : replaced;
+          replaced.set(place, Arrays.asList(op.get(0), op.get(1), replace.apply(since)));
+        }
+      }
+      place++;
+    }
+    return replaced == null ? this : new TxRequest(replaced, key, user, reason);
+  }
+
+  private static boolean isUnchangedSince(@Nullable Object verb) {
+    String name = String.valueOf(verb);
+    return name.equals("db/unchangedSince") || name.equals(":db/unchangedSince");
   }
 }

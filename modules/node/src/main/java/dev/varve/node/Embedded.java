@@ -5,6 +5,7 @@ import dev.varve.api.Connection;
 import dev.varve.audit.BackupSource;
 import dev.varve.audit.Notary;
 import dev.varve.audit.Restore;
+import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -85,6 +86,15 @@ public final class Embedded {
    * directory appears only once it is whole.
    */
   public static DatabaseInfo restore(Path backup, Path directory) throws IOException {
+    return restore(backup, directory, ParentEnd.UNKNOWN);
+  }
+
+  /**
+   * As {@link #restore(Path, Path)}, given the highest transaction number that the backup's
+   * database, or any that it was restored from, ever gave. Higher numbers then need no identity.
+   */
+  public static DatabaseInfo restore(Path backup, Path directory, long parentLastT)
+      throws IOException {
     if (Files.exists(directory)) {
       throw VarveException.invalid(directory + " exists: restore into a new directory");
     }
@@ -94,6 +104,7 @@ public final class Embedded {
     try (DirectoryDisk from = DirectoryDisk.forReading(backup)) {
       Host admin = embedded.host(node(Role.ADMIN), null);
       Restore restore = Restore.checked(BackupSource.of(admin, from), _ -> {});
+      restore.setParentLastT(parentLastT);
       Path parent = Files.createDirectories(directory.toAbsolutePath().resolveSibling("."));
       draft = Files.createTempDirectory(parent, directory.getFileName() + ".restoring");
       Host storage = embedded.host(node(Role.STORAGE), draft);

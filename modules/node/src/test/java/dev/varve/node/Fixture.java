@@ -43,8 +43,8 @@ final class Fixture {
   /** Reads everything: the log, every index, a claim at each t and each date, and its history. */
   static List<String> answers(Connection varve, long lastT) {
     List<String> lines = new ArrayList<>();
-    Database last = varve.db(Basis.NEWEST.asOf(lastT));
-    for (Transaction transaction : varve.log(1, lastT)) {
+    Database last = varve.db(Basis.NEWEST.asOf(varve.bookmark(lastT)));
+    for (Transaction transaction : varve.log(varve.info().id(), 1, lastT)) {
       Instant instant = transaction.provenance().instant();
       transaction.facts().forEach(fact -> lines.add(line("log", fact)));
       Database then = varve.db(Basis.NEWEST.asOf(instant));

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * peer's basis is waited for, never clamped. A transaction is given by its number or its entity.
  *
  * @param sync whether to cover everything that was acknowledged before the call
- * @param database the identity that the caller's numbers come from, or null for this database's
+ * @param database the identity that the caller's numbers come from. Without it, a restored database
+ *     refuses those that its parent may have given to other transactions
  */
 public record Basis(
     @Nullable Long asOfT,
@@ -53,6 +54,14 @@ public record Basis(
     return new Basis(asOfT, asOfInstant, t, sync, timeout, database);
   }
 
+  public Basis asOf(Bookmark bookmark) {
+    return from(bookmark).asOf(bookmark.t());
+  }
+
+  public Basis atLeast(Bookmark bookmark) {
+    return from(bookmark).atLeast(bookmark.t());
+  }
+
   public Basis synced() {
     return new Basis(asOfT, asOfInstant, minT, true, timeout, database);
   }
@@ -63,5 +72,13 @@ public record Basis(
 
   public Basis of(UUID identity) {
     return new Basis(asOfT, asOfInstant, minT, sync, timeout, identity);
+  }
+
+  private Basis from(Bookmark bookmark) {
+    if (database != null && !database.equals(bookmark.database())) {
+      throw VarveException.invalid(
+          "a basis takes numbers of one database, not " + database + " and " + bookmark.database());
+    }
+    return of(bookmark.database());
   }
 }

@@ -7,6 +7,7 @@ import dev.varve.model.merkle.Checkpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 public interface Connection extends AutoCloseable {
   /** Returns the identity of the database. */
   DatabaseInfo info();
+
+  /** Returns a number that this connection has given, such as a write's, in the form to keep. */
+  default Bookmark bookmark(long t) {
+    return new Bookmark(info().id(), t);
+  }
 
   /**
    * Returns the database at this peer's newest basis, which includes this connection's acknowledged
@@ -81,11 +87,28 @@ public interface Connection extends AutoCloseable {
    * Streams the transactions from one number to another, both included, up to this peer's newest
    * basis. The iterator blocks while it fetches.
    */
-  Iterable<Transaction> log(long fromT, long toT);
+  default Iterable<Transaction> log(long fromT, long toT) {
+    return log(null, fromT, toT);
+  }
 
   /**
-   * Gives a listener every transaction after t, once each and in order, on a thread of its own,
+   * As {@link #log(long, long)}, saying which database the numbers come from.
+   *
+   * @throws dev.varve.model.VarveException {@code LOST_HISTORY} if a restore may have lost {@code
+   *     toT}, or the transaction before {@code fromT}
+   */
+  Iterable<Transaction> log(@Nullable UUID database, long fromT, long toT);
+
+  /**
+   * Gives a listener every transaction after one, once each and in order, on a thread of its own,
    * until the subscription is closed or the listener throws. A slow listener holds up nobody else.
+   *
+   * @throws dev.varve.model.VarveException {@code LOST_HISTORY} if a restore has lost that one
+   */
+  Subscription subscribe(Bookmark after, Consumer<Transaction> listener);
+
+  /**
+   * As {@link #subscribe(Bookmark, Consumer)}. After a restore, a number past the fork is refused.
    */
   Subscription subscribe(long afterT, Consumer<Transaction> listener);
 

@@ -16,16 +16,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entity is given as an id, an ident (a keyword, or a string that starts with a colon) or a
  * lookup ref: a list of a unique attribute and its value. An attribute is a keyword or a string.
+ *
+ * <p>A transaction is given as a {@link Bookmark}, or by its number or its entity. Those count as
+ * coming from the database that this value's {@link Basis} named, if it named one.
  */
 public interface Database {
   /** Returns the last transaction that this value includes. */
   long t();
+
+  /** Returns {@link #t} in the form to keep, or to hand to another process. */
+  Bookmark bookmark();
 
   /** Returns the attributes and idents as of {@link #t}. */
   Schema schema();
 
   /** Returns the database as of a transaction. One beyond this value is invalid. */
   Database asOf(long t);
+
+  Database asOf(Bookmark bookmark);
 
   /** Returns the database as of an instant. One that this value has not settled is not ready. */
   Database asOf(Instant instant);
@@ -35,6 +43,8 @@ public interface Database {
 
   /** Returns a view with only the facts added after a transaction. */
   Database since(long t);
+
+  Database since(Bookmark bookmark);
 
   /**
    * Reads an entity as a tree of maps and lists.

@@ -2,12 +2,14 @@ package dev.varve.peer;
 
 import dev.varve.api.Basis;
 import dev.varve.feed.Follower;
+import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.storage.RefReader;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -15,13 +17,16 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Waits until a peer may answer at a basis, and refuses the bases that a restore has lost. */
 final class Bases {
+  final Numbering numbering;
+
   private final Host host;
   private final DatabaseInfo database;
   private final Follower follower;
   private final WriterClient writer;
   private final AtomicLong ownT = new AtomicLong();
 
-  Bases(Host host, DatabaseInfo database, Follower follower, WriterClient writer) {
+  Bases(Host host, DatabaseInfo database, RefReader refs, Follower follower, WriterClient writer) {
+    this.numbering = new Numbering(database, () -> host.await(ParentEnd.peek(refs)));
     this.host = host;
     this.database = database;
     this.follower = follower;
@@ -99,27 +104,17 @@ final class Bases {
 
   private void checkIdentity(Basis basis) {
     UUID given = basis.database();
+    numbering.checked(basis.minT(), given);
+    numbering.checked(basis.asOfT() == null ? 0 : basis.asOfT(), given);
     if (given == null || given.equals(database.id())) {
       return;
     }
-    DatabaseInfo.Fork fork = database.forkFrom(given);
-    if (fork == null) {
-      throw VarveException.invalid(
-          "the request is for database " + given + ", and this is " + database.id());
-    }
-    boolean byNumber = basis.asOfT() != null && basis.asOfT() <= fork.t();
+    DatabaseInfo.Fork fork = numbering.forkFrom(given);
     boolean byDate =
         basis.asOfInstant() != null
             && Instants.toMicros(basis.asOfInstant()) <= fork.settledMicros();
-    if (basis.minT() > fork.t() || !(byNumber || byDate)) {
-      throw new VarveException(
-          ErrorCode.LOST_HISTORY,
-          "database "
-              + given
-              + " was restored as "
-              + database.id()
-              + ", which shares its history only up to transaction "
-              + fork.t());
+    if (basis.asOfT() == null && !byDate) {
+      throw numbering.lostPast(fork);
     }
   }
 

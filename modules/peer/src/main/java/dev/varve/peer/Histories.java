@@ -6,39 +6,35 @@ import dev.varve.api.Provenance;
 import dev.varve.db.Changes;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
-import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
-import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongFunction;
-import java.util.regex.Matcher;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Histories and diffs as rows that say who made each change. */
 final class Histories {
-  /** A cursor is the basis, then the transaction at which to go on, then the rows of it to skip. */
-  private static final Pattern CURSOR = Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,9})");
+  /** A cursor's place is the transaction at which to go on, then the rows of it to skip. */
+  private static final Pattern PLACE = Pattern.compile("(\\d{1,18})-(\\d{1,9})");
 
   private Histories() {}
 
-  static HistoryRequest.Page page(Db newest, LongFunction<Db> atBasis, HistoryRequest request) {
+  static HistoryRequest.Page page(
+      Db newest, Function<Cursor, Db> atBasis, Numbering numbering, HistoryRequest request) {
     Db db = newest;
     Changes.Start start = Changes.Start.at(request.fromT());
     if (request.cursor() != null) {
-      Matcher cursor = CURSOR.matcher(request.cursor());
-      if (!cursor.matches()) {
-        throw VarveException.invalid(
-            Coercion.describe(request.cursor()) + " is not a cursor of a history");
-      }
-      db = atBasis.apply(Long.parseLong(cursor.group(1)));
-      start = new Changes.Start(Long.parseLong(cursor.group(2)), Integer.parseInt(cursor.group(3)));
+      Cursor cursor = Cursor.parse(request.cursor(), PLACE, "a history");
+      db = atBasis.apply(cursor);
+      start =
+          new Changes.Start(
+              Long.parseLong(cursor.place().group(1)), Integer.parseInt(cursor.place().group(2)));
     }
     Attribute only = request.attribute() == null ? null : db.attribute(request.attribute());
     long e = subject(db, request.entity());
@@ -57,7 +53,7 @@ final class Histories {
     return new HistoryRequest.Page(
         db.t(),
         changes(db, page.datoms()),
-        next == null ? null : db.t() + "-" + next.t() + "-" + next.skipped());
+        next == null ? null : numbering.cursor(db.t() + "-" + next.t() + "-" + next.skipped()));
   }
 
   /** A lookup ref whose value has passed to another entity leads from the one to the other. */

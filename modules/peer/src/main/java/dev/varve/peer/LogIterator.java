@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.UUID;
 
 /** Streams a stretch of the log that the peer knows to be committed. */
 final class LogIterator implements Iterator<Transaction> {
@@ -27,6 +28,7 @@ final class LogIterator implements Iterator<Transaction> {
 
   private final Host host;
   private final StoredDatabase stored;
+  private final UUID database;
   private final Schema schema;
   private final long lastT;
   private final Deque<Frame> fetched = new ArrayDeque<>();
@@ -34,9 +36,11 @@ final class LogIterator implements Iterator<Transaction> {
   private int readBytes = FIRST_READ_BYTES;
 
   /** Takes a schema that is as new as {@code lastT}. */
-  LogIterator(Host host, StoredDatabase stored, Schema schema, long afterT, long lastT) {
+  LogIterator(
+      Host host, StoredDatabase stored, UUID database, Schema schema, long afterT, long lastT) {
     this.host = host;
     this.stored = stored;
+    this.database = database;
     this.schema = schema;
     this.afterT = afterT;
     this.lastT = lastT;
@@ -58,7 +62,7 @@ final class LogIterator implements Iterator<Transaction> {
     Frame frame = fetched.removeFirst();
     afterT = frame.t();
     return new Transaction(
-        frame.t(), provenance(frame), LoggedFacts.of(schema.asOf(frame.t()), frame));
+        frame.t(), provenance(frame), LoggedFacts.of(schema.asOf(frame.t()), frame), database);
   }
 
   private static Provenance provenance(Frame frame) {

@@ -9,11 +9,14 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands a listener the log as it grows. It reads storage at its own pace, so it buffers nothing.
@@ -26,6 +29,10 @@ final class LogSubscription implements Subscription {
           ErrorCode.TIMEOUT,
           ErrorCode.UNKNOWN_OUTCOME,
           ErrorCode.GONE);
+
+  /** The log opens once the peer has its own writes. Any other refusal means that it has closed. */
+  private static final Set<ErrorCode> BEHIND = EnumSet.of(ErrorCode.NOT_READY);
+
   private static final Duration RETRY = Duration.ofMillis(200);
 
   private final Host host;
@@ -69,26 +76,31 @@ final class LogSubscription implements Subscription {
       if (!closed) {
         host.await(waiting);
       }
-      Iterator<Transaction> log = connection.log(afterT + 1, Long.MAX_VALUE).iterator();
+      Iterable<Transaction> rest =
+          patiently(
+              BEHIND, () -> connection.log(connection.info().id(), afterT + 1, Long.MAX_VALUE));
+      Iterator<Transaction> log = rest == null ? Collections.emptyIterator() : rest.iterator();
       while (!closed && log.hasNext()) {
-        deliverNext(log);
+        Transaction next = patiently(PASSING, log::next);
+        if (next != null) {
+          listener.accept(next);
+          deliveredT = next.t();
+        }
       }
     }
     return deliveredT;
   }
 
-  private void deliverNext(Iterator<Transaction> log) {
-    Transaction next;
+  /** Returns null, after a pause, if a read fails for a reason that may pass. */
+  private <T> @Nullable T patiently(Set<ErrorCode> passing, Supplier<T> read) {
     try {
-      next = log.next();
+      return read.get();
     } catch (VarveException e) {
-      if (!PASSING.contains(e.code())) {
+      if (!passing.contains(e.code())) {
         throw e;
       }
       host.await(host.delay(RETRY));
-      return;
+      return null;
     }
-    listener.accept(next);
-    deliveredT = next.t();
   }
 }

@@ -1,6 +1,7 @@
 package dev.varve.peer;
 
 import dev.varve.api.Basis;
+import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Export;
@@ -38,6 +39,7 @@ import dev.varve.tx.TxRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -97,14 +99,15 @@ public final class Peer implements Connection {
     this.follower = Follower.start(host, cluster, near, root, live, config.feed());
     this.writer = new WriterClient(host, cluster, this::acknowledged);
     this.exports = new Exports(host, cluster, stored);
-    this.bases = new Bases(host, info, follower, writer);
+    this.bases = new Bases(host, info, tail, follower, writer);
     this.shared =
         new PeerDatabase.Shared(
             host,
             bases,
             new Patterns(),
             new Datalog(host, () -> live.latest().allowance(), config.queryLanes(), Steering.NONE),
-            new TxRules());
+            new TxRules(),
+            null);
   }
 
   /** Starts a peer, and blocks until it can read. Closing it leaves the host running. */
@@ -144,7 +147,8 @@ public final class Peer implements Connection {
   @Override
   public Database db(Basis basis) {
     requireOpen();
-    Database reached = PeerDatabase.of(shared, bases.reach(basis));
+    Database reached =
+        PeerDatabase.of(shared.withNumbersFrom(basis.database()), bases.reach(basis));
     if (basis.asOfT() != null) {
       return reached.asOf(basis.asOfT());
     }
@@ -155,13 +159,13 @@ public final class Peer implements Connection {
   public CompletableFuture<TxResult> transactAsync(
       TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
     requireOpen();
-    return writer.transact(request, onBehalfOf, timeout);
+    return writer.transact(bases.numbering.checked(request, null), onBehalfOf, timeout);
   }
 
   @Override
   public TxResult transact(TxRequest request) {
     requireOpen();
-    return writer.transactAndWait(request, Basis.DEFAULT_TIMEOUT);
+    return writer.transactAndWait(bases.numbering.checked(request, null), Basis.DEFAULT_TIMEOUT);
   }
 
   @Override
@@ -185,18 +189,25 @@ public final class Peer implements Connection {
   }
 
   @Override
-  public Iterable<Transaction> log(long fromT, long toT) {
+  public Iterable<Transaction> log(@Nullable UUID database, long fromT, long toT) {
     requireOpen();
+    long afterT = bases.numbering.checked(Math.max(Ids.number(fromT), 1) - 1, database);
+    long lastT = bases.numbering.checked(toT, database);
     Db newest = bases.reach(Basis.NEWEST).db();
     return () ->
         new LogIterator(
-            host, stored, newest.schema(), Math.max(fromT, 1) - 1, Math.min(toT, newest.t()));
+            host, stored, info.id(), newest.schema(), afterT, Math.min(lastT, newest.t()));
   }
 
   @Override
   public Subscription subscribe(long afterT, Consumer<Transaction> listener) {
+    return subscribe(bookmark(bases.numbering.checked(Math.max(afterT, 0), null)), listener);
+  }
+
+  @Override
+  public Subscription subscribe(Bookmark after, Consumer<Transaction> listener) {
     requireOpen();
-    return new LogSubscription(host, this, follower, Math.max(afterT, 0), listener);
+    return new LogSubscription(host, this, follower, bases.numbering.checked(after), listener);
   }
 
   @Override
@@ -206,6 +217,7 @@ public final class Peer implements Connection {
 
   @Override
   public Export export(Basis basis, ExportRequest request) {
+    request.transactions().forEach(t -> bases.numbering.checked(t, basis.database()));
     long t = db(basis).t();
     return exports.export(follower.view().db().asOf(t), request);
   }

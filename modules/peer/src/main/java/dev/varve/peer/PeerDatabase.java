@@ -1,6 +1,7 @@
 package dev.varve.peer;
 
 import dev.varve.api.Basis;
+import dev.varve.api.Bookmark;
 import dev.varve.api.Change;
 import dev.varve.api.Database;
 import dev.varve.api.Entity;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +48,22 @@ import org.jspecify.annotations.Nullable;
  * its claim number in the same round trip.
  */
 final class PeerDatabase implements Database {
-  /** What all of one peer's values have in common. */
-  record Shared(Host host, Bases bases, Patterns patterns, Datalog datalog, TxRules rules) {}
+  /**
+   * What all of one peer's values have in common.
+   *
+   * @param numbersFrom the database that the caller has said its numbers come from, if any
+   */
+  record Shared(
+      Host host,
+      Bases bases,
+      Patterns patterns,
+      Datalog datalog,
+      TxRules rules,
+      @Nullable UUID numbersFrom) {
+    Shared withNumbersFrom(@Nullable UUID database) {
+      return database == null ? this : new Shared(host, bases, patterns, datalog, rules, database);
+    }
+  }
 
   private static final long NOT_SINCE = -1;
 
@@ -90,7 +106,17 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(long t) {
-    return cutAt(db().asOf(Ids.number(t)));
+    return cutAt(db().asOf(numbering().checked(t, shared.numbersFrom())));
+  }
+
+  @Override
+  public Database asOf(Bookmark bookmark) {
+    return cutAt(db().asOf(numbering().checked(bookmark)));
+  }
+
+  @Override
+  public Bookmark bookmark() {
+    return numbering().bookmark(t());
   }
 
   @Override
@@ -113,7 +139,13 @@ final class PeerDatabase implements Database {
     if (t < 0) {
       throw VarveException.invalid("since cannot be negative");
     }
-    return new PeerDatabase(shared, origin, cut, Ids.number(t), history);
+    return new PeerDatabase(
+        shared, origin, cut, numbering().checked(t, shared.numbersFrom()), history);
+  }
+
+  @Override
+  public Database since(Bookmark bookmark) {
+    return new PeerDatabase(shared, origin, cut, numbering().checked(bookmark), history);
   }
 
   @Override
@@ -163,8 +195,12 @@ final class PeerDatabase implements Database {
 
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
+    numbering().checked(request.fromT() - 1, shared.numbersFrom());
     return Histories.page(
-        db(), t -> at(t).db(), request.from(Math.max(request.fromT(), sinceT + 1)));
+        db(),
+        cursor -> at(cursor).db(),
+        numbering(),
+        request.from(Math.max(request.fromT(), sinceT + 1)));
   }
 
   @Override
@@ -191,7 +227,7 @@ final class PeerDatabase implements Database {
             .rules()
             .speculate(
                 db,
-                request,
+                numbering().checked(request, shared.numbersFrom()),
                 shared.host().name(),
                 shared.host().wallMicros(),
                 origin.position().live());
@@ -210,9 +246,15 @@ final class PeerDatabase implements Database {
   /**
    * Returns this view at the basis that a cursor names, which another peer may have reached first.
    */
-  PeerDatabase at(long t) {
+  PeerDatabase at(Cursor cursor) {
+    long t = numbering().checked(cursor.t(), cursor.database());
     Db db = db();
-    return cutAt((t <= db.t() ? db : shared.bases().reach(Basis.NEWEST.atLeast(t)).db()).asOf(t));
+    Basis reaching = Basis.NEWEST.atLeast(numbering().bookmark(t));
+    return cutAt((t <= db.t() ? db : shared.bases().reach(reaching).db()).asOf(t));
+  }
+
+  Numbering numbering() {
+    return shared.bases().numbering;
   }
 
   private PeerDatabase cutAt(Db db) {
@@ -243,6 +285,9 @@ final class PeerDatabase implements Database {
   private Iterable<Fact> facts(Scans.@Nullable Narrowed narrowed) {
     if (narrowed == null) {
       return List.of();
+    }
+    if (narrowed.t() != null) {
+      numbering().checked(narrowed.t(), shared.numbersFrom());
     }
     Db db = visible();
     return () -> {

@@ -2,7 +2,6 @@ package dev.varve.peer;
 
 import dev.varve.api.Query;
 import dev.varve.api.QueryResult;
-import dev.varve.model.Coercion;
 import dev.varve.model.VarveException;
 import dev.varve.query.Answer;
 import dev.varve.query.Datalog;
@@ -12,7 +11,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,27 +19,25 @@ import org.jspecify.annotations.Nullable;
  * basis.
  */
 final class Queries {
-  /** A cursor is the basis, then the rows already given. */
-  private static final Pattern CURSOR = Pattern.compile("(\\d{1,18})-(\\d{1,9})");
+  /** A cursor's place is the number of rows already given. */
+  private static final Pattern PLACE = Pattern.compile("\\d{1,9}");
 
   private Queries() {}
 
   static QueryResult run(Datalog datalog, PeerDatabase asked, Query query) {
-    Matcher cursor = query.cursor() == null ? null : CURSOR.matcher(query.cursor());
-    if (cursor != null && !cursor.matches()) {
-      throw VarveException.invalid(
-          Coercion.describe(query.cursor()) + " is not a cursor of a query");
-    }
-    long skip = cursor == null ? 0 : Long.parseLong(cursor.group(2));
-    PeerDatabase main = cursor == null ? asked : asked.at(Long.parseLong(cursor.group(1)));
+    Cursor cursor = query.cursor() == null ? null : Cursor.parse(query.cursor(), PLACE, "a query");
+    long skip = cursor == null ? 0 : Long.parseLong(cursor.place().group());
+    PeerDatabase main = cursor == null ? asked : asked.at(cursor);
 
     Answer answer =
         datalog.run(
             query.query(),
-            arguments(datalog, asked, main, query),
+            arguments(datalog, asked, cursor, query),
             new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes()));
     return new Result(
-        main.t(), answer, answer.hasMore() ? main.t() + "-" + (skip + answer.size()) : null);
+        main.t(),
+        answer,
+        answer.hasMore() ? main.numbering().cursor(main.t() + "-" + (skip + answer.size())) : null);
   }
 
   static QueryResult stream(Datalog datalog, PeerDatabase db, Query query) {
@@ -51,13 +47,13 @@ final class Queries {
     Answer first =
         datalog.stream(
             query.query(),
-            arguments(datalog, db, db, query),
+            arguments(datalog, db, null, query),
             new Datalog.Limits(0, query.limit(), query.timeout(), query.maxBytes()));
     return new Streamed(db.t(), first);
   }
 
   private static List<@Nullable Object> arguments(
-      Datalog datalog, PeerDatabase asked, PeerDatabase main, Query query) {
+      Datalog datalog, PeerDatabase asked, @Nullable Cursor cursor, Query query) {
     List<String> inputs = datalog.inputs(query.query());
     List<String> expected = inputs.stream().filter(input -> !input.equals("$")).toList();
     if (expected.size() != query.args().size()) {
@@ -74,12 +70,11 @@ final class Queries {
       // A view of the value asked goes to the cursor's basis with it.
       arguments.add(
           arg instanceof PeerDatabase other
-              ? (query.cursor() != null && other.isViewOf(asked) ? other.at(main.t()) : other)
-                  .source()
+              ? (cursor != null && other.isViewOf(asked) ? other.at(cursor) : other).source()
               : arg);
     }
     if (inputs.contains("$")) {
-      arguments.add(inputs.indexOf("$"), main.source());
+      arguments.add(inputs.indexOf("$"), (cursor == null ? asked : asked.at(cursor)).source());
     }
     return arguments;
   }

@@ -1,5 +1,6 @@
 package dev.varve.server;
 
+import dev.varve.api.Bookmark;
 import dev.varve.api.Change;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
@@ -96,7 +97,13 @@ final class Api {
             .withKey(request.text("key"))
             .withUser(request.text("user"))
             .withReason(request.text("reason"));
-    checkIdentity(request.database(), connection.info());
+    UUID database = request.database();
+    checkIdentity(database, connection.info());
+    if (database != null) {
+      transaction =
+          transaction.withEachUnchangedSince(
+              given -> given instanceof Long t && t >= 0 ? new Bookmark(database, t) : given);
+    }
     TxResult saved;
     try {
       saved = connection.transactAsync(transaction, request.client(), request.timeout()).join();
@@ -183,13 +190,17 @@ final class Api {
     int limit = (int) request.number("limit", 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
     String cursor = request.text("cursor");
     Database db = db(request, request.moment("asOf"));
+    if (from instanceof Instant) {
+      // The number that a date comes to is this database's own.
+      db = db.since(peer.get().bookmark(firstT(request, from) - 1));
+    }
     HistoryRequest.Page page =
         db.history(
             new HistoryRequest(
                 entity,
                 request.optional("attribute"),
                 components,
-                firstT(request, from),
+                from instanceof Long t ? t : 0,
                 limit,
                 cursor));
     return reply(page.t())
@@ -238,17 +249,15 @@ final class Api {
     long limit = request.number("limit", 1, Long.MAX_VALUE, LOG_PAGE_TRANSACTIONS);
     Database db = db(request, request.moment("to"));
     long next = Math.max(1, firstT(request, from));
+    UUID numbersFrom = from instanceof Long ? request.database() : peer.get().info().id();
+    Iterator<Transaction> log = peer.get().log(numbersFrom, next, Long.MAX_VALUE).iterator();
     List<Transaction> page = new ArrayList<>();
     long bytes = 0;
-    if (next <= db.t()) {
-      long last = next + Math.min(db.t() - next, limit - 1);
-      for (Iterator<Transaction> log = peer.get().log(next, last).iterator();
-          bytes < LOG_PAGE_BYTES && log.hasNext(); ) {
-        Transaction transaction = log.next();
-        page.add(transaction);
-        bytes += transaction.facts().stream().mapToLong(Api::roughBytes).sum();
-        next = transaction.t() + 1;
-      }
+    while (next <= db.t() && page.size() < limit && bytes < LOG_PAGE_BYTES) {
+      Transaction transaction = log.next();
+      page.add(transaction);
+      bytes += transaction.facts().stream().mapToLong(Api::roughBytes).sum();
+      next = transaction.t() + 1;
     }
     Iterable<Object> result =
         lazily(

@@ -98,7 +98,8 @@ final class QueryCall {
 
   private Database view(Database db, Request fields) {
     Object since = fields.moment("since");
-    Database part = since == null ? db : db.since(since instanceof Long t ? t : at(since).t());
+    Database part =
+        since == null ? db : since instanceof Long t ? db.since(t) : db.since(at(since).bookmark());
     return fields.flag("history") ? part.history() : part;
   }
 

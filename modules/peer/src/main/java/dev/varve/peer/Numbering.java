@@ -1,0 +1,108 @@
+package dev.varve.peer;
+
+import dev.varve.api.Bookmark;
+import dev.varve.index.root.ParentEnd;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a caller's transaction number unless it surely means the transaction that has it here.
+ * After a restore, the numbers past the fork were given twice: by the parent, and by this database.
+ */
+final class Numbering {
+  private final DatabaseInfo database;
+  private final LongSupplier fetchParentEnd;
+  private volatile long parentEnd = ParentEnd.UNKNOWN;
+
+  /** Takes a way to read the {@link ParentEnd}, which is used only for a number in doubt. */
+  Numbering(DatabaseInfo database, LongSupplier fetchParentEnd) {
+    this.database = database;
+    this.fetchParentEnd = fetchParentEnd;
+  }
+
+  Bookmark bookmark(long t) {
+    return new Bookmark(database.id(), t);
+  }
+
+  /**
+   * Returns the number of a transaction that a caller gave by its number or its entity.
+   *
+   * @param from the database that the caller has it from, if the caller said
+   */
+  long checked(long transaction, @Nullable UUID from) {
+    long t = Ids.number(transaction);
+    // Callers say "no end" with a number that no transaction can have.
+    boolean possible = t < Ids.FIRST_TRANSACTION;
+    if (from == null) {
+      if (possible && !database.forks().isEmpty()) {
+        checkBare(t, database.forks().getFirst());
+      }
+    } else if (!from.equals(database.id())) {
+      DatabaseInfo.Fork fork = forkFrom(from);
+      if (possible && t > fork.t()) {
+        throw lostPast(fork);
+      }
+    }
+    return t;
+  }
+
+  long checked(Bookmark bookmark) {
+    return checked(bookmark.t(), bookmark.database());
+  }
+
+  /** Checks the transactions that a write names, and returns it with bookmarks as numbers. */
+  TxRequest checked(TxRequest request, @Nullable UUID from) {
+    return request.withEachUnchangedSince(given ->
+        switch (given) {
+          case Bookmark bookmark -> checked(bookmark);
+          case Number number -> {
+            checked(number.longValue(), from);
+            yield number;
+          }
+          default -> given;
+        });
+  }
+
+  /** Returns where this history left an ancestor's, and refuses any other database. */
+  DatabaseInfo.Fork forkFrom(UUID ancestor) {
+    DatabaseInfo.Fork fork = database.forkFrom(ancestor);
+    if (fork == null) {
+      throw VarveException.invalid(
+          "the request is for database " + ancestor + ", and this is " + database.id());
+    }
+    return fork;
+  }
+
+  VarveException lostPast(DatabaseInfo.Fork fork) {
+    return new VarveException(
+        ErrorCode.LOST_HISTORY,
+        "database %s was restored as %s, which shares its history only up to transaction %d"
+            .formatted(fork.parent(), database.id(), fork.t()));
+  }
+
+  /** A cursor holds a basis, so a restored database signs its own with its identity. */
+  String cursor(String bare) {
+    return database.forks().isEmpty() ? bare : bare + "@" + database.id();
+  }
+
+  private void checkBare(long t, DatabaseInfo.Fork first) {
+    if (t <= first.t()) {
+      return;
+    }
+    if (parentEnd == ParentEnd.UNKNOWN) {
+      parentEnd = fetchParentEnd.getAsLong();
+    }
+    if (t <= parentEnd) {
+      throw new VarveException(
+          ErrorCode.LOST_HISTORY,
+          "transaction %d may be one that was lost: this database was restored from a backup that ends at transaction %d. Give the identity (db) that came with the number"
+              .formatted(t, first.t()));
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Bookmark;
+import dev.varve.api.Connection;
+import dev.varve.api.ExportRequest;
+import dev.varve.api.HistoryRequest;
+import dev.varve.api.Subscription;
+import dev.varve.api.Transaction;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.VarveException;
+import dev.varve.node.Embedded;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Past a restore's fork, a number may be the parent's, so it is taken only with an identity. */
+class RestoredNumbersTest {
+  private static final Path BACKUP = Path.of("../node/src/test/fixtures/01/backup");
+  private static final List<Object> CLAIM = List.of("claim/number", "C-1");
+  private static final String NUMBERS = "'query': '[:find ?n :where [_ :claim/number ?n]]'";
+
+  @TempDir static Path dir;
+  private static Connection varve;
+  private static TestServer http;
+  private static DatabaseInfo.Fork fork;
+
+  /** The second of three transactions after the fork, which is the parent's last number too. */
+  private static long t;
+
+  @BeforeAll
+  static void restoreAndWrite() throws IOException {
+    fork = Embedded.restore(BACKUP, dir.resolve("trial")).forks().getLast();
+    t = fork.t() + 2;
+    Embedded.restore(BACKUP, dir.resolve("db"), t);
+    varve = Embedded.open(dir.resolve("db"));
+    for (int i = 0; i < 3; i++) {
+      varve.transact(
+          "[{:claim/number \"new-" + i + "\"} {:claim/number \"C-1\" :is/long " + i + "}]");
+    }
+    http = new TestServer(dir, varve, ServerConfig.defaults());
+  }
+
+  @AfterAll
+  static void close() {
+    http.close();
+    varve.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pull 'entity': 1, 'pattern': ['*'], 'asOf': T",
+        "pull 'entity': 1, 'pattern': ['*'], 'minT': T",
+        "query " + NUMBERS + ", 'since': T",
+        "query 'query': '[:find ?n :in $ $b :where [$b _ :claim/number ?n]]', 'args': [{'since': T}]",
+        "datoms 'index': 'aevt', 'components': ['claim/number'], 'since': T",
+        "history 'entity': ['claim/number', 'C-1'], 'from': T",
+        "diff 'entity': ['claim/number', 'C-1'], 'from': T",
+        "diff 'entity': ['claim/number', 'C-1'], 'from': 1, 'to': T",
+        "export 'transactions': [T]",
+        "transact 'data': [['db/unchangedSince', ['claim/number', 'new-0'], T]]"
+      })
+  void aCallNeedsThisDatabasesIdentity(String call) {
+    String path = call.substring(0, call.indexOf(' '));
+    String fields = call.substring(path.length());
+    for (long given : path.equals("export") ? List.of(t) : List.of(t, Ids.transaction(t))) {
+      String body = "{" + fields.replaceAll("\\bT\\b", Long.toString(given));
+
+      assertThat(http.post(path, body + "}").outcome()).isEqualTo("410 lost-history");
+      assertThat(http.post(path, body + ", 'db': '" + fork.parent() + "'}").outcome())
+          .isEqualTo("410 lost-history");
+      http.ok(path, body + ", 'db': '" + varve.info().id() + "'}");
+    }
+  }
+
+  @Test
+  void theLogNeedsItToGoOnAfterSuchANumber() {
+    assertThat(http.get("/v1/log?from=" + t).outcome()).isEqualTo("410 lost-history");
+    assertThat(http.get("/v1/log?from=" + t + "&db=" + varve.info().id()).at("result", 0, "t"))
+        .isEqualTo(t);
+    assertThat(http.get("/v1/log?from=1").outcome()).isEqualTo("200");
+  }
+
+  @Test
+  void aDateOrACursorOfThisDatabaseNeedsNothingAndTheParentsCursorIsRefused() {
+    String date =
+        varve.log(varve.info().id(), t, t).iterator().next().provenance().instant().toString();
+    String claim = "{'entity': ['claim/number', 'C-1'], 'from': '" + date + "'}";
+    String page = "{" + NUMBERS + ", 'limit': 1, ";
+    Object cursor = http.ok("query", page + "'asOf': '" + date + "'}").at("next");
+
+    assertThat(http.ok("history", claim).at("result", 0, "t")).isEqualTo(t);
+    assertThat(http.get("/v1/log?from=" + date).at("result", 0, "t")).isEqualTo(t);
+    assertThat(http.ok("query", "{" + NUMBERS + ", 'since': '" + date + "'}").at("result"))
+        .isEqualTo(List.of(List.of("new-2")));
+    assertThat(http.ok("query", page + "'cursor': '" + cursor + "'}").at("t")).isEqualTo(t);
+    assertThat(http.post("query", page + "'cursor': '" + t + "-1'}").outcome())
+        .isEqualTo("410 lost-history");
+  }
+
+  @Test
+  void inJavaABookmarkCarriesTheIdentity() {
+    Bookmark own = Bookmark.parse(varve.bookmark(t).toString());
+    Bookmark lost = new Bookmark(fork.parent(), t);
+
+    assertThat(varve.db().asOf(own).bookmark()).isEqualTo(own);
+    assertThat(varve.db(Basis.NEWEST.atLeast(own).asOf(own)).t()).isEqualTo(t);
+    assertThat(firstAfter(own)).isEqualTo(varve.bookmark(t + 1));
+    assertThat(firstAfter(new Bookmark(fork.parent(), fork.t())).t()).isEqualTo(fork.t() + 1);
+    varve.transact(List.of(List.of("db/unchangedSince", List.of("claim/number", "new-0"), own)));
+    for (Runnable call :
+        List.<Runnable>of(
+            () -> varve.subscribe(t, _ -> {}),
+            () -> varve.subscribe(lost, _ -> {}),
+            () -> varve.db().asOf(t),
+            () -> varve.db().asOf(lost),
+            () -> varve.db().since(t),
+            () -> varve.db().history(HistoryRequest.of(CLAIM).from(t)),
+            () -> varve.log(t, Long.MAX_VALUE),
+            () -> varve.log(1, t),
+            () -> varve.export(Basis.NEWEST, new ExportRequest(null, List.of(t), null)),
+            () -> varve.transact(List.of(List.of("db/unchangedSince", CLAIM, t))))) {
+      assertThatThrownBy(call::run)
+          .isInstanceOfSatisfying(
+              VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST_HISTORY));
+    }
+  }
+
+  @Test
+  void aNumberAboveTheParentsLastNeedsNoIdentityIfThatWasGiven() {
+    assertThat(varve.db().asOf(t + 1).t()).isEqualTo(t + 1);
+    try (Connection untold = Embedded.open(dir.resolve("trial"))) {
+      assertThatThrownBy(() -> untold.db(Basis.NEWEST.atLeast(t + 1)))
+          .hasMessageContaining("may be one that was lost");
+    }
+    assertThatThrownBy(() -> Embedded.restore(BACKUP, dir.resolve("early"), fork.t() - 1))
+        .hasMessageContaining("its backup has " + fork.t());
+  }
+
+  private static Bookmark firstAfter(Bookmark after) {
+    CompletableFuture<Transaction> first = new CompletableFuture<>();
+    try (Subscription _ = varve.subscribe(after, first::complete)) {
+      return first.join().bookmark();
+    }
+  }
+}
