@@ -18,11 +18,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Plants faults in a log and in what clients were told, each of which must be caught. */
 class LedgerTest {
+  private static final UUID DATABASE = new UUID(0, 1);
+
   private static final StandardLoad LOAD = StandardLoad.of(new Scale(1, 10, 1000));
   private static final long FIRST_T = LOAD.past().lastT() + 1;
   private static final long MICROS = Instants.toMicros(Instant.parse("2026-06-01T00:00:00Z"));
@@ -49,7 +52,10 @@ class LedgerTest {
     Transaction whole = transaction(0, 1);
     Transaction cut =
         new Transaction(
-            whole.t(), whole.provenance(), whole.facts().subList(1, whole.facts().size()));
+            whole.t(),
+            whole.provenance(),
+            whole.facts().subList(1, whole.facts().size()),
+            DATABASE);
     assertThatThrownBy(() -> new Ledger(LOAD, (_, _) -> List.of(cut), FIRST_T).checkFacts(CLAIM))
         .isInstanceOf(WrongAnswer.class);
   }
@@ -95,6 +101,9 @@ class LedgerTest {
         new Fact(
             Ids.transaction(t), new Keyword("db/txKey"), new Write(CLAIM, version).key(), t, true));
     return new Transaction(
-        t, new Provenance(Instants.ofMicros(MICROS + 10L * place), "peer", null, null), facts);
+        t,
+        new Provenance(Instants.ofMicros(MICROS + 10L * place), "peer", null, null),
+        facts,
+        DATABASE);
   }
 }
