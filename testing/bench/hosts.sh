@@ -22,7 +22,7 @@ if [[ ${1:?pack or an address} == pack ]]; then
   cp -p "$home"/bin/{varve,bench,find-jdk.sh} "$bundle/bin"
   cp -p "$home"/target/builds/current/{varve.jar,varve.aot,bench.jar} "$bundle/lib"
   rm -rf "$bundle/conf"
-  cp -r "$home/conf" "$here"/{hosts.sh,flags.sh,density.py} "$bundle"
+  cp -r "$home/conf" "$here"/{hosts.sh,failover.sh,flags.sh,density.py} "$bundle"
   cp "$hosts" "$bundle/hosts"
   [[ -d $bundle/cluster ]] || "$home/bin/varve" init --dir "$bundle/cluster" --importing \
     --storage "$(listed log)" --segments "$(listed segments)" --transactors "$(listed transactor)" \

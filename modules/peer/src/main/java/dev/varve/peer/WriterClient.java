@@ -110,7 +110,7 @@ public final class WriterClient implements AutoCloseable {
                 .call(
                     finding.writer(),
                     TxProtocol.OFFER,
-                    new TxProtocol.Offer(submit, finding.ticket(), waitedNs, limit.toMillis()),
+                    new TxProtocol.Offer(submit, finding.ticket(), waitedNs),
                     limit)
                 .thenApply(answer -> heard(finding, answer)));
   }

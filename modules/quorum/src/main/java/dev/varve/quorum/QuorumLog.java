@@ -16,8 +16,11 @@ import dev.varve.storage.LogStore;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.LogWriter;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,19 @@ final class QuorumLog implements LogStore {
   @Override
   public CompletableFuture<LogWriter> acquire(String writer, boolean force) {
     return host.spawn(() -> elect(writer, force));
+  }
+
+  @Override
+  public CompletableFuture<Tenure> tenure() {
+    return probe(false)
+        .thenApply(probes -> {
+          long t = probes.replies().stream().mapToLong(r -> r.committed().t()).max().orElse(0);
+          String holder =
+              probes.won()
+                  ? null
+                  : holder(probes).orElseThrow(() -> probes.unavailable("a new writer"));
+          return new Tenure(holder, t);
+        });
   }
 
   @Override
@@ -87,11 +103,7 @@ final class QuorumLog implements LogStore {
 
   private long nextEpoch(boolean force) {
     long generation = electorate.view().group().generation();
-    // A standby asks again soon, and must not sit out a probe that a passing fault has swallowed.
-    Duration timeout = force ? electorate.config().patience() : electorate.config().lease();
-    Outcome<Report> probes =
-        host.await(
-            electorate.ask(Protocol.PROBE, Unit.UNIT, r -> force || r.writer() == null, timeout));
+    Outcome<Report> probes = host.await(probe(force));
     if (probes.won()) {
       probes.ayes().forEach(report -> noteObstacle(report.promised()));
       return obstacle.get() + 1;
@@ -99,13 +111,23 @@ final class QuorumLog implements LogStore {
     if (electorate.view().group().generation() > generation) {
       return nextEpoch(force);
     }
-    for (Report report : probes.replies()) {
-      String writer = report.writer();
-      if (!force && writer != null && !writer.isEmpty()) {
-        throw new VarveException(ErrorCode.UNAVAILABLE, writer + " holds the lease on the log");
-      }
-    }
-    throw probes.unavailable("a new writer");
+    String writer = force ? "" : holder(probes).orElse("");
+    throw writer.isEmpty()
+        ? probes.unavailable("a new writer")
+        : new VarveException(ErrorCode.UNAVAILABLE, writer + " holds the lease on the log");
+  }
+
+  private CompletableFuture<Outcome<Report>> probe(boolean force) {
+    // A standby asks again soon, and must not sit out a probe that a passing fault has swallowed.
+    Duration timeout = force ? electorate.config().patience() : electorate.config().lease();
+    return electorate.ask(Protocol.PROBE, Unit.UNIT, r -> force || r.writer() == null, timeout);
+  }
+
+  /** Returns who has the lease on any member. A name goes before the empty one. */
+  private static Optional<String> holder(Outcome<Report> probes) {
+    return probes.replies().stream()
+        .flatMap(report -> Stream.ofNullable(report.writer()))
+        .max(Comparator.naturalOrder());
   }
 
   private void noteObstacle(long epoch) {

@@ -2,6 +2,7 @@ package dev.varve.storage;
 
 import dev.varve.runtime.Unit;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated log, as transactors and indexers use it. Storage does the fencing. */
 public interface LogStore extends LogTail {
@@ -13,6 +14,20 @@ public interface LogStore extends LogTail {
     UNREACHABLE,
     /** Its clock is far behind the caller's. Its lease ends, if the caller's clock is right. */
     SLOW_CLOCK
+  }
+
+  /**
+   * What storage knows of the writer.
+   *
+   * @param holder who has the lease, or null if it is free. Empty if it is kept for a writer that
+   *     has not been heard from yet
+   * @param t the last transaction that is known to have committed
+   */
+  record Tenure(@Nullable String holder, long t) {}
+
+  /** Asks who has the lease, and disturbs nobody. Fails if too few members answer. */
+  default CompletableFuture<Tenure> tenure() {
+    return CompletableFuture.completedFuture(new Tenure(null, 0));
   }
 
   /**

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
- * The last stage: appends groups to the log, and then publishes and answers, in order.
+ * The last stage: appends groups to the log, and then answers and publishes, in order.
  *
  * <p>It never waits to fill a group. Groups grow only while every append slot is taken. It also
  * renews the lease, so that a long transaction in the stage before does not cause a failover.
@@ -118,10 +118,10 @@ final class Committer implements AutoCloseable {
 
   private Unit finish(Batch batch, Group group) {
     committed = batch.end();
+    group.onCommit.forEach(Runnable::run);
     feed.publish(batch);
     transactions.add(batch.frames().size());
     batch.frames().forEach(frame -> facts.add(frame.datomCount()));
-    group.onCommit.forEach(Runnable::run);
     return Unit.UNIT;
   }
 

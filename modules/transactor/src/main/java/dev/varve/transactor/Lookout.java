@@ -1,118 +1,286 @@
 package dev.varve.transactor;
 
-import dev.varve.model.ErrorCode;
-import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogStore.Suspicion;
+import dev.varve.storage.LogStore.Tenure;
 import dev.varve.tx.TxProtocol;
+import dev.varve.tx.TxProtocol.Standing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A standby's watch on the other transactors, for what storage cannot see: a writer that is gone,
- * that no peer can reach, or whose clock is far behind. It only advises storage, which decides when
- * a standby may try. Thread-safe.
+ * A standby's watch on storage and on the other transactors, which decides when it tries to write.
+ * None of it bears on safety. Thread-safe.
+ *
+ * <p>A lease that has lapsed shows only that the writer was slow. So a standby steps in at once if
+ * it also knows that the writer is gone or has stopped, and otherwise gives it a while longer. That
+ * while is long if the standby is cold, since it would then do worse than a slow writer.
+ *
+ * <p>It also tells storage what storage cannot see: that the writer is gone, that no peer can reach
+ * it, or that its clock is far behind.
  */
 final class Lookout {
   private static final Logger LOG = LoggerFactory.getLogger(Lookout.class);
   private static final Duration HAIL_TIMEOUT = Duration.ofMillis(500);
 
+  /** How long a free lease waits for the others' answers, which may say that there is no writer. */
+  private static final Duration PROMPT = Duration.ofMillis(10);
+
+  /** With the lease and the election, this leaves half a second of the two for peers to follow. */
+  private static final long GRACE_NS = Duration.ofMillis(450).toNanos();
+
+  private static final long COLD_GRACE_NS = Duration.ofSeconds(4).toNanos();
+
   /** Dates settle this much late under such a writer. */
   private static final long MOST_CLOCK_LAG_MICROS = 2_000_000;
 
-  /** A peer's complaint counts only if nobody else has committed for this long. */
+  /** A peer's complaint counts only if storage has seen no transaction for this long. */
   private static final long IDLE_NS = Duration.ofMillis(750).toNanos();
 
   /** Peers that each reach another transactor must not keep both from writing. */
   private static final long REVOKE_PACE_NS = Duration.ofSeconds(3).toNanos();
 
+  /** What is known of another transactor. */
+  private static final class Other {
+    final Cluster.Node node;
+    boolean awaited;
+
+    /** Its last answer, unless it has refused a connection since. */
+    @Nullable Standing standing;
+
+    long answeredNs;
+    boolean gone;
+
+    /** Why storage was last asked to end its lease. */
+    @Nullable Suspicion revoked;
+
+    long revokedNs;
+
+    Other(Cluster.Node node) {
+      this.node = node;
+    }
+  }
+
   private final Host host;
   private final LogStore log;
-  private final List<Cluster.Node> others;
+  private final Supplier<Standing> own;
+  private final Map<String, Other> others = new TreeMap<>();
 
-  // Guarded by this.
-  private final Set<String> awaited = new TreeSet<>();
-  private final Map<String, Long> revokedNs = new TreeMap<>();
+  // Guarded by this, as are the others' fields.
+  private @Nullable Other writer;
+  private boolean free;
+  private long freeSinceNs;
   private long lastT;
   private long idleSinceNs;
   private long lookedNs;
+  private List<String> lacked = List.of();
 
-  Lookout(Host host, Cluster cluster, LogStore log) {
+  Lookout(Host host, Cluster cluster, LogStore log, Supplier<Standing> own) {
     this.host = host;
     this.log = log;
-    this.others =
-        cluster.nodes(Role.TRANSACTOR).stream()
-            .filter(node -> !node.name().equals(host.name()))
-            .toList();
+    this.own = own;
+    for (Cluster.Node node : cluster.nodes(Role.TRANSACTOR)) {
+      if (!node.name().equals(host.name())) {
+        others.put(node.name(), new Other(node));
+      }
+    }
     this.idleSinceNs = host.nowNs();
     this.lookedNs = idleSinceNs;
+    host.metrics()
+        .gauge(
+            "transactor_missing_functions",
+            "Functions and predicates that the writer has and this standby lacks",
+            this::lackedCount);
   }
 
-  /** Called often while standing by, with the last transaction known to have committed. */
-  void look(long t) {
-    List<Cluster.Node> due;
+  /** Asks storage and the others how things stand, and returns the case for taking over, if any. */
+  CompletableFuture<Optional<String>> look() {
+    List<Other> due;
     synchronized (this) {
-      long nowNs = host.nowNs();
-      if (t != lastT || nowNs - lookedNs > IDLE_NS) {
-        idleSinceNs = nowNs;
-      }
-      lastT = t;
-      lookedNs = nowNs;
-      due = others.stream().filter(node -> awaited.add(node.name())).toList();
+      due = others.values().stream().filter(other -> !other.awaited).toList();
+      due.forEach(other -> other.awaited = true);
     }
-    due.forEach(this::hail);
+    CompletableFuture<Unit> hailed = Unit.all(due.stream().map(this::hail).toList());
+    return log.tenure()
+        .thenCompose(tenure ->
+            tenure.holder() != null
+                ? CompletableFuture.completedFuture(tenure)
+                : CompletableFuture.anyOf(hailed, host.delay(PROMPT)).thenApply(_ -> tenure))
+        .thenApply(tenure -> Optional.ofNullable(judge(tenure, own.get().warm())));
+  }
+
+  /** Forgets the last writer, since this transactor has become it. */
+  synchronized void acquired() {
+    writer = null;
+    free = false;
+    lacked = List.of();
   }
 
   CompletableFuture<Long> hailed(TxProtocol.Hail hail) {
-    for (Cluster.Node other : others) {
-      if (hail.unreachable().contains(other.name()) && isIdle()) {
-        revoke(other.name(), Suspicion.UNREACHABLE);
+    for (String name : hail.unreachable()) {
+      Other other = others.get(name);
+      if (other != null && isIdle(other)) {
+        revoke(other, Suspicion.UNREACHABLE);
       }
     }
     return CompletableFuture.completedFuture(host.wallMicros());
   }
 
-  private void hail(Cluster.Node other) {
+  private synchronized @Nullable String judge(Tenure tenure, boolean warm) {
+    long nowNs = host.nowNs();
+    if (tenure.t() > lastT || nowNs - lookedNs > IDLE_NS) {
+      idleSinceNs = nowNs;
+    }
+    lastT = Math.max(lastT, tenure.t());
+    lookedNs = nowNs;
+    String holder = tenure.holder();
+    if (holder != null) {
+      free = false;
+      writer = holder.isEmpty() ? writer : others.get(holder);
+      return null;
+    }
+    freeSinceNs = free ? freeSinceNs : nowNs;
+    free = true;
+    if (nowNs - freeSinceNs < graceNs(warm)) {
+      return null;
+    }
+    return "the lease has been free for %d ms, %s, and this standby is %s"
+        .formatted(msSince(freeSinceNs), describeWriter(), warm ? "warm" : "cold");
+  }
+
+  private synchronized long graceNs(boolean warm) {
+    Other last = writer;
+    Standing standing = last == null ? null : last.standing;
+    if (last == null
+        || last.gone
+        || wasRevoked(last)
+        || (standing != null && !standing.writing())) {
+      return !warm && others.values().stream().anyMatch(this::isWarmStandby) ? GRACE_NS : 0;
+    }
+    boolean writerIsCold = standing != null && !standing.warm() && !standing.importing();
+    return warm || writerIsCold ? GRACE_NS : COLD_GRACE_NS;
+  }
+
+  private synchronized String describeWriter() {
+    Other last = writer;
+    if (last == null) {
+      return "no other writer is known";
+    }
+    String name = last.node.name();
+    if (last.gone) {
+      return name + " refuses connections";
+    }
+    if (wasRevoked(last)) {
+      return name
+          + (last.revoked == Suspicion.SLOW_CLOCK
+              ? " has a clock that is far behind"
+              : " is out of peers' reach");
+    }
+    Standing standing = last.standing;
+    return standing == null
+        ? name + " has never answered"
+        : "%s last answered %d ms ago, as a %s"
+            .formatted(name, msSince(last.answeredNs), standing.writing() ? "writer" : "standby");
+  }
+
+  private CompletableFuture<Unit> hail(Other other) {
     long sentMicros = host.wallMicros();
-    host.network()
-        .call(other.address(), TxProtocol.HAIL, new TxProtocol.Hail(List.of()), HAIL_TIMEOUT)
-        .whenComplete((theirMicros, failure) -> {
-          synchronized (this) {
-            awaited.remove(other.name());
+    return host.network()
+        .call(other.node.address(), TxProtocol.STANDING, Unit.UNIT, HAIL_TIMEOUT)
+        .handle((standing, failure) -> {
+          boolean gone = failure != null && Refusal.caused(failure);
+          note(other, standing, gone);
+          if (gone) {
+            log.suspect(other.node.name(), Suspicion.GONE);
+          } else if (standing != null
+              && Math.min(sentMicros, host.wallMicros()) - standing.wallMicros()
+                  > MOST_CLOCK_LAG_MICROS) {
+            revoke(other, Suspicion.SLOW_CLOCK);
           }
-          if (failure == null) {
-            if (Math.min(sentMicros, host.wallMicros()) - theirMicros > MOST_CLOCK_LAG_MICROS) {
-              revoke(other.name(), Suspicion.SLOW_CLOCK);
-            }
-          } else if (VarveException.from(failure).code() == ErrorCode.UNAVAILABLE) {
-            log.suspect(other.name(), Suspicion.GONE);
-          }
+          return Unit.UNIT;
         });
   }
 
-  private synchronized boolean isIdle() {
-    return lookedNs - idleSinceNs > IDLE_NS && host.nowNs() - lookedNs < IDLE_NS;
-  }
-
-  private void revoke(String writer, Suspicion suspicion) {
+  private void note(Other other, @Nullable Standing standing, boolean gone) {
+    List<String> missing =
+        standing == null || !standing.writing() ? null : own.get().lacksOf(standing);
     synchronized (this) {
-      Long last = revokedNs.get(writer);
-      if (last != null && host.nowNs() - last < REVOKE_PACE_NS) {
+      other.awaited = false;
+      if (gone || standing != null) {
+        other.gone = gone;
+        other.standing = standing;
+        other.answeredNs = host.nowNs();
+      }
+      if (missing == null) {
         return;
       }
-      revokedNs.put(writer, host.nowNs());
+      writer = writer == null ? other : writer;
+      if (missing.equals(lacked)) {
+        return;
+      }
+      lacked = missing;
     }
-    LOG.info("{} asks storage to end any lease of {}: {}", host.name(), writer, suspicion);
-    log.suspect(writer, suspicion);
+    if (!missing.isEmpty()) {
+      LOG.warn(
+          "{} lacks what {} has on its class path, and as the writer would refuse calls of {}",
+          host.name(),
+          other.node.name(),
+          missing);
+    }
+  }
+
+  /** A writer with requests in hand is within reach of some peer, however slow it is. */
+  private synchronized boolean isIdle(Other other) {
+    Standing standing = other.standing;
+    return lookedNs - idleSinceNs > IDLE_NS
+        && host.nowNs() - lookedNs < IDLE_NS
+        && !(standing != null && standing.busy() && isFresh(other));
+  }
+
+  private synchronized boolean isWarmStandby(Other other) {
+    Standing standing = other.standing;
+    return standing != null && standing.warm() && !standing.writing() && isFresh(other);
+  }
+
+  private synchronized boolean isFresh(Other other) {
+    return host.nowNs() - other.answeredNs < IDLE_NS;
+  }
+
+  private synchronized boolean wasRevoked(Other other) {
+    return other.revoked != null && host.nowNs() - other.revokedNs < REVOKE_PACE_NS;
+  }
+
+  private void revoke(Other other, Suspicion suspicion) {
+    synchronized (this) {
+      if (wasRevoked(other) || other != writer) {
+        return;
+      }
+      other.revoked = suspicion;
+      other.revokedNs = host.nowNs();
+    }
+    LOG.info(
+        "{} asks storage to end the lease of {}: {}", host.name(), other.node.name(), suspicion);
+    log.suspect(other.node.name(), suspicion);
+  }
+
+  private synchronized double lackedCount() {
+    return lacked.size();
+  }
+
+  private long msSince(long thenNs) {
+    return (host.nowNs() - thenNs) / 1_000_000;
   }
 }

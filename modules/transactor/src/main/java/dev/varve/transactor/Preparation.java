@@ -65,6 +65,38 @@ final class Preparation {
   }
 
   /**
+   * Plans a small attempt, and tells whether all that it reads is in memory, its key included. If
+   * not, it is left to {@link #fetch}.
+   *
+   * @param decoded hears of its request
+   */
+  boolean planIfKnown(Attempt attempt, Consumer<TxRequest> decoded) {
+    if (attempt.request.body().length > LIGHT_BYTES) {
+      return false;
+    }
+    Db db = latest.get();
+    tentatively(
+        attempt,
+        () -> {
+          TxRequest request = attempt.request.decode();
+          decoded.accept(request);
+          Plan plan = rules.plan(db, request, attempt.digest());
+          if (rules.firstReads(db, plan).isEmpty()
+              && rules.secondReads(db, plan).isEmpty()
+              && rules.savedAs(db, plan) == Ids.NONE) {
+            attempt.plan = plan;
+          }
+        });
+    return attempt.plan != null;
+  }
+
+  /** Tells, from memory and without blocking, that no transaction has an attempt's key. */
+  boolean isCertainlyUnsaved(Attempt attempt) {
+    String key = attempt.request.key();
+    return key == null || rules.isCertainlyUnsaved(key);
+  }
+
+  /**
    * Plans some attempts, looks up their keys, and fetches together what they will read.
    *
    * @param decoded hears of each request

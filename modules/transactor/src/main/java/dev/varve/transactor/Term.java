@@ -4,6 +4,7 @@ import dev.varve.db.LiveDb;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
+import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +63,8 @@ final class Term {
   private final Admission admission;
   private final LongConsumer replyNs;
   private final LongAdder notAdmitted;
-  private final Turnstile turnstile;
+  private final Turnstile planning;
+  private final Turnstile fetching;
   private final AtomicLong arrivals = new AtomicLong();
 
   // Guarded by this.
@@ -82,7 +85,8 @@ final class Term {
       TransactorConfig config) {
     this.host = host;
     this.epoch = epoch;
-    this.turnstile = new Turnstile(PREPARED_AT_ONCE, host::nowNs);
+    this.planning = new Turnstile(PREPARED_AT_ONCE, host::nowNs);
+    this.fetching = new Turnstile(PREPARED_AT_ONCE, host::nowNs);
     this.live = live;
     this.preparation = new Preparation(host, live, rules, applier);
     this.retries = retries;
@@ -102,9 +106,9 @@ final class Term {
     return epoch;
   }
 
-  /** Tells whether requests are waiting to be prepared. */
-  boolean isBehind() {
-    return turnstile.hasQueue();
+  /** Tells whether it has requests that it has not answered. */
+  boolean isBusy() {
+    return admission.queuedBytes() > 0;
   }
 
   CompletableFuture<TxProtocol.Answer> offer(TxProtocol.Offer offer, String author) {
@@ -312,36 +316,59 @@ final class Term {
       host.schedule(Duration.ofNanos(delayNs), () -> start(attempt, 0));
       return;
     }
-    turnstile.enter(late -> {
-      if (late && attempt.refusal == null) {
-        notAdmitted.increment();
-        attempt.refusal =
-            new VarveException(ErrorCode.OVERLOADED, "the transactor is behind with its requests");
-      }
-      return attempt.reply.isDone() ? Unit.done() : spawnPreparation(attempt);
-    });
+    pass(planning, attempt, () -> plan(attempt));
   }
 
-  private CompletableFuture<Unit> spawnPreparation(Attempt attempt) {
-    return preparation
-        .spawn(attempt.request.body().length, () -> prepare(attempt))
-        .exceptionally(failure -> {
-          String cause = VarveException.from(failure).getMessage();
-          attempt.reply.completeExceptionally(
-              Retries.unknown("the transactor could not read from storage: " + cause));
-          return Unit.UNIT;
-        });
-  }
-
-  private void prepare(Attempt attempt) {
+  /** A request that needs nothing from storage does not wait behind those that do. */
+  private void plan(Attempt attempt) {
     List<String> named = new ArrayList<>(0);
-    preparation.fetch(List.of(attempt), request -> findKeys(request.data(), named));
+    Consumer<TxRequest> decoded = request -> findKeys(request.data(), named);
+    if (preparation.planIfKnown(attempt, decoded)) {
+      rehearse(attempt, named);
+    } else {
+      pass(
+          fetching,
+          attempt,
+          () -> {
+            preparation.fetch(List.of(attempt), decoded);
+            rehearse(attempt, named);
+          });
+    }
+  }
+
+  private void rehearse(Attempt attempt, List<String> named) {
     preparation.rehearse(List.of(attempt));
     if (named.isEmpty()) {
       applier.offer(attempt);
     } else {
       judged(named, attempt.number).thenRun(() -> applier.offer(attempt));
     }
+  }
+
+  /** Runs a step that may block, in its turn. An attempt that has waited too long is refused. */
+  private void pass(Turnstile turnstile, Attempt attempt, Runnable step) {
+    turnstile.enter(late -> {
+      if (late && attempt.refusal == null) {
+        notAdmitted.increment();
+        attempt.refusal =
+            new VarveException(ErrorCode.OVERLOADED, "the transactor is behind with its requests");
+      }
+      if (attempt.reply.isDone()) {
+        return Unit.done();
+      }
+      if (attempt.refusal != null && preparation.isCertainlyUnsaved(attempt)) {
+        applier.offer(attempt);
+        return Unit.done();
+      }
+      return preparation
+          .spawn(attempt.request.body().length, step)
+          .exceptionally(failure -> {
+            String cause = VarveException.from(failure).getMessage();
+            attempt.reply.completeExceptionally(
+                Retries.unknown("the transactor could not read from storage: " + cause));
+            return Unit.UNIT;
+          });
+    });
   }
 
   /** Finds lookup refs on keys without the schema, which may itself be still in flight. */

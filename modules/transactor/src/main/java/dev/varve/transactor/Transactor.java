@@ -20,7 +20,9 @@ import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxRules;
 import dev.varve.tx.present.Present;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -37,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Open the newest root, and follow the feed into a fresh database, which starts to {@link
  *       WarmUp warm up}.
- *   <li>Stand by: try to acquire the log until storage lets it.
+ *   <li>Stand by until the {@link Lookout} has a case for taking over, and storage agrees.
  *   <li>Catch up to where the log ended, keeping the lease meanwhile, and stop following.
  *   <li>Write, until storage ends the epoch. Then drop the database, which may be ahead of the log.
  * </ol>
@@ -61,12 +63,16 @@ public final class Transactor implements AutoCloseable {
   private final FeedServer feed;
   private final Retries retries;
   private final Lookout lookout;
+  private final PresentStore files;
+  private final List<String> extensions = new TxRules().extensions();
   private final CompletableFuture<Unit> closing = new CompletableFuture<>();
   private final CompletableFuture<Unit> closed = new CompletableFuture<>();
   private final AtomicReference<@Nullable CompletableFuture<Long>> takeOver =
       new AtomicReference<>();
   private volatile @Nullable Term term;
   private volatile @Nullable LiveDb current;
+  private volatile @Nullable WarmUp warmUp;
+  private volatile boolean holdsEpoch;
   private volatile Supplier<Position> committed = () -> Position.start(false);
 
   /** The last thing that kept this transactor from writing, which may be trouble with storage. */
@@ -84,7 +90,8 @@ public final class Transactor implements AutoCloseable {
     this.config = config;
     this.feed = new FeedServer(host, config.feed());
     this.retries = new Retries(host, stored);
-    this.lookout = new Lookout(host, cluster, log);
+    this.lookout = new Lookout(host, cluster, log, this::standing);
+    this.files = new PresentStore(host, cluster, stored, config);
   }
 
   /** Starts as a standby, without waiting for storage or for the database to be created. */
@@ -120,6 +127,7 @@ public final class Transactor implements AutoCloseable {
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, caller.name()));
     network.serve(TxProtocol.HAIL, (_, hail) -> lookout.hailed(hail));
+    network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
     network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
     network.serve(TxProtocol.GO_LIVE, (_, _) -> writing().goLive());
     network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver());
@@ -128,9 +136,27 @@ public final class Transactor implements AutoCloseable {
   private void exportGauges() {
     Metrics metrics = host.metrics();
     metrics.gauge("active", "1 while this transactor writes", () -> active() ? 1 : 0);
+    metrics.gauge(
+        "transactor_warm", "1 once recent writes' entities are loaded", () -> isWarm() ? 1 : 0);
     metrics.gauge("t", "The last committed transaction", () -> committed.get().t());
     metrics.gauge("indexed_t", "The last indexed transaction", () -> measure(LiveDb::indexedT));
     metrics.gauge("unindexed_facts", "Facts not yet indexed", () -> measure(LiveDb::noveltyDatoms));
+  }
+
+  private boolean isWarm() {
+    WarmUp warming = warmUp;
+    return warming != null && warming.isWarm();
+  }
+
+  private TxProtocol.Standing standing() {
+    Term writing = term;
+    return new TxProtocol.Standing(
+        host.wallMicros(),
+        holdsEpoch,
+        isWarm(),
+        current != null && !committed.get().live(),
+        writing != null && writing.isBusy(),
+        extensions);
   }
 
   private long measure(ToLongFunction<LiveDb> figure) {
@@ -235,20 +261,25 @@ public final class Transactor implements AutoCloseable {
             config.db());
     Present live = new Present(tiered, opened.runs(), config.presentBytes(), host);
     TxRules rules = new TxRules(live);
+    AtomicReference<Supplier<Position>> progress = new AtomicReference<>();
+    WarmUp warming = new WarmUp(host, stored, files, live, rules, () -> positionOf(progress));
+    Follower follower =
+        Follower.start(host, cluster, stored, opened, warming.understudy(), config.feed());
+    progress.set(follower::position);
+    committed = () -> positionOf(progress);
     current = live;
-    Understudy understudy = new Understudy(host, live, rules, () -> committed.get().live());
-    Follower follower = Follower.start(host, cluster, stored, opened, understudy, config.feed());
-    committed = follower::position;
-    try (WarmUp _ =
-            new WarmUp(host, stored, live, understudy, () -> committed.get(), this::isBehind);
+    warmUp = warming;
+    warming.start();
+    try (warming;
         LogWriter writer = acquire(notBeforeNs, follower)) {
+      holdsEpoch = true;
       Position start = writer.start().max(opened.root().indexed());
       CompletableFuture<VarveException> ended = writer.ended().copy();
       Consumer<Throwable> fail = failure -> ended.complete(VarveException.from(failure));
       feed.open(start, new FeedWriter(host.name(), writer.epoch()));
       try (Committer committer = new Committer(host, writer, start, feed, config, fail)) {
         catchUp(follower, live, start, ended);
-        committed = committer::committed;
+        progress.set(committer::committed);
         Tickets tickets = new Tickets(writer.epoch(), host::nowNs);
         try (Applier applier =
             new Applier(host, live, rules, committer, retries, tickets, config, fail)) {
@@ -261,13 +292,13 @@ public final class Transactor implements AutoCloseable {
         feed.shut();
       }
     } finally {
+      holdsEpoch = false;
       follower.stop();
     }
   }
 
-  private boolean isBehind() {
-    Term writing = term;
-    return writing != null && writing.isBehind();
+  private static Position positionOf(AtomicReference<Supplier<Position>> progress) {
+    return Objects.requireNonNull(progress.get()).get();
   }
 
   private LogWriter acquire(long notBeforeNs, Follower follower) {
@@ -277,23 +308,43 @@ public final class Transactor implements AutoCloseable {
       boolean growing = follower.position().isAfter(seen) && round % ROUNDS_WHILE_GROWING != 0;
       seen = follower.position();
       boolean forced = takeOver.get() != null;
-      if (forced || (!growing && host.nowNs() - notBeforeNs >= 0)) {
-        CompletableFuture<LogWriter> acquiring = log.acquire(host.name(), forced);
-        try {
-          return awaitUnlessClosing(acquiring);
-        } catch (VarveException e) {
-          acquiring.thenAccept(LogWriter::close);
-          whyStandby = String.valueOf(e.getMessage());
-          LOG.debug("{} stands by: {}", host.name(), e.getMessage());
-          if (forced) {
-            refuseTakeOver(e);
-          }
-          lookout.look(follower.position().t());
+      try {
+        String evidence = forced ? "an operator asked" : growing ? null : look(notBeforeNs);
+        if (evidence != null) {
+          LogWriter writer = acquire(forced);
+          lookout.acquired();
+          LOG.info("{} takes over in epoch {}: {}", host.name(), writer.epoch(), evidence);
+          return writer;
+        }
+      } catch (VarveException e) {
+        whyStandby = String.valueOf(e.getMessage());
+        LOG.debug("{} stands by: {}", host.name(), e.getMessage());
+        if (forced) {
+          refuseTakeOver(e);
         }
       }
       host.await(atMost(config.acquireEvery(), closing));
     }
     throw interrupted();
+  }
+
+  private @Nullable String look(long notBeforeNs) {
+    if (host.nowNs() - notBeforeNs < 0) {
+      return null;
+    }
+    Optional<String> evidence = awaitUnlessClosing(lookout.look());
+    whyStandby = "it is a standby";
+    return evidence.orElse(null);
+  }
+
+  private LogWriter acquire(boolean forced) {
+    CompletableFuture<LogWriter> acquiring = log.acquire(host.name(), forced);
+    try {
+      return awaitUnlessClosing(acquiring);
+    } catch (VarveException e) {
+      acquiring.thenAccept(LogWriter::close);
+      throw e;
+    }
   }
 
   private void catchUp(

@@ -13,6 +13,8 @@ import java.time.Duration;
  *     Keep it below what followers hold
  * @param importNoveltyBytes the same while the database is importing, when flushes should be large
  * @param presentBytes the memory for current values, and for who holds unique ones
+ * @param saveAfter the fewest transactions after which the current values are written to disk
+ *     again, or 0 if the transactor has no disk
  * @param groupBytes the size at which a group of transactions is closed
  * @param appendsInFlight how many groups may be on their way to storage
  * @param watermarkEvery how often the settled instant follows the clock, and the lease is renewed
@@ -25,6 +27,7 @@ public record TransactorConfig(
     long noveltyBytes,
     long importNoveltyBytes,
     long presentBytes,
+    long saveAfter,
     int groupBytes,
     int appendsInFlight,
     Duration watermarkEvery,
@@ -42,6 +45,7 @@ public record TransactorConfig(
         noveltyBytes,
         Math.min(3L << 30, heap / 5),
         heap * 3 / 8,
+        0,
         1 << 20,
         4,
         Duration.ofMillis(50),
@@ -62,6 +66,25 @@ public record TransactorConfig(
         newNoveltyBytes,
         newNoveltyBytes,
         presentBytes,
+        saveAfter,
+        groupBytes,
+        appendsInFlight,
+        watermarkEvery,
+        acquireEvery,
+        rootEvery,
+        stallLimit,
+        db,
+        feed);
+  }
+
+  /** Returns the settings of a transactor that has a data directory. */
+  public TransactorConfig withDisk() {
+    return new TransactorConfig(
+        queuedBytes,
+        noveltyBytes,
+        importNoveltyBytes,
+        presentBytes,
+        50_000,
         groupBytes,
         appendsInFlight,
         watermarkEvery,
@@ -78,6 +101,7 @@ public record TransactorConfig(
         noveltyBytes,
         importNoveltyBytes,
         presentBytes,
+        saveAfter,
         groupBytes,
         appendsInFlight,
         watermarkEvery,

@@ -51,10 +51,6 @@ final class Turnstile {
     pass(waiter);
   }
 
-  synchronized boolean hasQueue() {
-    return !waiting.isEmpty();
-  }
-
   /** Loops over work that is done at once, which would otherwise recurse. */
   private void pass(@Nullable Waiter first) {
     for (Waiter waiter = first; waiter != null; waiter = next()) {

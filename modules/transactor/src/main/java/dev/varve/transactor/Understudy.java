@@ -36,8 +36,8 @@ import java.util.function.BooleanSupplier;
  * up a request of the same shape, takes that through the rules, and throws the outcome away.
  *
  * <p>So a successor has the current values and filters that the load needs, and its JVM has
- * compiled the rules for that load. When it falls behind, it skips. It plays nothing of an import,
- * which it mostly jumps over, and a jump forgets what was fetched.
+ * compiled the rules for that load. When it falls behind, it skips. It plays nothing until it is
+ * warm, since each play would read from storage what is about to be loaded in bulk.
  */
 final class Understudy implements LiveDb {
   private static final int MOST_AT_ONCE = 64;
@@ -48,15 +48,15 @@ final class Understudy implements LiveDb {
   private final Host host;
   private final Present live;
   private final TxRules rules;
-  private final BooleanSupplier isLive;
+  private final BooleanSupplier isWarm;
   private final LongAdder played;
   private final AtomicInteger playing = new AtomicInteger();
 
-  Understudy(Host host, Present live, TxRules rules, BooleanSupplier isLive) {
+  Understudy(Host host, Present live, TxRules rules, BooleanSupplier isWarm) {
     this.host = host;
     this.live = live;
     this.rules = rules;
-    this.isLive = isLive;
+    this.isWarm = isWarm;
     this.played =
         host.metrics()
             .counter("transactor_understudied", "Transactions replayed while standing by");
@@ -66,7 +66,7 @@ final class Understudy implements LiveDb {
   public void append(Frame frame) {
     long firstNew = Ids.of(live.latest().nextFamily(), 0);
     live.append(frame);
-    if (isLive.getAsBoolean() && isWorthPlaying(frame) && playing.get() < MOST_AT_ONCE) {
+    if (isWarm.getAsBoolean() && isWorthPlaying(frame) && playing.get() < MOST_AT_ONCE) {
       playing.incrementAndGet();
       host.spawn(() -> play(frame, firstNew))
           .thenAccept(applied -> played.add(applied ? 1 : 0))

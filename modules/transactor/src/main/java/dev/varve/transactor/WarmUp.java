@@ -13,6 +13,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.TxRules;
 import dev.varve.tx.present.Present;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -29,17 +31,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fills an empty {@link Present} before requests ask for it, on the guess that the next writes will
- * be like the last. It runs once the database is live, and again after each jump. It changes no
- * answer, and rests while a writer has requests waiting.
+ * Fills an empty {@link Present} before requests ask for it, and then has it saved now and again.
+ * It runs once the database is live, and again after each jump. It changes no answer.
+ *
+ * <p>It takes this transactor's own file or another's. While there is neither, it loads from
+ * storage, on the guess that the next writes will be like the last:
  *
  * <ol>
  *   <li>Play the last few transactions, which shows what attributes the rules read.
- *   <li>Hint every value of the smaller unique attributes, such as claim numbers. A write to an
- *       entity that is not kept then takes one round trip to storage, and not two.
  *   <li>Walk the log backwards, and load each family that it changed and those that they refer to.
  *       The newest stretches are also played, so that the JVM compiles the rules.
  * </ol>
+ *
+ * <p>Last, it hints every value of the smaller unique attributes that name whole families, such as
+ * claim numbers. A write to an entity that is not kept then takes one round trip, and not two.
  */
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -61,16 +66,16 @@ final class WarmUp implements AutoCloseable {
   /** The rest of the hints are left to the members of the families that are kept. */
   private static final int SHARE_OF_HINTS = 8;
 
-  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+  private static final Duration ASK_EVERY = Duration.ofSeconds(2);
   private static final Duration AFTER_TROUBLE = Duration.ofSeconds(5);
-  private static final Duration REST = Duration.ofMillis(50);
 
   private final Host host;
   private final StoredDatabase stored;
+  private final PresentStore files;
   private final Present present;
   private final Understudy understudy;
   private final Supplier<Position> committed;
-  private final BooleanSupplier isBehind;
   private volatile CompletableFuture<Unit> wake = new CompletableFuture<>();
   private volatile boolean closed;
 
@@ -79,23 +84,33 @@ final class WarmUp implements AutoCloseable {
 
   private volatile long warmT = -1;
 
+  /** Takes how far this present's transactions have committed. It does nothing until started. */
   WarmUp(
       Host host,
       StoredDatabase stored,
+      PresentStore files,
       Present present,
-      Understudy understudy,
-      Supplier<Position> committed,
-      BooleanSupplier isBehind) {
+      TxRules rules,
+      Supplier<Position> committed) {
     this.host = host;
     this.stored = stored;
+    this.files = files;
     this.present = present;
-    this.understudy = understudy;
+    this.understudy = new Understudy(host, present, rules, this::isWarm);
     this.committed = committed;
-    this.isBehind = isBehind;
-    host.metrics()
-        .gauge(
-            "transactor_warm", "1 once recent writes' entities are loaded", () -> isWarm() ? 1 : 0);
+  }
+
+  /** Returns the present, as the database that a standby's feed goes into. */
+  Understudy understudy() {
+    return understudy;
+  }
+
+  void start() {
     host.spawnHeavy("warm-up", this::run);
+  }
+
+  boolean isWarm() {
+    return !closed && warmT == present.startT();
   }
 
   @Override
@@ -104,17 +119,14 @@ final class WarmUp implements AutoCloseable {
     wake.complete(Unit.UNIT);
   }
 
-  private boolean isWarm() {
-    return warmT == present.startT();
-  }
-
   private Unit run() {
     while (!closed) {
       Duration pause = LOOK_EVERY;
       try {
-        if (!isWarm() && committed.get().live()) {
+        if (isWarm()) {
+          files.saveIfDue(present, () -> committed.get().t(), this::isWarm);
+        } else if (committed.get().live()) {
           warm();
-          pause = isWarm() ? pause : AFTER_TROUBLE;
         }
       } catch (RuntimeException e) {
         LOG.info(
@@ -132,28 +144,64 @@ final class WarmUp implements AutoCloseable {
   private void warm() {
     long startNs = host.nowNs();
     warmingT = present.startT();
+    String source = fill();
+    if (mayGoOn()) {
+      warmT = warmingT;
+      LOG.info(
+          "{} is warm after {} ms, with {} MB from {}",
+          host.name(),
+          (host.nowNs() - startNs) / 1_000_000,
+          present.bytes() / 1_000_000,
+          source);
+      host.spawnHeavy(
+          "warm-up",
+          () -> {
+            hintSmallAttributes();
+            return Unit.UNIT;
+          });
+    }
+  }
+
+  /** Returns where it found the values. */
+  private String fill() {
+    if (present.startT() == 0) {
+      return "the log, all of which it has followed";
+    }
+    if (files.restoreOwn(present, this::mayGoOn)) {
+      return "its own file";
+    }
+    AtomicBoolean needed = new AtomicBoolean(true);
+    try {
+      CompletableFuture<Unit> walked = null;
+      while (!files.restoreOthers(present, this::mayGoOn)) {
+        walked = walked != null ? walked : walk(() -> needed.get() && mayGoOn());
+        host.awaitAtMost(ASK_EVERY, walked);
+        if (walked.isDone()) {
+          host.await(walked);
+          return "storage";
+        }
+      }
+      return "another transactor's file";
+    } finally {
+      needed.set(false);
+    }
+  }
+
+  private CompletableFuture<Unit> walk(BooleanSupplier needed) {
     long lastT = committed.get().t();
     play(frames(lastT - SAMPLED_TRANSACTIONS, lastT));
     AtomicLong taken = new AtomicLong();
     List<CompletableFuture<Unit>> lanes = new ArrayList<>();
     for (int lane = 0; lane < Math.max(1, host.cores() / 2); lane++) {
-      boolean hints = lane == 0;
       lanes.add(
           host.spawnHeavy(
               "warm-up",
               () -> {
-                if (hints) {
-                  hintSmallAttributes();
-                }
-                walk(lastT, taken);
+                walk(lastT, taken, needed);
                 return Unit.UNIT;
               }));
     }
-    host.await(Unit.all(lanes));
-    if (mayGoOn()) {
-      warmT = warmingT;
-      LOG.info("{} is warm after {} ms", host.name(), (host.nowNs() - startNs) / 1_000_000);
-    }
+    return Unit.all(lanes);
   }
 
   private void hintSmallAttributes() {
@@ -169,21 +217,24 @@ final class WarmUp implements AutoCloseable {
             .toList();
     long room = present.hintCapacity() / SHARE_OF_HINTS;
     for (Sized attribute : smallestFirst) {
-      room -= attribute.values();
-      if (room < 0) {
+      if (attribute.values() > room) {
         return;
       }
       Iterator<Datom> facts = db.scan(Scan.attribute(attribute.a()));
       for (long count = 0; (count % HINTS_AT_ONCE != 0 || mayGoOn()) && facts.hasNext(); count++) {
         Datom fact = facts.next();
+        if (count == 0 && Ids.member(fact.e()) != 0) {
+          break;
+        }
         present.hint(fact.a(), fact.v(), fact.e());
+        room--;
       }
     }
   }
 
   /** Takes stretches of the log in turn with the other lanes, newest first. */
-  private void walk(long lastT, AtomicLong taken) {
-    while (present.hasRoom() && mayGoOn()) {
+  private void walk(long lastT, AtomicLong taken, BooleanSupplier needed) {
+    while (present.hasRoom() && needed.getAsBoolean()) {
       long stretch = taken.getAndIncrement();
       long back = stretch * STRETCH_TRANSACTIONS;
       if (back >= Math.min(lastT, WALKED_TRANSACTIONS)) {
@@ -263,11 +314,8 @@ final class WarmUp implements AutoCloseable {
     }
   }
 
-  /** Waits while requests do, and tells whether the work is still of use. */
+  /** Tells whether the work is still of use. */
   private boolean mayGoOn() {
-    while (!closed && isBehind.getAsBoolean()) {
-      host.await(host.delay(REST));
-    }
     return !closed && present.startT() == warmingT;
   }
 }

@@ -2,9 +2,15 @@ package dev.varve.transactor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.runtime.Disk;
 import dev.varve.tx.TxProtocol;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a transactor that has followed none of the log has loaded before its first request. */
 class WarmUpTest {
@@ -59,9 +65,75 @@ class WarmUpTest {
     assertThat(standby.figure("present_families")).isEqualTo(CLAIMS);
   }
 
-  /** Returns a rig whose claims are all indexed, and whose standby is dead. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void itTakesItsOwnFileOrAnothersAndCatchesUpFromTheLog(String name) {
+    Rig rig = written(false, TransactorConfig.defaults().withDisk());
+    rig.a.commit("new", "{:claim/number \"new\" :claim/count 5}");
+    rig.run(5000);
+    Rig.Node fresh = replace(rig, name);
+
+    for (int i = 0; i < CLAIMS; i++) {
+      fresh.commit("again " + i, SWAP.formatted(i, 1, 2));
+    }
+    fresh.commit("newer", "[:db/cas [:claim/number \"new\"] :claim/count 5 6]");
+    assertThat(fresh.figure("present_families")).isEqualTo(CLAIMS + 1);
+    // The first claim was made before anyone had read its count.
+    assertThat(fresh.figure("present_loads")).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void aDamagedFileIsPassedOver() throws IOException {
+    Rig rig = written(false, TransactorConfig.defaults().withDisk());
+    try (Disk.OpenFile file = rig.a.host.disk().open("present")) {
+      long at = file.size() / 2;
+      file.write(at, new byte[] {(byte) ~file.read(at, 1)[0]}, 0, 1);
+    }
+    Rig.Node fresh = replace(rig, "a");
+
+    assertThat(fresh.figure("present_loads")).isGreaterThanOrEqualTo(CLAIMS);
+    fresh.commit("again", SWAP.formatted(0, 1, 2));
+  }
+
+  @Test
+  void aWriterSavesNothingThatHasNotCommitted() {
+    Rig rig = new Rig(1, false, TransactorConfig.defaults().withDisk());
+    rig.startIndexer();
+    rig.a.commit("open", "{:claim/number \"C0\" :claim/count 0}");
+    rig.a.commit("count", SWAP.formatted(0, 0, 1));
+    rig.a.link.calls.hold();
+    rig.a.send("lost", SWAP.formatted(0, 1, 7));
+    rig.run(1000);
+    rig.a.host.kill();
+    assertThat(files(rig, "a")).contains("present.tmp").doesNotContain("present");
+  }
+
+  private static List<String> files(Rig rig, String name) {
+    try {
+      return rig.restart(name).host.disk().list("");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Starts a transactor afresh, and makes it the writer once it is warm. */
+  private static Rig.Node replace(Rig rig, String name) {
+    if (name.equals("a")) {
+      rig.a.host.kill();
+    }
+    Rig.Node fresh = rig.restart(name);
+    awaitWarm(rig, fresh);
+    rig.world.await(fresh.ask(TxProtocol.TAKE_OVER));
+    return fresh;
+  }
+
   private static Rig written(boolean importing) {
-    Rig rig = new Rig(1, importing, TransactorConfig.defaults());
+    return written(importing, TransactorConfig.defaults());
+  }
+
+  /** Returns a rig whose claims are all indexed, and whose standby is dead. */
+  private static Rig written(boolean importing, TransactorConfig config) {
+    Rig rig = new Rig(1, importing, config);
     rig.b.host.kill();
     rig.startIndexer();
     for (int i = 0; i < CLAIMS; i++) {

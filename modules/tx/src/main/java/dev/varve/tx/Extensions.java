@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The functions and predicates on the class path. A request can name no other code. */
 final class Extensions {
@@ -39,6 +40,14 @@ final class Extensions {
           List<?> result = function.apply(db, call.subList(1, call.size()));
           return EncodedRequest.of(TxRequest.of(result)).decode().data();
         });
+  }
+
+  /** Lists them all, sorted. */
+  List<String> names() {
+    return Stream.of(functions, entityPredicates, attributePredicates)
+        .flatMap(kind -> kind.keySet().stream())
+        .sorted()
+        .toList();
   }
 
   EntityPredicate entityPredicate(Symbol name, Place place) {

@@ -46,9 +46,8 @@ public final class TxProtocol {
    *
    * @param ticket the last that its sender got
    * @param waitedNs how long ago its caller asked
-   * @param patienceMs how long its sender will wait for the answer
    */
-  public record Offer(Submit submit, Ticket ticket, long waitedNs, long patienceMs) {}
+  public record Offer(Submit submit, Ticket ticket, long waitedNs) {}
 
   /**
    * The reply to an {@link Offer}. With neither a result nor a refusal, the offer's ticket was too
@@ -101,6 +100,32 @@ public final class TxProtocol {
    * @param unreachable the other transactors that the caller has lately failed to reach
    */
   public record Hail(List<String> unreachable) {}
+
+  /**
+   * What a transactor says of itself.
+   *
+   * @param writing whether it holds an epoch, as far as it knows
+   * @param warm whether it has the current values of what is being written
+   * @param importing whether the database is, in which case no transactor warms up
+   * @param busy whether it has requests that it has not answered
+   * @param extensions the functions and predicates on its class path
+   */
+  public record Standing(
+      long wallMicros,
+      boolean writing,
+      boolean warm,
+      boolean importing,
+      boolean busy,
+      List<String> extensions) {
+    /** Lists the functions and predicates that another has and this one lacks. */
+    public List<String> lacksOf(Standing other) {
+      return other.extensions.stream().filter(name -> !extensions.contains(name)).toList();
+    }
+  }
+
+  /** Is answered at once, by a writer or a standby. */
+  public static final Rpc<Unit, Standing> STANDING =
+      Rpc.restricted("tx.standing", Unit.class, Standing.class, Role.TRANSACTOR);
 
   /** Returns a transactor's wall clock at once, whether it writes or stands by. */
   public static final Rpc<Hail, Long> HAIL =

@@ -58,6 +58,11 @@ public final class TxRules {
     this.present = present;
   }
 
+  /** Lists the transaction functions and predicates on the class path. */
+  public List<String> extensions() {
+    return extensions.names();
+  }
+
   /**
    * Returns the frame that a request would become after a database, for {@link Db#with}. Its
    * instant is the one given, or the first that is free. Its key is not recorded.
@@ -92,6 +97,11 @@ public final class TxRules {
   public long savedAs(Db newest, String key) {
     long saved = present == null ? Present.UNKNOWN : present.holder(BuiltIns.TX_KEY, key, false);
     return saved == Present.UNKNOWN ? newest.lookup(BuiltIns.TX_KEY, key) : saved;
+  }
+
+  /** Tells, from memory, that no transaction up to the newest has a key. */
+  public boolean isCertainlyUnsaved(String key) {
+    return present != null && present.holder(BuiltIns.TX_KEY, key, false) == Ids.NONE;
   }
 
   /** Returns the entity of the transaction that has a plan's key, or {@link Ids#NONE}. */

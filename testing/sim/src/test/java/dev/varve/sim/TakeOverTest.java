@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a standby takes over, and when it must not. */
 class TakeOverTest {
@@ -43,6 +45,53 @@ class TakeOverTest {
       assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
       stage.network.heal();
       assertThat(stage.world.await(stranded)).isTrue();
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1000", "true, 450"})
+  void aWriterThatIsOnlySlowStays(boolean unreachable, int pauseMs) {
+    Stage.play(stage -> {
+      String writer = stage.active(Role.TRANSACTOR);
+      double epoch = stage.rig.figure("s1", "log_epoch");
+      if (unreachable) {
+        stage.network.partition(List.of(writer), List.of(stage.standby(Role.TRANSACTOR)));
+        stage.changeClaims(120);
+      }
+      pause(stage, writer, Duration.ofMillis(pauseMs));
+      assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
+    });
+  }
+
+  @Test
+  void aColdStandbyWaitsLongerForAWarmWriter() {
+    Stage.play(stage -> {
+      String writer = stage.active(Role.TRANSACTOR);
+      String standby = stage.standby(Role.TRANSACTOR);
+      double epoch = stage.rig.figure("s1", "log_epoch");
+      stage.rig.host(standby).kill();
+      stage.world.disk(standby).wipe();
+      stage.network.hold(Stage.from(standby, "tx.present"));
+      stage.rig.start(standby);
+      stage.world.runFor(Duration.ofMillis(500));
+      pause(stage, writer, Duration.ofSeconds(3));
+
+      assertThat(stage.rig.figure(standby, "transactor_warm")).isZero();
+      assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
+    });
+  }
+
+  @Test
+  void aStandbyThatLagsDoesNotTakeAWriterForIdle() {
+    Stage.play(stage -> {
+      String writer = stage.active(Role.TRANSACTOR);
+      String standby = stage.standby(Role.TRANSACTOR);
+      double epoch = stage.rig.figure("s1", "log_epoch");
+      stage.network.partition(List.of(writer), List.of("p1"));
+      stage.network.drop(Stage.from(standby, "feed.poll").or(Stage.from(standby, "log.read")));
+      stage.send("p1", stage.setReserve(1));
+      stage.changeClaims(120);
+      assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
     });
   }
 
@@ -85,6 +134,13 @@ class TakeOverTest {
       assertThat(stage.rig.figure(standby, "transactor_understudied") - before)
           .isEqualTo((double) (stage.rig.ledger.shownT() - t));
     });
+  }
+
+  private static void pause(Stage stage, String node, Duration length) {
+    stage.rig.host(node).pause();
+    stage.world.runFor(length);
+    stage.rig.host(node).resume();
+    stage.world.runFor(Duration.ofMillis(500));
   }
 
   private static Duration timeToWrite(Stage stage) {

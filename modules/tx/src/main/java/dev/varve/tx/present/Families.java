@@ -1,12 +1,18 @@
 package dev.varve.tx.present;
 
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The families that are kept, within a size. Any thread reads, and one at a time writes. */
-final class Families {
+final class Families implements Iterable<Family> {
   private static final int SAMPLED = 12;
 
   /** Fetching a family costs a round trip besides its bytes, which is worth about so many. */
@@ -20,6 +26,7 @@ final class Families {
   private final AtomicReferenceArray<@Nullable Family> chains;
 
   private final List<Family> all = new ArrayList<>();
+  private final Family.Editor editor = new Family.Editor();
   private int hand;
   private volatile long bytes;
 
@@ -58,6 +65,53 @@ final class Families {
 
   int size() {
     return all.size();
+  }
+
+  /** Takes no lock. It gives every family that stays meanwhile, and may give those that do not. */
+  @Override
+  public Iterator<Family> iterator() {
+    return IntStream.range(0, chains.length())
+        .mapToObj(chains::get)
+        .<Family>mapMulti((first, each) -> {
+          for (Family family = first; family != null; family = family.next) {
+            each.accept(family);
+          }
+        })
+        .iterator();
+  }
+
+  /**
+   * Changes the families that lack a transaction, and makes those that it starts.
+   *
+   * @param nextFamily no family from here on has had a fact
+   * @param each sees every datom
+   */
+  void apply(Frame frame, long nextFamily, BitSet wanted, Consumer<Frame.Cursor> each) {
+    Frame.Cursor at = frame.cursor();
+    for (boolean more = at.next(); more; ) {
+      long id = Ids.family(at.e());
+      Family family = Present.isKeepable(at.e()) ? get(id) : null;
+      if (Present.isKeepable(at.e()) && id >= nextFamily) {
+        family = new Family(id, wanted);
+        put(family);
+      }
+      if (family == null || family.knownT >= frame.t()) {
+        each.accept(at);
+        more = at.next();
+        continue;
+      }
+      synchronized (family) {
+        do {
+          each.accept(at);
+          editor.change(
+              family, at.e(), at.a(), at.added(), frame.bytes(), at.valueStart(), at.valueEnd());
+          more = at.next();
+        } while (more && Ids.family(at.e()) == id);
+        editor.finish(family);
+        family.knownT = frame.t();
+      }
+      used(family, frame.t());
+    }
   }
 
   /** Adds a family, in the place of any with its id. It is then to be {@link #used}. */

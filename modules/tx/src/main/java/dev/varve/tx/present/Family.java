@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,9 @@ final class Family {
 
   /** For the choice of what to evict, which a stale value hardly harms. */
   long usedT;
+
+  /** It has every transaction up to this one, if not more. Guarded by this. */
+  long knownT;
 
   /** Its place and its weight in {@link Families}, which guards them. */
   int place;
@@ -138,6 +143,32 @@ final class Family {
     members = UNKNOWN;
     bytes = new byte[0];
     ends = new int[0];
+  }
+
+  /** Writes what {@link #read} reads, with the help of a writer of sets. */
+  synchronized void write(ByteWriter out, Consumer<BitSet> sets) {
+    out.writeVarLong(id);
+    sets.accept(offered);
+    sets.accept(kept);
+    out.writeVarLong(knownT).writeVarLong(usedT).writeSigned(members);
+    for (int member = 0; member < members; member++) {
+      out.writeVarLong(ends[member] - start(member));
+    }
+    out.writeRaw(bytes, 0, start(Math.max(members, 0)));
+  }
+
+  static Family read(ByteReader in, Supplier<BitSet> sets) {
+    Family family = new Family(in.readVarLong(), sets.get());
+    family.kept = sets.get();
+    family.knownT = in.readVarLong();
+    family.usedT = in.readVarLong();
+    family.members = (int) in.readSigned();
+    family.ends = new int[Math.max(family.members, 0)];
+    for (int member = 0; member < family.members; member++) {
+      family.ends[member] = family.start(member) + in.readVarInt();
+    }
+    family.bytes = in.readRaw(family.start(family.ends.length));
+    return family;
   }
 
   synchronized int heapBytes() {

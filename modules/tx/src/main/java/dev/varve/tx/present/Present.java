@@ -8,12 +8,14 @@ import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Values;
+import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
 import dev.varve.runtime.Host;
@@ -24,6 +26,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
@@ -50,7 +53,6 @@ public final class Present implements LiveDb {
   private final long limitBytes;
   private final Executor background;
   private final LongAdder loads;
-  private final Family.Editor editor = new Family.Editor();
 
   /** A frame's unique values and their entities, gathered so that their cache misses overlap. */
   private final LongArrayList hashes = new LongArrayList();
@@ -70,6 +72,9 @@ public final class Present implements LiveDb {
   /** About the newest t, for readers to mark what they use. */
   private long usedT;
 
+  private @Nullable Frame lastFrame;
+  private @Nullable List<Frame> backlog;
+
   /**
    * All that is known since the start or the last jump.
    *
@@ -78,6 +83,47 @@ public final class Present implements LiveDb {
   private record Summary(Families families, HolderHints hints, SeenValues seen, long[] seenAfterT) {
     long seenAfterT(int a) {
       return a < seenAfterT.length ? seenAfterT[a] : Long.MAX_VALUE;
+    }
+  }
+
+  /** Families that have every transaction up to t, and what it takes to make those after. */
+  record Cut(Families families, long t, long nextFamily, BitSet wanted) {}
+
+  /** The transactions that arrive while families from a file catch up. One is open at a time. */
+  public final class Backlog implements AutoCloseable {
+    private final long afterT = live.latest().t();
+
+    private Backlog() {}
+
+    public long afterT() {
+      return afterT;
+    }
+
+    /** Returns those that have arrived since the last call. */
+    public List<Frame> take() {
+      synchronized (Present.this) {
+        List<Frame> arrived = Objects.requireNonNull(backlog);
+        backlog = new ArrayList<>();
+        return arrived;
+      }
+    }
+
+    /** Gives a replay the rest, and keeps its families in the place of the present's own. */
+    public void install(Replay replay) {
+      synchronized (Present.this) {
+        take().forEach(replay::apply);
+        if (!replay.isLevel() || replay.t() != live.latest().t()) {
+          throw new VarveException(ErrorCode.UNAVAILABLE, "it jumped to a newer root meanwhile");
+        }
+        summary = new Summary(replay.families, summary.hints, summary.seen, summary.seenAfterT);
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (Present.this) {
+        backlog = null;
+      }
     }
   }
 
@@ -180,6 +226,38 @@ public final class Present implements LiveDb {
     return startT;
   }
 
+  /** Tells whether a transaction has been appended since {@link #startT}. */
+  public boolean hasFollowed() {
+    return lastFrame() != null;
+  }
+
+  /** Returns the heap that the families take. */
+  public long bytes() {
+    return summary.families.bytes();
+  }
+
+  /** Starts keeping the transactions that arrive. */
+  public synchronized Backlog backlog() {
+    backlog = new ArrayList<>();
+    return new Backlog();
+  }
+
+  /**
+   * Hints the unique values of each family's first member. Those of other members are mostly found
+   * through it.
+   */
+  public void hintFirstMembers(Replay replay) {
+    Schema schema = live.latest().schema();
+    for (Family family : replay.families) {
+      for (Datom fact : Objects.requireNonNull(family.facts(Ids.of(family.id, 0), Scan.ANY))) {
+        Attribute attribute = schema.attribute(fact.a());
+        if (attribute != null && attribute.isUnique()) {
+          hint(fact.a(), fact.v(), fact.e());
+        }
+      }
+    }
+  }
+
   /** Tells whether families can be loaded on a guess, without pushing any out. */
   public boolean hasRoom() {
     return summary.families.hasRoom();
@@ -221,6 +299,7 @@ public final class Present implements LiveDb {
     loads.increment();
     Db db = live.latest();
     Family family = new Family(Ids.family(e), wanted);
+    family.knownT = db.t();
     List<Datom> uniques = new ArrayList<>();
     fill(family, db, uniques, referred);
     long[] hinted = uniques.stream().mapToLong(fact -> ValueHash.of(fact.a(), fact.v())).toArray();
@@ -281,28 +360,11 @@ public final class Present implements LiveDb {
   private void summarize(Frame frame, Db before) {
     Summary now = summary;
     usedT = frame.t();
-    Frame.Cursor at = frame.cursor();
-    for (boolean more = at.next(); more; ) {
-      long id = Ids.family(at.e());
-      changedT[cell(id)] = frame.t();
-      Family family = isKeepable(at.e()) ? now.families.get(id) : null;
-      if (isKeepable(at.e()) && id >= before.nextFamily()) {
-        family = new Family(id, wanted);
-        now.families.put(family);
-      }
-      synchronized (family == null ? this : family) {
-        do {
-          summarize(frame.bytes(), at, family, now);
-          more = at.next();
-        } while (more && Ids.family(at.e()) == id);
-        if (family != null) {
-          editor.finish(family);
-        }
-      }
-      if (family != null) {
-        now.families.used(family, frame.t());
-      }
+    lastFrame = frame;
+    if (backlog != null) {
+      backlog.add(frame);
     }
+    now.families.apply(frame, before.nextFamily(), wanted, at -> note(frame, at, now));
     for (int i = 0; i < hashes.size(); i++) {
       now.seen.add(hashes.get(i));
     }
@@ -315,13 +377,11 @@ public final class Present implements LiveDb {
     holders.elementsCount = 0;
   }
 
-  private void summarize(byte[] bytes, Frame.Cursor at, @Nullable Family family, Summary now) {
+  private void note(Frame frame, Frame.Cursor at, Summary now) {
+    changedT[cell(Ids.family(at.e()))] = frame.t();
     int a = at.a();
-    if (family != null) {
-      editor.change(family, at.e(), a, at.added(), bytes, at.valueStart(), at.valueEnd());
-    }
     if (at.added() && now.seenAfterT(a) != Long.MAX_VALUE) {
-      hashes.add(ValueHash.of(a, bytes, at.valueStart(), at.valueEnd()));
+      hashes.add(ValueHash.of(a, frame.bytes(), at.valueStart(), at.valueEnd()));
       holders.add(at.e());
     }
   }
@@ -370,16 +430,43 @@ public final class Present implements LiveDb {
 
   private Summary start() {
     Db db = live.latest();
-    Families families = new Families(limitBytes * 5 / 8);
+    Families families = newFamilies();
     Summary empty =
         new Summary(
             families,
-            new HolderHints(limitBytes * 3 / 16, background, families::probablyHas),
+            new HolderHints(limitBytes * 3 / 16, background, this::probablyKeeps),
             new SeenValues(limitBytes * 3 / 16, background),
             new long[0]);
     usedT = db.t();
+    lastFrame = null;
     startT = db.t();
     return under(db.schema(), db.schema(), empty, db.t());
+  }
+
+  private boolean probablyKeeps(long family) {
+    return summary.families.probablyHas(family);
+  }
+
+  Families newFamilies() {
+    return new Families(limitBytes * 5 / 8);
+  }
+
+  synchronized Cut cut() {
+    Db db = live.latest();
+    return new Cut(summary.families, db.t(), db.nextFamily(), wanted);
+  }
+
+  /** Returns the newest transaction, unless there has been none since {@link #startT}. */
+  synchronized @Nullable Frame lastFrame() {
+    return lastFrame;
+  }
+
+  /** Wants some more attributes, and returns all that are wanted. */
+  synchronized BitSet wantToo(BitSet attributes) {
+    BitSet all = (BitSet) wanted.clone();
+    all.or(attributes);
+    wanted = all;
+    return all;
   }
 
   /** Follows the schema at t. Idents are left out, since no frame or run has the built-in ones. */
