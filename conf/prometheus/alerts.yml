@@ -1,0 +1,87 @@
+# Alerts for a cluster whose nodes are scraped as the job "varve". docs/operations.md says what to do.
+groups:
+  - name: varve
+    rules:
+      - alert: VarveNodeDown
+        expr: up{job="varve"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Start it again."
+
+      - alert: VarveNoWriter
+        expr: absent(varve_active{job="varve"} == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No transactor is writing. A refused write's message says why.
+
+      - alert: VarveNoIndexer
+        expr: absent(varve_indexer_active{job="varve"} == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No indexer is active. Writes will slow, and then be refused.
+
+      - alert: VarveIndexerFailing
+        expr: sum by (job) (increase(varve_indexer_failures_total{job="varve"}[2m])) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Indexing keeps failing. The indexers' logs say why.
+
+      - alert: VarveIndexingBehind
+        expr: max by (job) (varve_unindexed_facts{job="varve"}) > 1000000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Over a million facts are unindexed, which is normal only during an import.
+
+      - alert: VarveLogMemberNotVoting
+        expr: varve_log_voting{job="varve"} == 0 and varve_log_member == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not vote. Restart no other storage node."
+
+      - alert: VarveDiskFailing
+        expr: increase(varve_log_disk_failures_total{job="varve"}[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or failing. Its /health and its log say which."
+
+      - alert: VarveSegmentDamaged
+        expr: varve_segments_damaged{job="varve"} > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has segments that it cannot mend. Run varve verify."
+
+      - alert: VarveSegmentsLackCopies
+        expr: varve_segments_misplaced{job="varve"} > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Segments on {{ $labels.instance }} lack a copy. Look for a storage node that is down or full."
+
+      - alert: VarveNodeBehind
+        # Nodes are scraped at different moments, so each is compared with the writer of a minute ago.
+        expr: varve_t{job="varve"} < on (job) group_left () max by (job) (varve_t offset 1m)
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is over a minute behind the writer."
+
+      - alert: VarveWritesShed
+        expr: increase(varve_transactor_shed_total{job="varve"}[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The writer keeps refusing writes as overloaded.
+
+      - alert: VarveCallersRefused
+        expr: increase(varve_network_refusals_total{job="varve"}[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Something keeps calling {{ $labels.instance }} with wrong or revoked credentials. Its log says what."

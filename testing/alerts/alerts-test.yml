@@ -1,0 +1,55 @@
+# Run with "promtool test rules". Each case compares all the alerts that fire after 40 minutes.
+rule_files: [../../conf/prometheus/alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: a sound and busy cluster raises nothing
+    interval: 30s
+    input_series:
+      - { series: 'up{job="varve",instance="t1"}', values: 1x80 }
+      - { series: 'varve_active{job="varve",instance="t1"}', values: 1x80 }
+      - { series: 'varve_active{job="varve",instance="t2"}', values: 0x80 }
+      - { series: 'varve_indexer_active{job="varve",instance="i1"}', values: 1x80 }
+      - { series: 'varve_indexer_failures_total{job="varve",instance="i1"}', values: 0x76 1x3 }
+      - { series: 'varve_unindexed_facts{job="varve",instance="t1"}', values: 400000x80 }
+      - { series: 'varve_log_member{job="varve",instance="s4"}', values: 0x80 }
+      - { series: 'varve_log_voting{job="varve",instance="s4"}', values: 0x80 }
+      - { series: 'varve_log_disk_failures_total{job="varve",instance="s1"}', values: 3x80 }
+      - { series: 'varve_t{job="varve",instance="t1"}', values: 60000+90000x80 }
+      - { series: 'varve_t{job="varve",instance="p1"}', values: 0+90000x80 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: []
+
+  - name: each fault raises its alert
+    interval: 30s
+    input_series:
+      - { series: 'up{job="varve",instance="t1"}', values: 0x80 }
+      - { series: 'varve_active{job="varve",instance="t2"}', values: 0x80 }
+      - { series: 'varve_indexer_failures_total{job="varve",instance="i1"}', values: 0+1x80 }
+      - { series: 'varve_unindexed_facts{job="varve",instance="t2"}', values: 2000000x80 }
+      - { series: 'varve_log_member{job="varve",instance="s1"}', values: 1x80 }
+      - { series: 'varve_log_voting{job="varve",instance="s1"}', values: 0x80 }
+      - { series: 'varve_log_disk_failures_total{job="varve",instance="s1"}', values: 0+30x80 }
+      - { series: 'varve_segments_damaged{job="varve",instance="s2"}', values: 1x80 }
+      - { series: 'varve_segments_misplaced{job="varve",instance="s2"}', values: 7x80 }
+      - { series: 'varve_t{job="varve",instance="t2"}', values: 9x80 }
+      - { series: 'varve_t{job="varve",instance="p1"}', values: 8x80 }
+      - { series: 'varve_transactor_shed_total{job="varve",instance="t2"}', values: 0+1x80 }
+      - { series: 'varve_network_refusals_total{job="varve",instance="s3"}', values: 0+1x80 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="VarveNodeDown",instance="t1"}', value: 1 }
+          - { labels: '{alertname="VarveNoWriter"}', value: 1 }
+          - { labels: '{alertname="VarveNoIndexer"}', value: 1 }
+          - { labels: '{alertname="VarveIndexerFailing"}', value: 1 }
+          - { labels: '{alertname="VarveIndexingBehind"}', value: 1 }
+          - { labels: '{alertname="VarveLogMemberNotVoting",instance="s1"}', value: 1 }
+          - { labels: '{alertname="VarveDiskFailing",instance="s1"}', value: 1 }
+          - { labels: '{alertname="VarveSegmentDamaged",instance="s2"}', value: 1 }
+          - { labels: '{alertname="VarveSegmentsLackCopies",instance="s2"}', value: 1 }
+          - { labels: '{alertname="VarveNodeBehind",instance="p1"}', value: 1 }
+          - { labels: '{alertname="VarveWritesShed",instance="t2"}', value: 1 }
+          - { labels: '{alertname="VarveCallersRefused",instance="s3"}', value: 1 }
