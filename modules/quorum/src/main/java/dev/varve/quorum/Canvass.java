@@ -100,7 +100,7 @@ final class Canvass<R extends Stamped> {
         replies.add(reply);
       }
       if (reply == null || !reply.stamp().voting()) {
-        absences.add(node + ": " + (error == null ? "not voting yet" : error.getMessage()));
+        absences.add(node + ": " + (error == null ? whyNotVoting(reply) : error.getMessage()));
       }
       Map<String, R> ayes = ayes();
       decided =
@@ -117,6 +117,12 @@ final class Canvass<R extends Stamped> {
       // A straggler may yet decide it, or name a newer group. But it may also be paused.
       electorate.host.schedule(electorate.config.tick(), this::end);
     }
+  }
+
+  private static String whyNotVoting(@Nullable Stamped reply) {
+    return reply instanceof Protocol.Report report && report.failure() != null
+        ? report.failure()
+        : "not voting yet";
   }
 
   private Map<String, R> ayes() {

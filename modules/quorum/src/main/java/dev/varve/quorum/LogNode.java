@@ -13,6 +13,7 @@ import dev.varve.storage.tail.TailProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
@@ -37,8 +38,13 @@ public final class LogNode implements AutoCloseable {
   private final GroupView view;
   private final Loop loop;
   private final Loop diskLoop;
+  private final LongAdder diskFailures;
   private volatile @Nullable Acceptor acceptor;
   private volatile String trouble = "it is reading its disk";
+
+  /** Why the disk last failed, until it has taken a write again. */
+  private volatile @Nullable String diskTrouble;
+
   private volatile long trimmedElsewhereT;
   private volatile boolean closed;
   private int failedLoads;
@@ -50,6 +56,8 @@ public final class LogNode implements AutoCloseable {
     this.view = new GroupView(cluster);
     this.loop = host.newStrand("log");
     this.diskLoop = host.newLoop("log-disk");
+    this.diskFailures =
+        host.metrics().counter("log_disk_failures", "Times the log stood aside for its disk");
   }
 
   public static LogNode start(Host host, Cluster cluster, LogConfig config) {
@@ -145,6 +153,7 @@ public final class LogNode implements AutoCloseable {
     Journal journal = new Journal(host, loop, diskLoop, lastFile, disk.states());
     journal.failed().thenAccept(failure -> reopenLater(failure.getMessage()));
     acceptor = new Acceptor(host, loop, config, view, new Store(disk, journal, config));
+    journal.durable().thenRun(() -> diskTrouble = null);
     tick();
   }
 
@@ -153,7 +162,8 @@ public final class LogNode implements AutoCloseable {
       LOG.error("{} will keep trying to open its log: {}", host.name(), cause);
     }
     trouble = cause;
-    host.metrics().counter("log_disk_failures", "Times the log stood aside for its disk").add(1);
+    diskTrouble = cause;
+    diskFailures.increment();
     diskLoop.schedule(REOPEN_PAUSE, this::load);
   }
 
@@ -166,6 +176,7 @@ public final class LogNode implements AutoCloseable {
   }
 
   private void exportGauges() {
+    host.metrics().watch(() -> diskTrouble);
     gauge(
         "log_member",
         "1 if this node is in the group",

@@ -3,7 +3,9 @@ package dev.varve.quorum;
 import static dev.varve.quorum.Rig.batch;
 import static dev.varve.quorum.Rig.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.simhost.SimDisk;
 import dev.varve.storage.LogWriter;
@@ -209,6 +211,25 @@ class DiskTest {
     rig.run(1500);
     rig.host("s3").kill();
     rig.write(writer, 101, 110);
+  }
+
+  @Test
+  void aFullDiskIsNamedToAWriterAndByTheNodeUntilThereIsRoom() {
+    Rig rig = filled(1, 3);
+    assertThat(rig.host("s1").metrics().troubles()).isEmpty();
+    rig.world.disk("s1").capacity(0);
+    assertThatThrownBy(() -> rig.write(rig.writer("b"), 4, 4)).isInstanceOf(VarveException.class);
+    for (int i = 0; i < 30; i++) {
+      rig.run(100);
+      assertThat(rig.host("s1").metrics().troubles())
+          .singleElement()
+          .asString()
+          .contains("No space");
+    }
+    assertThatThrownBy(() -> rig.writer("c")).hasMessageContaining("No space left on device");
+    rig.world.disk("s1").capacity(Long.MAX_VALUE);
+    rig.run(1500);
+    assertThat(rig.host("s1").metrics().troubles()).isEmpty();
   }
 
   @Test

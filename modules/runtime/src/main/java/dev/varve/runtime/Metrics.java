@@ -9,12 +9,17 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's figures. Names get the prefix {@code varve_}. Asking for a name again returns the same
@@ -28,6 +33,7 @@ public final class Metrics {
   private final Map<String, Described<LongAdder>> counters;
   private final Map<String, Described<DoubleSupplier>> gauges = new ConcurrentHashMap<>();
   private final Map<String, Histogram> timers;
+  private final List<Supplier<@Nullable String>> watched = new CopyOnWriteArrayList<>();
 
   public Metrics() {
     this(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
@@ -72,6 +78,16 @@ public final class Metrics {
                     .classicExponentialUpperBounds(0.000125, 2, 17)
                     .build());
     return nanos -> histogram.observe(nanos / 1e9);
+  }
+
+  /** Adds a part that can break while the node runs. It gives the cause, or null if it is sound. */
+  public void watch(Supplier<@Nullable String> trouble) {
+    watched.add(trouble);
+  }
+
+  /** Says what is broken in this node, which is nothing if it is sound. */
+  public List<String> troubles() {
+    return watched.stream().map(Supplier::get).filter(Objects::nonNull).toList();
   }
 
   /** Returns every counter, by name. */
