@@ -61,7 +61,7 @@ public final class Allowance implements AutoCloseable {
 
   /** Counts a datom, with its value and its place in a list. */
   void take(Datom datom) {
-    take(Views.DATOM_BYTES + Views.heapBytes(datom.v()));
+    take(Views.heapBytesOf(datom));
   }
 
   @Override

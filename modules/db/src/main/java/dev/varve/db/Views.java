@@ -19,11 +19,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Novelty in the order of a scan. A chunk's datoms of one attribute are sorted when a scan first
  * needs them, and kept while there is room. Thread-safe.
+ *
+ * <p>A decoded datom can take fifteen times what it does in its frame, so one scan uses views of
+ * half that room at most. It reads the other frames as they are, which is slower.
  */
 final class Views {
   static final int DATOM_BYTES = 44;
@@ -46,15 +50,31 @@ final class Views {
 
   private record View(long lastT, List<Datom> datoms, long heapBytes) {}
 
+  /** A frame of so many datoms is worth a stream of its own. */
+  private static final int LONG_FRAME = 256;
+
+  private static final int LEAST_PART_BYTES = 1024;
+
   private final Cache<Name, View> views;
+  private final long scanBytes;
 
   Views(long maxBytes) {
+    scanBytes = maxBytes / 2;
     views =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxBytes)
             .<Name, View>weigher((_, view) -> Math.clamp(view.heapBytes(), 0, Integer.MAX_VALUE))
             .build();
+  }
+
+  void resize(long maxBytes) {
+    views.policy().eviction().orElseThrow().setMaximum(maxBytes);
+  }
+
+  /** Estimates the heap that a datom takes, with its value and its place in a list. */
+  static int heapBytesOf(Datom datom) {
+    return DATOM_BYTES + heapBytes(datom.v());
   }
 
   /** Estimates the heap that a decoded value takes. */
@@ -115,6 +135,8 @@ final class Views {
       out.add(linked.iterator());
       return;
     }
+    long roomBytes = scanBytes;
+    List<List<Frame>> unsorted = new ArrayList<>();
     for (Chunk chunk : now.novelty().chunks()) {
       List<Frame> frames = chunk.frames(afterT, upToT);
       if (frames.isEmpty() || (scan.a() != Scan.ANY && chunk.datomsOf(scan.a()) == 0)) {
@@ -122,11 +144,61 @@ final class Views {
       }
       if (byEntity) {
         frames.forEach(frame -> out.add(within(frame, scan)));
+        continue;
+      }
+      long lastT = frames.getLast().t();
+      View view = view(chunk, scan, lastT, now.schema(), roomBytes);
+      if (view == null) {
+        roomBytes = 0;
+        unsorted.add(frames);
       } else {
-        long lastT = frames.getLast().t();
-        out.add(within(view(chunk, scan, lastT, now.schema()), scan, afterT, lastT));
+        roomBytes -= view.heapBytes();
+        out.add(within(view.datoms(), scan, afterT, lastT));
       }
     }
+    if (!unsorted.isEmpty()) {
+      openUnsorted(unsorted, scan, now.schema(), out);
+    }
+  }
+
+  /** One attribute of a frame is in AEVT order already. */
+  private void openUnsorted(
+      List<List<Frame>> chunks, Scan scan, Schema schema, List<Iterator<Datom>> out) {
+    Predicate<Frame> streams =
+        frame -> scan.index() == Index.AEVT && frame.datomCount() >= LONG_FRAME;
+    chunks.forEach(
+        frames -> frames.stream().filter(streams).forEach(frame -> out.add(within(frame, scan))));
+    out.add(
+        new SortedInPasses(
+            visitor ->
+                chunks.stream()
+                    .flatMap(List::stream)
+                    .filter(streams.negate())
+                    .forEach(frame ->
+                        decode(
+                            frame,
+                            scan,
+                            schema,
+                            datom -> {
+                              if (scan.contains(datom)) {
+                                visitor.accept(datom);
+                              }
+                              return true;
+                            })),
+            scan.index().historyOrder(),
+            Math.max(LEAST_PART_BYTES, scanBytes / 2)));
+  }
+
+  /** Shows a visitor what a scan's view has of a frame. Returns false if the visitor did. */
+  private static boolean decode(Frame frame, Scan scan, Schema schema, Predicate<Datom> visitor) {
+    for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+      if ((scan.a() == Scan.ANY || at.a() == scan.a())
+          && (scan.index() != Index.VAET || Datoms.isRef(at.a(), schema))
+          && !visitor.test(at.datom())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static boolean isWithinFamily(Scan scan) {
@@ -134,26 +206,33 @@ final class Views {
         && Ids.family(scan.firstE()) == Ids.family(scan.lastE());
   }
 
-  private List<Datom> view(Chunk chunk, Scan scan, long upToT, Schema schema) {
+  /** Returns null if the view would take more than there is room for. */
+  private @Nullable View view(Chunk chunk, Scan scan, long upToT, Schema schema, long roomBytes) {
     Name name = new Name(chunk.firstT, scan.index(), scan.a());
     View known = Objects.requireNonNullElse(views.getIfPresent(name), new View(0, List.of(), 128));
+    if (known.heapBytes() > roomBytes
+        || (scan.a() != Scan.ANY && (long) DATOM_BYTES * chunk.datomsOf(scan.a()) > roomBytes)) {
+      return null;
+    }
     if (known.lastT() >= upToT) {
-      return known.datoms();
+      return known;
     }
     List<Datom> datoms = new ArrayList<>(known.datoms());
-    long heapBytes = known.heapBytes();
+    long[] heapBytes = {known.heapBytes()};
+    Predicate<Datom> adds =
+        datom -> {
+          heapBytes[0] += heapBytesOf(datom);
+          return heapBytes[0] <= roomBytes && datoms.add(datom);
+        };
     for (Frame frame : chunk.frames(known.lastT(), upToT)) {
-      for (Frame.Cursor at = frame.cursor(); at.next(); ) {
-        if ((scan.a() == Scan.ANY || at.a() == scan.a())
-            && (scan.index() != Index.VAET || Datoms.isRef(at.a(), schema))) {
-          datoms.add(at.datom());
-          heapBytes += DATOM_BYTES + heapBytes(datoms.getLast().v());
-        }
+      if (!decode(frame, scan, schema, adds)) {
+        return null;
       }
     }
     datoms.sort(scan.index().historyOrder());
-    views.put(name, new View(upToT, datoms, heapBytes));
-    return datoms;
+    View view = new View(upToT, datoms, heapBytes[0]);
+    views.put(name, view);
+    return view;
   }
 
   private static Iterator<Datom> within(List<Datom> view, Scan scan, long afterT, long upToT) {

@@ -125,7 +125,7 @@ public final class FifoCache<K, V> {
       admit(key, value);
     } else {
       node.value = choose.apply(node.value, value);
-      int bytes = weigher.applyAsInt(node.value);
+      int bytes = weigh(node.value);
       node.queue.bytes += bytes - node.bytes;
       node.bytes = bytes;
     }
@@ -163,7 +163,7 @@ public final class FifoCache<K, V> {
     if (nodes.size() > dropped.length) {
       dropped = new int[2 * dropped.length];
     }
-    int bytes = weigher.applyAsInt(value);
+    int bytes = weigh(value);
     boolean trusted =
         main.bytes + bytes <= maxBytes - maxBytes / PROBATION_SHARE
             || dropped[slot(key)] == key.hashCode();
@@ -172,6 +172,11 @@ public final class FifoCache<K, V> {
     node.bytes = bytes;
     (trusted ? main : probation).add(node);
     nodes.put(key, node);
+  }
+
+  /** A large value is mostly one array. */
+  private int weigh(V value) {
+    return Math.clamp(HeapBudget.footprint(weigher.applyAsInt(value)), 0, Integer.MAX_VALUE);
   }
 
   private void evict() {

@@ -51,6 +51,7 @@ public final class SystemHost implements Host {
   private final String name;
   private final InstantSource clock;
   private final Metrics metrics = new Metrics();
+  private final HeapBudget.Account heap;
   private final @Nullable DirectoryDisk disk;
   private final Link network;
   private final ScheduledThreadPoolExecutor timers;
@@ -68,6 +69,8 @@ public final class SystemHost implements Host {
     this.name = name;
     this.clock = clock;
     this.disk = dataDir == null ? null : DirectoryDisk.forWriting(dataDir);
+    this.heap = HeapBudget.PROCESS.open();
+    heap.export(metrics);
     this.timers = scheduler("timer");
     this.cheapThreads =
         Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name(name + "-task").factory());
@@ -265,6 +268,10 @@ public final class SystemHost implements Host {
     release();
   }
 
+  HeapBudget.Account heap() {
+    return heap;
+  }
+
   ThreadFactory threads(String purpose) {
     return Thread.ofPlatform().daemon().name(name + "-" + purpose).factory();
   }
@@ -288,6 +295,7 @@ public final class SystemHost implements Host {
         }
       }
     }
+    heap.close();
     if (disk != null) {
       disk.close();
     }

@@ -31,8 +31,12 @@ final class BlockCache {
 
   private volatile long lentBytes;
 
+  /** What the process's budget now leaves of the limit. */
+  private volatile long roomBytes;
+
   BlockCache(long limitBytes) {
     this.limitBytes = limitBytes;
+    this.roomBytes = limitBytes;
     this.slabs = new FifoCache<>(limitBytes, Slab::heapBytes, (name, _) -> unlist(name));
   }
 
@@ -42,13 +46,22 @@ final class BlockCache {
 
   /** Leaves so much of its limit to blocks that are kept elsewhere. */
   void lend(long bytes) {
-    lentBytes = bytes;
-    slabs.resize(limitBytes - bytes);
+    synchronized (slabs) {
+      lentBytes = bytes;
+      slabs.resize(Math.max(0, roomBytes - bytes));
+    }
+  }
+
+  void resize(long bytes) {
+    synchronized (slabs) {
+      roomBytes = bytes;
+      lend(lentBytes);
+    }
   }
 
   /** Tells whether blocks can be put in on a guess, without pushing any out. */
   boolean hasRoom() {
-    return bytes() + lentBytes < limitBytes - limitBytes / 8;
+    return bytes() + lentBytes < roomBytes - roomBytes / 8;
   }
 
   /** Tells whether it can hold much more than the blocks of look-ups, as a relay's does. */

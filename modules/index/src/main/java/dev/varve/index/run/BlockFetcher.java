@@ -1,5 +1,6 @@
 package dev.varve.index.run;
 
+import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
@@ -26,6 +27,14 @@ final class BlockFetcher {
     this.reader = reader;
     this.cache = new BlockCache(cacheBytes);
     this.wholes = new Residents(host, cacheBytes / 2, WholeExtents.BYTES_PER_MISS, cache::lend);
+    HeapBudget.of(host)
+        .cache(
+            "blocks",
+            cacheBytes,
+            bytes -> {
+              wholes.resize(bytes / 2);
+              cache.resize(bytes);
+            });
     this.requests = host.metrics().counter("run_fetches", "Batches of block requests sent");
     this.blocks = host.metrics().counter("run_fetched_blocks", "Blocks fetched from storage");
     this.bytes = host.metrics().counter("run_fetched_bytes", "Bytes of the blocks fetched");

@@ -1,5 +1,6 @@
 package dev.varve.index.run;
 
+import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,7 @@ final class FilterCache {
   FilterCache(Host host, long limitBytes) {
     this.host = host;
     this.residents = new Residents(host, limitBytes, BYTES_PER_MISS, _ -> {});
+    HeapBudget.of(host).cache("filters", limitBytes, residents::resize);
   }
 
   long bytes() {

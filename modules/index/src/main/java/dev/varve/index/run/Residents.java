@@ -5,6 +5,8 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,13 +58,13 @@ final class Residents {
   }
 
   private final Host host;
-  private final long limitBytes;
   private final long bytesPerMiss;
   private final LongConsumer onResize;
 
   /** The slots that are loaded or loading. */
   private final Set<Slot<?>> resident = new LinkedHashSet<>();
 
+  private long limitBytes;
   private long bytes;
 
   /**
@@ -78,6 +80,14 @@ final class Residents {
 
   synchronized long bytes() {
     return bytes;
+  }
+
+  /** Drops the largest parts until the rest fit. */
+  synchronized void resize(long newLimitBytes) {
+    limitBytes = newLimitBytes;
+    while (bytes > limitBytes) {
+      drop(Collections.max(resident, Comparator.comparingLong(slot -> slot.bytes)));
+    }
   }
 
   /** Notes that a read went to storage for want of a part. */
