@@ -51,6 +51,11 @@ record DataFile(String name) {
     return name.equals("-") ? System.in : Files.newInputStream(Path.of(name));
   }
 
+  /** Tells whether it can be read twice. */
+  boolean isRegular() {
+    return !name.equals("-") && Files.isRegularFile(Path.of(name));
+  }
+
   /** Returns the name without a final {@code .gz}. */
   String plainName() {
     return name.regionMatches(true, name.length() - 3, ".gz", 0, 3)

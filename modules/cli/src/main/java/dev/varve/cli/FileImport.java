@@ -6,47 +6,58 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Importer;
+import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.SmallFiles;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.EncodedRequest;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Imports one file, and keeps a mark of how far it got under {@code imports/}. The mark only saves
- * time and tells a changed file at once: without it, keys make the transactor pass over what is
- * saved.
+ * Imports one file, and keeps its entry in the {@link ImportMarks}. That tells a changed file at
+ * once, and a renamed one. Keys make the transactor pass over whatever is saved beyond it.
  */
 final class FileImport {
-  private static final long MARK_EVERY_NS = Duration.ofSeconds(2).toNanos();
+  /**
+   * What the command was told.
+   *
+   * @param named whether it was given the name, and did not take it from the file
+   */
+  record Options(String name, boolean named, boolean anyOrder) {}
 
-  private final ClusterDir dir;
+  private static final long MARK_EVERY_NS = Duration.ofSeconds(2).toNanos();
+  private static final int HEAD_LENGTH = 256;
+  private static final int HEAD_BYTES = 4 << 20;
+
+  private final Host host;
+  private final Cluster cluster;
   private final DataFile file;
-  private final String name;
-  private final Path markFile;
+  private final Options options;
+  private final ImportMarks marks;
+
+  /** The digest of the first so many transactions, from none. */
+  private final List<Long> heads = new ArrayList<>(List.of(0L));
+
+  private CompletableFuture<Unit> marking = Unit.done();
   private Import.@Nullable Progress progress;
   private long startNs;
   private long markedNs;
 
-  FileImport(ClusterDir dir, DataFile file, String name) {
-    this.dir = dir;
+  FileImport(Host host, Cluster cluster, ImportMarks marks, DataFile file, Options options) {
+    this.host = host;
+    this.cluster = cluster;
+    this.marks = marks;
     this.file = file;
-    this.name = name;
-    // A restored database has a new identity, and may lack what its parent had.
-    byte[] identity = (dir.cluster().database() + name).getBytes(StandardCharsets.UTF_8);
-    this.markFile =
-        dir.root().resolve("imports").resolve(UUID.nameUUIDFromBytes(identity).toString());
+    this.options = options;
   }
 
-  void run(Host host) throws IOException {
-    Mark from = readMark();
+  void run() throws IOException {
+    Mark from = begin();
     if (from.transactions() > 0) {
       Console.note(
           "%s: comparing the %,d transactions that are saved"
@@ -55,8 +66,9 @@ final class FileImport {
     startNs = System.nanoTime();
     markedNs = startNs;
     try (TransactionFile items = new TransactionFile(file)) {
-      Import job = Import.of(name, items).from(from).withListener(this::advanced);
-      Import.Progress done = Importer.run(host, dir.cluster(), job);
+      Import job = Import.of(options.name, items).from(from).withListener(this::advanced);
+      Import.Progress done = Importer.run(host, cluster, options.anyOrder ? job.inAnyOrder() : job);
+      finish(done.saved());
       Console.print(
           "%s: imported %,d transactions and %,d facts%s%s"
               .formatted(
@@ -68,16 +80,78 @@ final class FileImport {
                       ? ""
                       : "; %,d were saved before".formatted(done.repeated())));
     } catch (VarveException e) {
+      if (e.code() != ErrorCode.UNKNOWN_OUTCOME
+          && e.code() != ErrorCode.UNAVAILABLE
+          && (progress != null || from.transactions() == 0)) {
+        finish(progress == null ? from : progress.saved());
+      }
       throw new VarveException(e.code(), e.getMessage() + advice(e, from), e);
-    } finally {
-      writeMark();
+    }
+  }
+
+  /** Returns how far an earlier run got. A first run leaves its head before it saves anything. */
+  private Mark begin() throws IOException {
+    readHead();
+    List<ImportMarks.Entry> all = marks.all();
+    for (ImportMarks.Entry entry : all) {
+      if (entry.name().equals(options.name)) {
+        return entry.saved();
+      }
+    }
+    for (ImportMarks.Entry other : all) {
+      if (!options.named && wouldRepeat(other)) {
+        throw new ConflictException(
+            ("%1$s starts with all that was imported as %2$s, and nothing was saved. To go on with that"
+                    + " import, give --key %2$s. To save it all a second time, give --key %3$s")
+                .formatted(file.name(), other.name(), options.name),
+            new ConflictException.Detail(
+                ConflictException.Reason.KEY_REUSED, List.of(), null, null));
+      }
+    }
+    marks.put(new ImportMarks.Entry(options.name, Mark.START, heads.size() - 1, heads.getLast()));
+    return Mark.START;
+  }
+
+  /** A pipe cannot be read twice, so it has no head. */
+  private void readHead() throws IOException {
+    if (!file.isRegular()) {
+      return;
+    }
+    try (TransactionFile items = new TransactionFile(file)) {
+      for (long bytes = 0; heads.size() <= HEAD_LENGTH && bytes < HEAD_BYTES && items.hasNext(); ) {
+        EncodedRequest request = EncodedRequest.of(items.next().request());
+        heads.add(31 * (31 * heads.getLast() + Objects.hashCode(request.key())) + request.digest());
+        bytes += request.body().length;
+      }
+    } catch (VarveException _) {
+      // The import itself will stop there, and say why.
+    }
+  }
+
+  /** Transactions with keys of their own are the same under any name, and are never repeated. */
+  private boolean wouldRepeat(ImportMarks.Entry other) throws IOException {
+    if (other.headLength() == 0
+        || other.headLength() >= heads.size()
+        || heads.get(other.headLength()) != other.head()) {
+      return false;
+    }
+    return other.saved().transactions() == 0
+        || (startsWith(other.name(), other.saved()) && !startsWith(options.name, other.saved()));
+  }
+
+  private boolean startsWith(String name, Mark mark) throws IOException {
+    try (TransactionFile items = new TransactionFile(file)) {
+      return Importer.startsWithSaved(host, Import.of(name, items).from(mark));
     }
   }
 
   private String advice(VarveException e, Mark from) {
     if (e instanceof ConflictException conflict
         && conflict.detail().reason() == ConflictException.Reason.KEY_REUSED) {
-      return ". To go on, put back what was imported. If this is another file of the same name, give it a --key";
+      return ". To go on, put back what was imported. If this is another file of the same name, give it a --key"
+          + (e.getMessage().contains("belongs here or later")
+              ? ". If order does not matter, give --any-order"
+              : "");
     }
     long saved = progress == null ? from.transactions() : progress.saved().transactions();
     return e.code() == ErrorCode.UNKNOWN_OUTCOME || saved == 0
@@ -87,37 +161,33 @@ final class FileImport {
   }
 
   private void advanced(Import.Progress now) {
+    boolean first = progress == null;
     progress = now;
     long nowNs = System.nanoTime();
-    if (nowNs - markedNs > MARK_EVERY_NS) {
+    boolean due = nowNs - markedNs > MARK_EVERY_NS;
+    if (due) {
       markedNs = nowNs;
       Console.note(
           "%s: %,d transactions saved, %,.0f facts/s"
               .formatted(
                   file.name(), now.saved().transactions(), now.facts() * 1e9 / (nowNs - startNs)));
-      writeMark();
+    }
+    if ((first || due) && marking.isDone()) {
+      marking =
+          host.spawn(() -> {
+            mark(now.saved());
+            return Unit.UNIT;
+          });
     }
   }
 
-  private Mark readMark() throws IOException {
-    try {
-      String[] words = Files.readString(markFile).split(" ", 3);
-      return new Mark(Long.parseLong(words[0]), Long.parseLong(words[1]));
-    } catch (NoSuchFileException | NumberFormatException | IndexOutOfBoundsException e) {
-      return Mark.START;
-    }
+  private void finish(Mark saved) {
+    host.await(marking.exceptionally(_ -> Unit.UNIT));
+    mark(saved);
   }
 
-  private void writeMark() {
-    if (progress == null) {
-      return;
-    }
-    try {
-      Mark mark = progress.saved();
-      Files.createDirectories(Objects.requireNonNull(markFile.getParent()));
-      SmallFiles.replace(markFile, mark.transactions() + " " + mark.digest() + " " + name + "\n");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private void mark(Mark saved) {
+    int length = (int) Math.min(saved.transactions(), heads.size() - 1);
+    marks.put(new ImportMarks.Entry(options.name, saved, length, heads.get(length)));
   }
 }

@@ -49,6 +49,11 @@ final class ImportCommand implements Callable<Integer> {
           "Names this import, and keys transactions without a key as KEY/1, KEY/2 and so on. Default: the file's name.")
   private @Nullable String key;
 
+  @Option(
+      names = "--any-order",
+      description = "Save a new transaction even if a later one of its file is already saved.")
+  private boolean anyOrder;
+
   @Spec private @Nullable CommandSpec spec;
 
   @Option(
@@ -58,11 +63,14 @@ final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<FileImport> imports = imports();
+    Map<String, DataFile> imports = imports();
     if (!imports.isEmpty()) {
       try (Host host = dirOption.get().admin()) {
-        for (FileImport one : imports) {
-          one.run(host);
+        Cluster cluster = dirOption.get().cluster();
+        ImportMarks marks = new ImportMarks(host, cluster);
+        for (Map.Entry<String, DataFile> one : imports.entrySet()) {
+          FileImport.Options options = new FileImport.Options(one.getKey(), key != null, anyOrder);
+          new FileImport(host, cluster, marks, one.getValue(), options).run();
         }
       }
     }
@@ -73,14 +81,14 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   /** Finds what is wrong with any argument before anything is saved. */
-  private List<FileImport> imports() throws IOException {
+  private Map<String, DataFile> imports() throws IOException {
     if (files.isEmpty() && !finish) {
       throw usage("Give a FILE to import, or --finish");
     }
     if (key != null && files.size() != 1) {
       throw usage("--key names the import of one FILE");
     }
-    Map<String, FileImport> imports = new LinkedHashMap<>();
+    Map<String, DataFile> imports = new LinkedHashMap<>();
     for (String name : files) {
       DataFile file = new DataFile(name);
       if (name.equals("-") && key == null) {
@@ -89,11 +97,11 @@ final class ImportCommand implements Callable<Integer> {
         file.open().close();
       }
       String own = key != null ? key : String.valueOf(Path.of(file.plainName()).getFileName());
-      if (imports.put(own, new FileImport(dirOption.get(), file, own)) != null) {
+      if (imports.put(own, file) != null) {
         throw usage("Two files are named " + own + ": import each alone, with a --key of its own");
       }
     }
-    return List.copyOf(imports.values());
+    return imports;
   }
 
   private ParameterException usage(String problem) {

@@ -9,9 +9,20 @@ import java.util.function.Consumer;
  * @param name stays the same from run to run. A transaction without a key gets {@code name/number}
  * @param from how far an earlier run got. Those transactions are compared here and not sent
  * @param listener hears of progress, often, on the importing thread
+ * @param ordered whether a new transaction is refused if a later one is already saved
  */
 public record Import(
-    String name, Iterator<? extends ImportItem> items, Mark from, Consumer<Progress> listener) {
+    String name,
+    Iterator<? extends ImportItem> items,
+    Mark from,
+    Consumer<Progress> listener,
+    boolean ordered) {
+  /** Makes an ordered import. */
+  public Import(
+      String name, Iterator<? extends ImportItem> items, Mark from, Consumer<Progress> listener) {
+    this(name, items, from, listener, true);
+  }
+
   /** Stands for the first so many transactions, all of them saved. */
   public record Mark(long transactions, long digest) {
     public static final Mark START = new Mark(0, 0);
@@ -31,10 +42,15 @@ public record Import(
   }
 
   public Import from(Mark mark) {
-    return new Import(name, items, mark, listener);
+    return new Import(name, items, mark, listener, ordered);
   }
 
   public Import withListener(Consumer<Progress> newListener) {
-    return new Import(name, items, from, newListener);
+    return new Import(name, items, from, newListener, ordered);
+  }
+
+  /** Saves whatever is missing, for items of which any may have been saved in another way. */
+  public Import inAnyOrder() {
+    return new Import(name, items, from, listener, false);
   }
 }

@@ -72,6 +72,11 @@ final class ImportEncoder {
     return entries.poll();
   }
 
+  /** Returns the key of a transaction that has none of its own. */
+  String keyOf(long number) {
+    return name + "/" + number;
+  }
+
   /** Returns why {@link #next} ended early. */
   @Nullable RuntimeException failure() {
     return failure;
@@ -105,7 +110,7 @@ final class ImportEncoder {
       long number = before + encoded.size() + 1;
       try {
         TxRequest given = item.request();
-        String key = given.key() == null ? name + "/" + number : given.key();
+        String key = given.key() == null ? keyOf(number) : given.key();
         EncodedRequest request = EncodedRequest.of(given.withKey(key));
         long hash = HASHER.hashLongLongToLong(HASHER.hashCharsToLong(key), request.digest());
         encoded.add(new Entry(item, request, hash));

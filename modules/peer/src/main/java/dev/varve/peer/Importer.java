@@ -9,6 +9,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.tx.SavedKeys;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -36,6 +39,8 @@ public final class Importer {
 
   private record Sent(
       List<ImportEncoder.Entry> entries, long bytes, CompletableFuture<TxProtocol.Loaded> reply) {}
+
+  private record Passed(Import.Mark mark, ImportEncoder.@Nullable Entry last) {}
 
   private final Host host;
   private final List<Address> transactors;
@@ -63,20 +68,33 @@ public final class Importer {
   /** Does what {@link dev.varve.api.Connection#importAll} says, with no need of a peer. */
   public static Import.Progress run(Host host, Cluster cluster, Import job) {
     Importer importer = new Importer(host, cluster, job);
-    importer.passSaved();
-    importer.sendAll();
+    importer.sendAll(importer.passSaved());
     return importer.progress;
   }
 
-  private void passSaved() {
-    Import.Mark mark = Import.Mark.START;
-    while (mark.transactions() < job.from().transactions()) {
+  /** Tells whether an import's items start with those that its mark stands for. Saves nothing. */
+  public static boolean startsWithSaved(Host host, Import job) {
+    return pass(new ImportEncoder(host, job.name(), job.items()), job).mark.equals(job.from());
+  }
+
+  private static Passed pass(ImportEncoder encoder, Import job) {
+    Passed passed = new Passed(Import.Mark.START, null);
+    while (passed.mark.transactions() < job.from().transactions()) {
       ImportEncoder.Entry entry = encoder.next();
       if (entry == null) {
-        throwAnyFailure();
         break;
       }
-      mark = entry.after(mark);
+      passed = new Passed(entry.after(passed.mark), entry);
+    }
+    return passed;
+  }
+
+  /** Returns the source of the other transactions. */
+  private Supplier<ImportEncoder.@Nullable Entry> passSaved() {
+    Passed passed = pass(encoder, job);
+    Import.Mark mark = passed.mark;
+    if (mark.transactions() < job.from().transactions()) {
+      throwAnyFailure();
     }
     if (!mark.equals(job.from())) {
       throw new ConflictException(
@@ -85,16 +103,32 @@ public final class Importer {
           new ConflictException.Detail(ConflictException.Reason.KEY_REUSED, List.of(), null, null));
     }
     progress = new Import.Progress(mark, mark.transactions(), 0, 0);
+    return job.ordered()
+        ? new ImportOrder(encoder, mark.transactions(), passed.last, this::savedAt)::next
+        : encoder::next;
   }
 
-  private void sendAll() {
+  private long[] savedAt(List<String> keys) {
+    for (long startNs = host.nowNs(); ; host.await(host.delay(PAUSE))) {
+      try {
+        return host.await(
+            host.network()
+                .call(transactors.get(writer), SavedKeys.FIND, new SavedKeys(keys), CALL_LIMIT));
+      } catch (VarveException e) {
+        turnFrom(e);
+        checkPatience(startNs, e);
+      }
+    }
+  }
+
+  private void sendAll(Supplier<ImportEncoder.@Nullable Entry> source) {
     newSession();
     progressNs = host.nowNs();
     while (true) {
       boolean mayAdd =
           inFlight.isEmpty()
               || (bytesInFlight < windowBytes && !inFlight.element().reply().isDone());
-      if (mayAdd && send()) {
+      if (mayAdd && send(source)) {
         continue;
       }
       if (inFlight.isEmpty()) {
@@ -113,11 +147,11 @@ public final class Importer {
   }
 
   /** Returns false if there is nothing to send. */
-  private boolean send() {
+  private boolean send(Supplier<ImportEncoder.@Nullable Entry> source) {
     List<ImportEncoder.Entry> entries = new ArrayList<>();
     long bytes = 0;
     while (bytes < CALL_BYTES && entries.size() < CALL_TRANSACTIONS) {
-      ImportEncoder.Entry entry = toResend.isEmpty() ? encoder.next() : toResend.remove();
+      ImportEncoder.Entry entry = toResend.isEmpty() ? source.get() : toResend.remove();
       if (entry == null) {
         break;
       }
@@ -153,14 +187,7 @@ public final class Importer {
     try {
       loaded = host.await(oldest.reply());
     } catch (VarveException e) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new VarveException(
-            ErrorCode.UNKNOWN_OUTCOME, "the import was interrupted. Run it again to go on", e);
-      }
-      if (!isPassing(e)) {
-        throw e;
-      }
-      writer = (writer + (e.code() == ErrorCode.OVERLOADED ? 0 : 1)) % transactors.size();
+      turnFrom(e);
       startAgain(0, e);
       return;
     }
@@ -206,15 +233,31 @@ public final class Importer {
     job.listener().accept(progress);
   }
 
-  /** Takes how many transactions of the oldest call are saved. */
-  private void startAgain(int saved, VarveException cause) {
-    if (host.nowNs() - progressNs > PATIENCE.toNanos()) {
+  /** Chooses whom to ask after a call has failed, or throws if nobody would do better. */
+  private void turnFrom(VarveException e) {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new VarveException(
+          ErrorCode.UNKNOWN_OUTCOME, "the import was interrupted. Run it again to go on", e);
+    }
+    if (!isPassing(e)) {
+      throw e;
+    }
+    writer = (writer + (e.code() == ErrorCode.OVERLOADED ? 0 : 1)) % transactors.size();
+  }
+
+  private void checkPatience(long sinceNs, VarveException cause) {
+    if (host.nowNs() - sinceNs > PATIENCE.toNanos()) {
       throw new VarveException(
           ErrorCode.UNKNOWN_OUTCOME,
           "nothing was acknowledged for %s s. Run the import again to go on. Last heard: %s"
               .formatted(PATIENCE.toSeconds(), cause.getMessage()),
           cause);
     }
+  }
+
+  /** Takes how many transactions of the oldest call are saved. */
+  private void startAgain(int saved, VarveException cause) {
+    checkPatience(progressNs, cause);
     LoggerFactory.getLogger(Importer.class).debug("Starting again: {}", cause.getMessage());
     while (!inFlight.isEmpty()) {
       List<ImportEncoder.Entry> entries = inFlight.removeLast().entries();

@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.feed.FeedServer;
@@ -16,6 +17,7 @@ import dev.varve.runtime.Network;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
+import dev.varve.tx.SavedKeys;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxRules;
 import dev.varve.tx.present.Present;
@@ -126,6 +128,7 @@ public final class Transactor implements AutoCloseable {
         (caller, submit) -> writing(submit).transact(submit.encoded(), author(caller, submit)));
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, caller.name()));
+    network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(TxProtocol.HAIL, (_, hail) -> lookout.hailed(hail));
     network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
     network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
@@ -186,6 +189,12 @@ public final class Transactor implements AutoCloseable {
       throw standby();
     }
     return writing;
+  }
+
+  /** Returns the writer's database, with what has not committed yet. */
+  private Db newest() {
+    writing();
+    return Objects.requireNonNull(current).latest();
   }
 
   private VarveException standby() {

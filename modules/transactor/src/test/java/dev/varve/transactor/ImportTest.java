@@ -140,7 +140,8 @@ class ImportTest {
     ImportItem twice = () -> request("{:claim/count 1}").withKey("twice");
     ImportItem plain = () -> request("");
     assertThat(run(rig, Import.of("f", List.of(twice, plain, twice).iterator())).t()).isEqualTo(3);
-    assertThat(run(rig, Import.of("g", List.of(plain, twice).iterator())).t()).isEqualTo(4);
+    assertThat(run(rig, Import.of("g", List.of(plain, twice).iterator()).inAnyOrder()).t())
+        .isEqualTo(4);
   }
 
   @ParameterizedTest

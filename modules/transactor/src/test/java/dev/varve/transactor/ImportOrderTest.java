@@ -1,0 +1,61 @@
+package dev.varve.transactor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.TxRequest;
+import dev.varve.peer.Importer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A capital is a transaction with that key, and a small letter one with none. */
+class ImportOrderTest {
+  private final Rig rig = new Rig(1, true, TransactorConfig.defaults());
+
+  @ParameterizedTest
+  @CsvSource({"AC, ABC", "BC, ABC", "AC, AbC", "a, Ba", "Ab, ACb", "ABc, Ac", "AZ, ABCDEZ"})
+  void refusesWhatWasPutIntoOrTakenOutOfThePartThatIsSaved(String first, String second) {
+    run(letters(first));
+    assertThatThrownBy(() -> run(letters(second))).hasMessageContaining("this is not saved");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(1 + first.length());
+    run(letters(first + "Yy"));
+    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(3 + first.length());
+  }
+
+  @Test
+  void findsAnInsertionAfterItsMarkAndFarFromWhatIsSaved() {
+    Import.Mark mark = run(letters("A")).saved();
+    run(letters("AZ"));
+    assertThatThrownBy(() -> run(letters("A" + "b".repeat(10_000) + "Z").from(mark)))
+        .hasMessageStartingWith("transaction 2: this is not saved");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A", "Z");
+  }
+
+  @Test
+  void aLaterRepeatOfWhatIsSavedIsNoInsertion() {
+    run(letters("AB"));
+    run(letters("ABCA"));
+    run(letters("DC").inAnyOrder());
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A", "B", "C", "D");
+  }
+
+  private Import.Progress run(Import job) {
+    return rig.world.await(rig.peer.spawn(() -> Importer.run(rig.peer, rig.cluster, job)));
+  }
+
+  private static Import letters(String letters) {
+    return Import.of("f", letters.chars().mapToObj(ImportOrderTest::item).iterator());
+  }
+
+  private static ImportItem item(int letter) {
+    return () ->
+        TxRequest.of(List.of(Map.of("claim/count", (long) letter)))
+            .withKey(Character.isUpperCase(letter) ? Character.toString(letter) : null);
+  }
+}

@@ -1,0 +1,31 @@
+package dev.varve.tx;
+
+import dev.varve.db.Db;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** An import's question to the writer: which transactions have these keys? */
+public record SavedKeys(List<String> keys) {
+  /** Returns the transaction that has each key, or 0. It may not have committed yet. */
+  public static final Rpc<SavedKeys, long[]> FIND =
+      Rpc.restricted("tx.savedKeys", SavedKeys.class, long[].class, Role.PEER);
+
+  public CompletableFuture<long[]> findIn(Db db, Host host) {
+    return host.spawnHeavy(
+        "keys",
+        () -> {
+          host.await(
+              db.prefetch(keys.stream().map(key -> Scan.value(BuiltIns.TX_KEY, key)).toList()));
+          return keys.stream()
+              .mapToLong(key -> db.lookup(BuiltIns.TX_KEY, key))
+              .map(e -> e == Ids.NONE ? 0 : Ids.t(e))
+              .toArray();
+        });
+  }
+}
