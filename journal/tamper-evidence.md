@@ -96,6 +96,19 @@ manifest, or a live fact filed as retired. Verify checks the guides that a bug w
 block keys), and not all that a forger could. This was found by reading, and no such forgery was built. The complete
 answer is to rebuild runs from the log, which no command does.
 
+That was so up to 0.2.0. The forgeries were then built, by taking a run apart and storing it again with the same facts and digest.
+The verifier passed 15 of the 16 tried on it: a bound in the directory moved by one entity, a live fact or a wrong pair filed as retired, a fact in
+EAVT's retired section (which the verifier read and no query does), a false first or last date, and a filter or a list of holders for
+an attribute that the run does not index, which had been compared with nothing and so agreed. Reading the other layers with
+the same question found three more: a ref that the manifest calls a plain number, a segment file whose directory
+has other keys than its blocks, and a sealed stretch with a false block that only a seek reaches, since replay asked for the next transaction and never
+saw it.
+
+Rebuilding each run and comparing bytes was the other way. It would prove every guide at once, even future ones, but
+a run's blocks depend on how its merge was cut into tasks, and on the release that wrote it. So each guide is proved in the
+one pass that already reads every block: the two sections of an order are walked side by side, and the sealed log is read by block
+number. The price is that a new guide needs a new check.
+
 ## Figures
 
 One run of each, on a `varve up` cluster holding 400,001 imported transactions and 8 million facts, on a 32-core

@@ -9,6 +9,7 @@ import dev.varve.index.run.DatomDigest;
 import dev.varve.index.run.KeyedDigest;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.Position;
+import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.runtime.Unit;
@@ -102,6 +103,15 @@ final class ContentCheck {
           runsDone.accept(run.datoms());
         });
     runs.forEach(run -> compare(run, catalog.log()));
+    // The schema comes from every run, and one that cannot be read has been reported.
+    if (runs.stream().allMatch(run -> keyedDigests.containsKey(run.job()))) {
+      findings.check("the schema", () -> checkLayouts(catalog, runs));
+    }
+  }
+
+  private void checkLayouts(Catalog catalog, List<RunRef> runs) {
+    Schema schema = source.host.await(source.runs.open(catalog.root().runs())).schema();
+    runs.forEach(run -> findings.check(name(run), () -> source.runs.verifyLayout(run, schema)));
   }
 
   private void once(SegmentId.Job job, String name, Runnable check) {

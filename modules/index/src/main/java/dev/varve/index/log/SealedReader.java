@@ -9,6 +9,7 @@ import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -59,26 +60,66 @@ public final class SealedReader {
 
   /**
    * Hands over every frame of some neighbouring stretches, checking that each block continues the
-   * tree.
+   * tree. It reads every block in turn and holds the keys and the directory against them, so a seek
+   * can lead to no block but those that it has seen.
    *
    * @return the tree after the last frame. Only by comparing it is the last block checked
    */
   public Frontier replay(List<Stretch> stretches, Frontier before, Consumer<Frame> each) {
     Frontier tree = before;
     for (Stretch stretch : stretches) {
-      while (tree.size() < stretch.lastT()) {
-        for (Block stored : fetch(stretch, tree.size() + 1, REPLAY_BYTES)) {
-          LogBlock block = decode(stored, tree.size() + 1);
-          if (!block.before().equals(tree)) {
-            throw VarveException.corrupt(
-                "the sealed transactions up to " + tree.size() + " do not match their Merkle tree");
-          }
-          block.frames().forEach(each);
-          tree = tree.plus(block.frames());
-        }
+      List<Block> directory =
+          stretch.parts() == 1 ? List.of() : readFrom(stretch.directory(), 0).blocks();
+      check(stretch.parts() == 1 || directory.size() == stretch.parts(), stretch, "its directory");
+      for (int part = 0; part < stretch.parts(); part++) {
+        long afterT = tree.size();
+        tree = replay(stretch, part, tree, each);
+        check(
+            stretch.parts() == 1 || spans(directory.get(part), afterT, tree.size()),
+            stretch,
+            "its directory");
       }
+      check(tree.size() == stretch.lastT(), stretch, "its last transaction");
     }
     return tree;
+  }
+
+  private Frontier replay(Stretch stretch, int part, Frontier before, Consumer<Frame> each) {
+    Frontier tree = before;
+    BlockRequest.Reply reply;
+    int number = 0;
+    do {
+      reply = readFrom(Stretch.part(stretch.job(), part), number);
+      for (Block stored : reply.blocks()) {
+        LogBlock block = decode(stored, tree.size() + 1);
+        if (!block.before().equals(tree)) {
+          throw VarveException.corrupt(
+              "the sealed transactions up to " + tree.size() + " do not match their Merkle tree");
+        }
+        check(spans(stored, tree.size(), block.lastT()), stretch, "a block's keys");
+        block.frames().forEach(each);
+        tree = tree.plus(block.frames());
+        number++;
+      }
+    } while (reply.more());
+    return tree;
+  }
+
+  private static boolean spans(Block block, long afterT, long lastT) {
+    return Arrays.equals(block.firstKey(), LogBlock.key(afterT + 1))
+        && Arrays.equals(block.lastKey(), LogBlock.key(lastT));
+  }
+
+  private static void check(boolean agrees, Stretch stretch, String what) {
+    if (!agrees) {
+      throw VarveException.corrupt("the blocks of " + stretch + " disagree with " + what);
+    }
+  }
+
+  /** Reads blocks from a number on, as far as any seek could. */
+  private BlockRequest.Reply readFrom(SegmentId segment, int number) {
+    return read(
+        new BlockRequest(segment, new byte[0], LogBlock.key(Long.MAX_VALUE), number, REPLAY_BYTES));
   }
 
   public LogBlock blockHolding(SealedLog log, long t) {
@@ -94,7 +135,7 @@ public final class SealedReader {
     try {
       for (int part = 0; ; part++) {
         BlockRequest request = new BlockRequest(Stretch.part(job, part), key, key, 0, 1);
-        List<Block> blocks = read(request);
+        List<Block> blocks = read(request).blocks();
         if (!blocks.isEmpty()) {
           return Optional.of(decode(blocks.getFirst(), t));
         }
@@ -104,10 +145,8 @@ public final class SealedReader {
     }
   }
 
-  private List<Block> read(BlockRequest request) {
-    return host.await(segments.read(List.of(request), SegmentReader.Priority.SCAN))
-        .getFirst()
-        .blocks();
+  private BlockRequest.Reply read(BlockRequest request) {
+    return host.await(segments.read(List.of(request), SegmentReader.Priority.SCAN)).getFirst();
   }
 
   /** Returns the block that holds t, and perhaps some that follow it. */
@@ -119,7 +158,7 @@ public final class SealedReader {
   private List<Block> fetch(SegmentId segment, long t, int maxBytes) {
     BlockRequest request =
         new BlockRequest(segment, LogBlock.key(t), LogBlock.key(Long.MAX_VALUE), 0, maxBytes);
-    List<Block> blocks = read(request);
+    List<Block> blocks = read(request).blocks();
     if (blocks.isEmpty()) {
       throw VarveException.corrupt(segment + " ends before transaction " + t);
     }

@@ -189,7 +189,7 @@ final class RunBuilder {
         && (order != Order.AEVT || (layout.single(rows.a[i]) && !LongValues.isPointer(rows, i)));
   }
 
-  private static boolean retracts(Rows x, int i, Rows asserted, int j) {
+  static boolean retracts(Rows x, int i, Rows asserted, int j) {
     return !x.added(i)
         && x.e[i] == asserted.e[j]
         && x.a[i] == asserted.a[j]

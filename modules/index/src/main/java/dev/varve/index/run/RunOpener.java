@@ -1,6 +1,8 @@
 package dev.varve.index.run;
 
+import dev.varve.model.Attribute;
 import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.BlockRequest;
@@ -108,6 +110,20 @@ public final class RunOpener {
    */
   public long verify(RunRef run, KeyedDigest key) {
     return RunVerifier.verify(host, host.await(OpenRun.open(fetcher, run)), key);
+  }
+
+  /**
+   * Checks that a run's VAET is for exactly the attributes that are refs, which the run alone
+   * cannot show. Blocks.
+   */
+  public void verifyLayout(RunRef run, Schema schema) {
+    for (AttributeStats stats : host.await(Manifest.fetch(fetcher.reader, run)).attributes()) {
+      Attribute attribute = schema.attributeOf(stats.a());
+      if (stats.ref() != attribute.isRef()) {
+        throw VarveException.corrupt(
+            "it disagrees with the schema on whether " + attribute.ident() + " is a ref");
+      }
+    }
   }
 
   private synchronized List<CompletableFuture<OpenRun>> keep(List<RunRef> runs) {

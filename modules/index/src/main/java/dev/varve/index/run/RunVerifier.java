@@ -1,23 +1,27 @@
 package dev.varve.index.run;
 
-import dev.varve.model.Scan;
-import dev.varve.model.VarveException;
+import dev.varve.model.BuiltIns;
 import dev.varve.runtime.Host;
-import dev.varve.storage.Block;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a run back in full, and holds each part of it against the others. */
+/**
+ * Reads a run back in full, and holds each part of it against the others. That takes in everything
+ * by which a read passes over datoms: the directory, the retired sections, filters, bitmaps, counts
+ * and dates. Only the estimates of distinct and frequent values, which choose plans, are left out.
+ */
 final class RunVerifier {
   private final OpenRun run;
   private final Layout layout;
   private final Census census = new Census();
   private final Audit audit;
   private final @Nullable Audit keyed;
+  private final Map<Integer, ValueFilter> filters = new HashMap<>();
 
   private RunVerifier(OpenRun run, @Nullable KeyedDigest key) {
     this.run = run;
@@ -28,10 +32,10 @@ final class RunVerifier {
 
   /** Returns the digest of the run's datoms under the key or, without one, the stored digest. */
   static long verify(Host host, OpenRun run, @Nullable KeyedDigest key) {
+    CheckedSection.checkDirectory(run);
     List<Supplier<RunVerifier>> tasks = new ArrayList<>();
     for (Order order : Order.values()) {
-      tasks.add(
-          () -> new RunVerifier(run, key).read(order, order.live()).read(order, order.retired()));
+      tasks.add(() -> new RunVerifier(run, key).read(order));
     }
     RunVerifier all = new RunVerifier(run, key);
     for (RunVerifier part : Workers.run(host, host.cores(), tasks)) {
@@ -48,47 +52,91 @@ final class RunVerifier {
     return strongest.digestOfEavt();
   }
 
-  private RunVerifier read(Order order, int section) {
-    BlockStream blocks = run.blocks(section, Key.LOWEST, Key.HIGHEST).bulk();
-    ValueFilter filter = null;
-    int filtered = Scan.ANY;
-    for (Block block = blocks.next(); block != null; block = blocks.next()) {
-      Rows rows = BlockDecoder.decode(block.payload());
-      audit.see(order, section, rows);
-      if (keyed != null) {
-        keyed.see(order, section, rows);
+  /**
+   * A read of the present skips the retired section. That is right only if the section consists of
+   * assertions, each followed by its retraction with no live row between them.
+   */
+  private RunVerifier read(Order order) {
+    Cursor live = section(order, order.live());
+    Cursor retired = section(order, order.retired());
+    boolean moreLive = live.next();
+    while (retired.next()) {
+      Rows rows = retired.rows;
+      int i = retired.at;
+      while (moreLive && order.compare(live.rows, live.at, rows, i) < 0) {
+        moreLive = live.next();
       }
-      census.see(order, section, rows);
-      byte[] lastKey = Key.stored(section, order.key(rows, rows.size - 1));
       check(
-          (Arrays.equals(Key.stored(section, order.key(rows, 0)), block.firstKey())
-                  || (order == Order.EAVT
-                      && Arrays.equals(
-                          Key.stored(section, Key.beforeFamily(rows.e[0])), block.firstKey())))
-              && Key.compare(lastKey, block.lastKey()) <= 0,
-          "a block's keys");
-      for (int i = 0; i < rows.size; i++) {
-        check(run.overlaps(rows.t(i) - 1, rows.t(i)), "its stretch of time");
-        AttributeStats stats = order == Order.AVET ? run.stats(rows.a[i]) : null;
-        if (stats != null && stats.filterWords() > 0) {
-          if (filter == null || filtered != stats.a()) {
-            filter = ValueFilter.read(run, stats);
-            filtered = stats.a();
-          }
-          check(filter.mayHold(Key.hash(rows, i)), "a filter");
-        }
-      }
+          order != Order.EAVT
+              && rows.added(i)
+              && !LongValues.isPointer(rows, i)
+              && retired.next()
+              && RunBuilder.retracts(retired.rows, retired.at, rows, i)
+              && (!moreLive || order.compare(retired.rows, retired.at, live.rows, live.at) < 0),
+          "what it marks as retired");
+    }
+    while (moreLive) {
+      moreLive = live.next();
     }
     return this;
+  }
+
+  private Cursor section(Order order, int section) {
+    return new CheckedSection(run, order, section, rows -> see(order, section, rows));
+  }
+
+  private void see(Order order, int section, Rows rows) {
+    audit.see(order, section, rows);
+    if (keyed != null) {
+      keyed.see(order, section, rows);
+    }
+    census.see(order, section, rows);
+    for (int i = 0; i < rows.size; i++) {
+      check(run.overlaps(rows.t(i) - 1, rows.t(i)), "its stretch of time");
+      if (order == Order.EAVT && rows.a[i] == BuiltIns.TX_INSTANT) {
+        checkDate(rows.t(i), rows.body(i).readSigned());
+      }
+    }
+    if (order == Order.AVET) {
+      checkFilters(rows);
+    }
+  }
+
+  private void checkDate(long t, long micros) {
+    check(t != run.ref.afterT() + 1 || micros == run.firstInstantMicros, "its dates");
+    check(t != run.ref.lastT() || micros == run.lastInstantMicros, "its dates");
+  }
+
+  private void checkFilters(Rows rows) {
+    for (int i = 0; i < rows.size; i++) {
+      AttributeStats stats = run.stats(rows.a[i]);
+      if (stats != null && stats.filterWords() > 0) {
+        check(filterOf(stats).mayHold(Key.hash(rows, i)), "a filter");
+      }
+    }
+  }
+
+  /** The two sections take turns, so a filter is kept once it has been read. */
+  private ValueFilter filterOf(AttributeStats stats) {
+    return filters.computeIfAbsent(stats.a(), _ -> ValueFilter.read(run, stats));
   }
 
   /** Checks what reads rely on to pass over a run or a section. */
   private void checkManifest() {
     check(census.families.equals(run.families), "its bitmap of families");
     check(run.zones.isEmpty() || census.zones().equals(run.zones), "its ranges of entities");
+    for (AttributeStats stats : run.attributes()) {
+      // Filters and dates have been held against AVET, which proves nothing of what it lacks.
+      check(stats.inAvet() || stats.filterWords() == 0, "a filter");
+      check(stats.inAvet() || stats.a() != BuiltIns.TX_INSTANT, "its dates");
+    }
     for (CommonValue common : run.commonValues) {
       Runs.Read history =
           CommonValue.history(common.a(), common.value(), layout.holds(Order.VAET, common.a()));
+      check(
+          layout.holds(Order.of(history.scan().index()), common.a())
+              && KeyRange.of(history).from().length < Key.MAX_BYTES,
+          "the keys of a common value");
       List<Holding> eras =
           CommonValue.gather(history, List.of(run), run.ref.afterT(), run.ref.lastT());
       check(
@@ -109,8 +157,6 @@ final class RunVerifier {
   }
 
   private void check(boolean agrees, String what) {
-    if (!agrees) {
-      throw VarveException.corrupt("the datoms of " + run + " disagree with " + what);
-    }
+    CheckedSection.check(run, agrees, what);
   }
 }

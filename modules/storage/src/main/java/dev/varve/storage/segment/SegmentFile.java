@@ -122,7 +122,7 @@ public final class SegmentFile {
     return new Head(FIXED_BYTES + rest.length, content, new BlockDirectory(rest, length));
   }
 
-  /** Checks every byte of a file. */
+  /** Checks every byte of a file, and its directory against its blocks. */
   public Head verify(byte[] file) {
     Head head =
         readHead(
@@ -134,7 +134,30 @@ public final class SegmentFile {
     if (soundBytes(0, file, head.bytes()) != all.bytes()) {
       throw damaged("a block fails its checksum");
     }
+    checkDirectory(head, file);
     return head;
+  }
+
+  /** A checksum does not stop a forger, whose directory could lead a search past a block. */
+  private void checkDirectory(Head head, byte[] file) {
+    BlockDirectory.Builder expected = new BlockDirectory.Builder();
+    ByteReader in = new ByteReader(file, head.bytes(), file.length);
+    for (byte[] previous = {}; in.remaining() > 0; ) {
+      int start = in.position();
+      byte[] firstKey = in.readBytes();
+      byte[] lastKey = in.readBytes();
+      in.skip(in.readVarInt() + CRC_BYTES);
+      if (Arrays.compareUnsigned(previous, firstKey) > 0
+          || Arrays.compareUnsigned(firstKey, lastKey) > 0) {
+        throw damaged("its blocks are out of order");
+      }
+      expected.add(firstKey, lastKey, in.position() - start);
+      previous = lastKey;
+    }
+    byte[] entries = expected.finish();
+    if (!Arrays.equals(entries, 0, entries.length, file, FIXED_BYTES, head.bytes() - CRC_BYTES)) {
+      throw damaged("its directory does not describe its blocks");
+    }
   }
 
   /** Returns the size of the sound blocks that lie in a row from an offset on. */

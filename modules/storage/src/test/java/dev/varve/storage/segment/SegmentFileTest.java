@@ -57,6 +57,17 @@ class SegmentFileTest {
   }
 
   @Test
+  void aDirectoryWithARightChecksumAndOtherKeysIsRefused() {
+    byte[] file = FORMAT.encode(List.of(new Block(0, new byte[] {1}, new byte[] {9}, new byte[3])));
+    byte[] other =
+        FORMAT.encode(List.of(new Block(0, new byte[] {1}, new byte[] {2}, new byte[3])));
+    System.arraycopy(other, 0, file, 0, FORMAT.verify(other).bytes());
+
+    assertThatThrownBy(() -> FORMAT.verify(file))
+        .hasMessageEndingWith("its directory does not describe its blocks");
+  }
+
+  @Test
   void searchAgreesWithAPlainFilter() {
     Random random = new Random(1);
     for (int trial = 0; trial < 300; trial++) {
