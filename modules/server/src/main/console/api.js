@@ -11,9 +11,21 @@
  * @typedef {{t: number, db: string, attributes: Map<string, Attribute>}} Basis
  */
 
+import { parseEdn } from "./edn.js";
+
 const TOKEN = "varve.token";
 const PAGE_ROWS = 20_000;
 const TIMEOUT_MS = 30_000;
+const PATIENCE_MS = 2 * TIMEOUT_MS;
+const EDN = "application/edn";
+
+/** @type {string | undefined} */
+let database;
+
+/** Returns the identity of the database that the numbers on screen come from. */
+export function identity() {
+  return database;
+}
 
 /** An error that the peer sent. */
 export class Refusal extends Error {
@@ -58,37 +70,57 @@ export function parseExactly(text, keep) {
   return JSON.parse(text, revive);
 }
 
-/** Returns a successful reply as it came. @param {string} path @param {object} [body] */
-export async function send(path, body) {
+/**
+ * Returns the body of a successful reply. A frozen peer keeps its connections open, so only a
+ * limit on the wait shows that it has stopped.
+ * @param {string} path
+ * @param {object} [body]
+ * @param {{edn?: boolean, patienceMs?: number}} options
+ */
+export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS } = {}) {
   const request = new Request(path, {
     method: body ? "POST" : "GET",
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` },
+    headers: {
+      Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`,
+      Accept: edn ? EDN : "application/json",
+    },
     body: body && JSON.stringify({ timeoutMs: TIMEOUT_MS, ...body }),
     cache: "no-store",
+    signal: AbortSignal.timeout(patienceMs),
   });
-  const reply = await fetch(request).catch((cause) => {
-    throw new Error("The peer does not answer.", { cause });
-  });
+  const silence = (/** @type {unknown} */ cause) => {
+    throw new Error("The peer that serves this page does not answer.", { cause });
+  };
+  const reply = await fetch(request).catch(silence);
+  const content = await reply.blob().catch(silence);
   if (!reply.ok) {
-    throw new Refusal((await reply.json()).error);
+    throw new Refusal((edn ? parseEdn : JSON.parse)(await content.text()).error);
   }
-  return reply;
+  return content;
 }
 
-/** @param {string} path @param {object} [body] */
-export async function call(path, body) {
-  return parseExactly(await (await send(path, body)).text(), String);
+/**
+ * @param {string} path
+ * @param {object} [body]
+ * @param {Parameters<typeof send>[2]} options with `edn`, numbers come as numerals
+ */
+export async function call(path, body, options = {}) {
+  const text = await (await send(path, body, options)).text();
+  return options.edn ? parseEdn(text) : parseExactly(text, String);
 }
 
 /**
  * Fixes a moment as a transaction number, with the schema of that time.
  * @param {number | string} [asOf] a number or an instant; the newest basis by default
+ * @param {string} [from] the database that the number comes from
  * @returns {Promise<Basis>}
  */
-export async function basis(asOf) {
-  const query = asOf === undefined ? "" : `?asOf=${encodeURIComponent(asOf)}`;
+export async function basis(asOf, from) {
+  const given = Object.entries({ asOf, db: from }).filter(([, value]) => value !== undefined);
+  const query = new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
   /** @type {{t: number, db: string, result: Attribute[]}} */
-  const { t, db, result } = await call(`v1/schema${query}`);
+  const { t, db, result } = await call(`v1/schema?${query}`);
+  database = db;
   return { t, db, attributes: new Map(result.map((attribute) => [attribute.ident, attribute])) };
 }
 
@@ -97,13 +129,14 @@ export async function basis(asOf) {
  * @template T
  * @param {string} path
  * @param {object} body
+ * @param {Parameters<typeof send>[2]} [options]
  * @returns {Promise<T[]>}
  */
-export async function allPages(path, body) {
+export async function allPages(path, body, options) {
   const pages = [];
   let cursor;
   do {
-    const page = await call(path, { ...body, limit: PAGE_ROWS, cursor });
+    const page = await call(path, { ...body, limit: PAGE_ROWS, cursor }, options);
     pages.push(page.result);
     cursor = page.next;
   } while (cursor);

@@ -12,6 +12,8 @@ import { plot } from "./plot.js";
  */
 
 const EVERY_MS = 1000;
+// The peer waits 2 s for each of the other nodes.
+const PATIENCE_MS = 4000;
 const MINUTE_MS = 60_000;
 const KEEP_MS = 10 * MINUTE_MS;
 const PLOTS = /** @type {const} */ ([
@@ -36,7 +38,7 @@ export async function clusterPage(_, left) {
 
   async function poll() {
     /** @type {{db: string, nodes: Node[]}} */
-    const { db, nodes } = await call("v1/cluster");
+    const { db, nodes } = await call("v1/cluster", undefined, { patienceMs: PATIENCE_MS });
     record(nodes);
     summary.replaceChildren(h("p", { class: "quiet" }, `Database ${db}`), verdict(nodes));
   }
@@ -90,7 +92,7 @@ function verdict(nodes) {
     !writer(nodes) && "No transactor is writing.",
     !nodes.some((node) => node.indexing) && "No indexer is active.",
     nodes.some((node) => node.member && !node.voting) && "A member of the log group is not voting.",
-    down > 0 && `No answer from ${down} of ${count(nodes.length, "node")}.`,
+    down > 0 && `Down or failing: ${down} of ${count(nodes.length, "node")}.`,
   ].filter(Boolean);
   return troubles.length > 0
     ? h("p", { class: "problem" }, troubles.join(" "))

@@ -4,15 +4,15 @@
 import { call } from "./api.js";
 import { changesCsv } from "./csv.js";
 import { count, form, h, labelled, saveButton, table } from "./dom.js";
-import { go } from "./place.js";
+import { elsewhereNotices } from "./holders.js";
 import { causeCell, momentInput, onlyChanges, readRows, recordRow, resolve } from "./record.js";
 import { differences } from "./rows.js";
 
 /** @type {View["controls"]} */
-function controls({ e, steps }, params) {
+function controls({ steps }, params, submit) {
   return form(
     { class: "controls" },
-    (fields) => go("compare", { e, ...fields }),
+    submit,
     labelled("Earlier", momentInput("from", params.from ?? String(steps[0].first.t))),
     labelled("Later", momentInput("to", params.to)),
     h("button", { class: "primary" }, "Compare"),
@@ -21,18 +21,18 @@ function controls({ e, steps }, params) {
 }
 
 /** @type {View["body"]} */
-async function body(story, newest, params, name) {
+async function body({ story, newest, shared, name }, params) {
   const { e, steps } = story;
   const [earlier, later] = await Promise.all([
-    resolve(params.from ?? String(steps[0].first.t), newest),
-    resolve(params.to, newest),
+    resolve(params.from ?? String(steps[0].first.t), newest, params.from ? params.db : newest.db),
+    resolve(params.to, newest, params.db),
   ]);
   if (earlier.t > later.t) {
     throw new Error("The earlier moment comes after the later one. Swap them.");
   }
   const { rows, before, after } = await readRows(e, earlier, later);
   const between = steps.filter(({ first }) => first.t > earlier.t && first.t <= later.t).length;
-  const changed = rows.filter((row) => row.changed && !row.part).length;
+  const changed = rows.filter((row) => row.changed && (!row.part || row.moved)).length;
   const diff = { entity: e, from: earlier.t, to: later.t, db: later.db };
   return h(
     "section",
@@ -46,9 +46,11 @@ async function body(story, newest, params, name) {
         `${count(changed, "difference")}, after ${count(between, "transaction")} in between`,
       ),
       saveButton("Differences as CSV", `${name}-t${earlier.t}-t${later.t}.csv`, async () =>
-        changesCsv((await call("v1/diff", diff)).result),
+        changesCsv((await call("v1/diff", diff)).result, later.attributes),
       ),
     ),
+    elsewhereNotices(shared, e, earlier.t, "the earlier moment"),
+    elsewhereNotices(shared, e, later.t, "the later moment"),
     table(
       "record compared",
       ["Attribute", heading(earlier), heading(later), "Last changed"],
@@ -75,4 +77,4 @@ function side(value, mark) {
 }
 
 /** @type {View} */
-export const compare = { page: "compare", controls, body };
+export const compare = { page: "compare", moment: "to", controls, body };

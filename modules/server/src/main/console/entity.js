@@ -1,19 +1,24 @@
 // What the two views of an entity share: its name, the tabs and the exports.
 
 /** @import { Basis } from "./api.js" */
+/** @import { SharedValue } from "./holders.js" */
 import { basis, send } from "./api.js";
 import { changesCsv } from "./csv.js";
 import { count, h, problem, saveButton } from "./dom.js";
-import { link } from "./place.js";
-import { Story } from "./record.js";
+import { holdersNotice, holds, sharedValues, tenureBy } from "./holders.js";
+import { parseMoment } from "./moments.js";
+import { go, link, zone } from "./place.js";
+import { resolve, Story } from "./record.js";
 import { names, text } from "./values.js";
 
 /**
+ * @typedef {{story: Story, newest: Basis, shared: SharedValue[], name: string}} Subject
  * @typedef {object} View
  * @property {string} page
- * @property {(story: Story, params: Record<string, string>) => Node} controls
- * @property {(story: Story, newest: Basis, params: Record<string, string>, name: string) =>
- *   Promise<Node>} body
+ * @property {string} moment the field that holds the latest moment shown
+ * @property {(story: Story, params: Record<string, string>,
+ *   submit: (fields: Record<string, string>) => void) => Node} controls
+ * @property {(subject: Subject, params: Record<string, string>) => Promise<Node>} body
  */
 
 const TABS = { timeline: "Timeline", compare: "Compare two dates" };
@@ -25,6 +30,10 @@ export async function entityPage(view, params) {
     throw new Error(`"${params.e}" is not an entity id.`);
   }
   const newest = await basis();
+  if ((params.db ?? newest.db) !== newest.db) {
+    // The peer refuses unless the link's moment lies in a history that both databases share.
+    await basis(parseMoment(params[view.moment] ?? "", zone()).asOf, params.db);
+  }
   const story = await Story.of(e, newest);
   if (story.steps.length === 0) {
     throw new Error(`Entity ${e} has never had any facts.`);
@@ -32,6 +41,10 @@ export async function entityPage(view, params) {
   const name = (await names([e], newest)).get(e) ?? (await lastName(story));
   const title = name?.text ?? `Entity ${e}`;
   const file = `${title.slice(0, 80)}-t${newest.t}`;
+  const shared = await sharedValues(story, newest);
+  const subject = { story, newest, shared, name: title.slice(0, 80) };
+  const submit = async (/** @type {Record<string, string>} */ fields) =>
+    go(view.page, { e: await recordAt(subject, fields[view.moment]), ...fields });
   const summary = [
     name?.attribute,
     `entity ${e}`,
@@ -47,15 +60,12 @@ export async function entityPage(view, params) {
         h("h1", {}, text(title)),
         h("p", { class: "quiet" }, summary.filter(Boolean).join(" · ")),
       ),
-      saveButton("History as CSV", `${file}.csv`, async () => changesCsv(story.changes)),
-      saveButton("History with proofs", `${file}.export.json`, async () =>
-        (await send("v1/export", { entity: e, asOf: newest.t, db: newest.db })).blob(),
+      saveButton("History as CSV", `${file}.csv`, async () =>
+        changesCsv(story.changes, story.basis.attributes),
       ),
-    ),
-    h(
-      "p",
-      { class: "quiet caution" },
-      "Proofs hold whole transactions, which may mention other records.",
+      saveButton("History with proofs", `${file}.export.json`, () =>
+        send("v1/export", { entity: e, asOf: newest.t, db: newest.db }),
+      ),
     ),
     h(
       "nav",
@@ -64,12 +74,25 @@ export async function entityPage(view, params) {
         h("a", { href: link(page, { e }), "aria-current": page === view.page && "page" }, label),
       ),
     ),
-    view.controls(story, params),
-    await view.body(story, newest, params, title.slice(0, 80)).catch(problem),
+    ...shared.map((value) => holdersNotice(value, e)),
+    view.controls(story, params, submit),
+    await view.body(subject, params).catch(problem),
   ];
 }
 
+/**
+ * Returns the record that had this one's number at a moment. If none had, it is this one, unless
+ * that came later than the number's last holder.
+ * @param {Subject} subject @param {string} typed
+ */
+async function recordAt({ story, newest, shared }, typed) {
+  // The page itself reports a moment that cannot be read.
+  const moment = shared[0] && (await resolve(typed, newest, newest.db).catch(() => undefined));
+  const then = moment && tenureBy(shared[0].tenures, moment.t);
+  return then && (holds(then, moment.t) || story.steps[0].first.t > moment.t) ? then.e : story.e;
+}
+
 /** Returns what an entity was called just before its last change. @param {Story} story */
-async function lastName({ e, steps }) {
-  return (await names([e], await basis(steps[steps.length - 1].first.t - 1))).get(e);
+async function lastName({ e, steps, basis: { db } }) {
+  return (await names([e], await basis(steps[steps.length - 1].first.t - 1, db))).get(e);
 }

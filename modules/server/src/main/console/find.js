@@ -3,7 +3,9 @@
 /** @import { Attribute, Basis, Change, Fact, Stamp } from "./api.js" */
 import { basis, call, parseExactly, Refusal } from "./api.js";
 import { count, form, h, labelled, problem, table } from "./dom.js";
+import { tenureBy, tenures } from "./holders.js";
 import { go, link } from "./place.js";
+import { resolve } from "./record.js";
 import { entityLink, names, text, when, who } from "./values.js";
 
 const LATEST = 15;
@@ -11,7 +13,7 @@ const ENTITIES_SHOWN = 4;
 const ID = "db/id";
 
 /** @param {Record<string, string>} params */
-export async function findPage({ q = "", a = "", at }) {
+export async function findPage({ q = "", a = "", at, db }) {
   const newest = await basis();
   const unique = [...newest.attributes.values()].filter((attribute) => attribute.unique);
   const choices = [...unique.map(({ ident }) => ident).sort(), ID];
@@ -42,7 +44,7 @@ export async function findPage({ q = "", a = "", at }) {
       ),
       h("button", { class: "primary" }, "Find"),
     ),
-    await (q === "" ? latest(newest) : search(q, a, unique, newest, at)).catch(problem),
+    await (q === "" ? latest(newest) : search(q, a, unique, newest, at, db)).catch(problem),
   ];
 }
 
@@ -52,8 +54,10 @@ export async function findPage({ q = "", a = "", at }) {
  * @param {Attribute[]} unique
  * @param {Basis} newest
  * @param {string | undefined} at the moment at which to open what is found
+ * @param {string | undefined} db the database that a number in that moment comes from
  */
-async function search(q, only, unique, newest, at) {
+async function search(q, only, unique, newest, at, db) {
+  const { t } = await resolve(at, newest, db);
   const tried = [...unique, { ident: ID, type: "ref" }].filter(
     ({ ident }) => !only || ident === only,
   );
@@ -61,7 +65,7 @@ async function search(q, only, unique, newest, at) {
     tried.map(async ({ ident, type }) => {
       // Pasted text often brings spaces along, but a stored value may have them too.
       for (const value of new Set([q, q.trim()])) {
-        const e = await holder(ident, type, value, newest).catch((error) => {
+        const e = await holder(ident, type, value, newest, t).catch((error) => {
           const otherType =
             error instanceof SyntaxError || (error instanceof Refusal && error.code === "invalid");
           return otherType && !only ? undefined : Promise.reject(error);
@@ -92,21 +96,27 @@ async function search(q, only, unique, newest, at) {
     newest,
   );
   return table("list", ["Found in", "Record"], found, ({ ident, e }) =>
-    h("tr", {}, h("td", {}, text(ident)), h("td", {}, entityLink(e, known))),
+    h("tr", {}, h("td", {}, text(ident)), h("td", {}, entityLink(e, known, at ? t : undefined))),
   );
 }
 
 /**
- * A history, unlike a pull, also finds the last holder of a value that has been retracted.
+ * Returns the record that had a value at t, or else the last before, or else the first after.
  * @param {string} ident @param {string} type @param {string} typed @param {Basis} newest
+ * @param {number} t
  */
-async function holder(ident, type, typed, newest) {
+async function holder(ident, type, typed, newest, t) {
   const value = ["ref", "tuple", "boolean"].includes(type) ? parseExactly(typed, String) : typed;
+  if (ident !== ID) {
+    const all = await tenures(ident, value, newest);
+    return (tenureBy(all, t) ?? all.at(0))?.e;
+  }
   /** @type {{result: Change[]}} */
   const { result } = await call("v1/history", {
-    entity: ident === ID ? value : [ident, value],
+    entity: value,
     limit: 1,
     asOf: newest.t,
+    db: newest.db,
   });
   return result.at(0)?.e;
 }
@@ -116,7 +126,7 @@ async function latest(newest) {
   /** @type {(Stamp & {t: number, facts: Fact[]})[]} */
   const log = [];
   for (let from = Math.max(1, newest.t - LATEST + 1); from <= newest.t; ) {
-    const page = await call(`v1/log?from=${from}&to=${newest.t}`);
+    const page = await call(`v1/log?from=${from}&to=${newest.t}&db=${newest.db}`);
     log.push(...page.result);
     from = page.next ?? Number.POSITIVE_INFINITY;
   }

@@ -136,6 +136,13 @@ function menu(current) {
 }
 
 addEventListener("hashchange", show);
+addEventListener("beforeprint", () => {
+  for (const more of main.querySelectorAll("button.more")) {
+    while (more instanceof HTMLButtonElement && !more.hidden) {
+      more.click();
+    }
+  }
+});
 addEventListener("keydown", (event) => {
   const typing =
     event.target instanceof Element &&

@@ -41,8 +41,9 @@ function lastSecondAt(readingMs, zone) {
 }
 
 /**
- * Reads a moment: nothing or "now", a transaction number, a date, or a date and a time. A date
- * alone means the last microsecond of that day.
+ * Reads a moment: nothing or "now", a transaction number, a date, or a date and a time. A day, a
+ * minute or a second in the zone means its last microsecond, so that the time shown for a change
+ * includes that change. With a fraction or an offset it means that very instant.
  * @param {string} typed
  * @param {string} zone
  * @param {number} nowMs
@@ -56,8 +57,9 @@ export function parseMoment(typed, zone, nowMs = Date.now()) {
   if (/^\d{1,15}$/.test(text)) {
     return { asOf: Number(text), meaning: `After transaction ${Number(text)}` };
   }
-  const [, date, time, seconds = ":00", fraction = "", offset] = TYPED.exec(text) ?? [];
-  const reading = `${date}T${time ? time + seconds : "23:59:59"}`;
+  const [, date, time, seconds, fraction, offset] = TYPED.exec(text) ?? [];
+  const exact = Boolean(fraction || offset);
+  const reading = `${date}T${time ?? "23:59"}${seconds ?? (exact ? ":00" : ":59")}`;
   const readingMs = Date.parse(`${reading}Z`);
   if (Number.isNaN(readingMs) || !new Date(readingMs).toISOString().startsWith(reading)) {
     throw new Error(
@@ -69,9 +71,11 @@ export function parseMoment(typed, zone, nowMs = Date.now()) {
         reading + offset.toUpperCase().replace(/(\d\d):?(\d\d)?/, (_, h, m) => `${h}:${m ?? "00"}`),
       )
     : lastSecondAt(readingMs, zone);
-  const asOf = `${new Date(ms).toISOString().slice(0, 19)}${time ? fraction : ".999999"}Z`;
-  const meaning = time ? `${formatInstant(asOf, zone)} in ${zone}` : `End of ${date} in ${zone}`;
-  return ms > nowMs
+  const asOf = `${new Date(ms).toISOString().slice(0, 19)}${exact ? (fraction ?? "") : ".999999"}Z`;
+  const meaning = exact
+    ? `${formatExactly(asOf, zone)} in ${zone}`
+    : `End of ${date}${time ? ` ${time}${seconds ?? ""}` : ""} in ${zone}`;
+  return Date.parse(asOf) > nowMs
     ? { meaning: `${meaning} is still to come, so this is now, and may yet change` }
     : { asOf, meaning };
 }

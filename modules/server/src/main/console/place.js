@@ -1,8 +1,11 @@
 // The URL's fragment says what is on screen, zone included, so that a link shows the same to all.
 
+import { identity } from "./api.js";
+
 /** @typedef {Record<string, string | number | undefined>} Params */
 
 const ZONE = "varve.zone";
+const NUMBERED = ["e", "at", "from", "to"];
 
 /** @returns {{page: string, params: Record<string, string>}} */
 export function here() {
@@ -22,12 +25,17 @@ export function preferredZone() {
 /** @param {string} name */
 export function chooseZone(name) {
   localStorage.setItem(ZONE, name);
-  go(here().page, { ...here().params, zone: name });
+  go(here().page, { db: "", ...here().params, zone: name });
 }
 
-/** @param {string} page @param {Params} params */
+/**
+ * Ids and transaction numbers mean something in one database only, so a link that may hold them
+ * names it.
+ * @param {string} page @param {Params} params
+ */
 export function link(page, params = {}) {
-  const given = Object.entries({ ...params, zone: params.zone ?? zone() })
+  const db = params.db ?? (NUMBERED.some((name) => params[name]) ? identity() : undefined);
+  const given = Object.entries({ ...params, db, zone: params.zone ?? zone() })
     .filter(([, value]) => value !== undefined && value !== "")
     .map(([name, value]) => [name, String(value)]);
   return `#/${page}?${new URLSearchParams(given)}`;

@@ -77,8 +77,8 @@ function example(newest) {
 }
 
 /** @param {Record<string, string>} params @param {Basis} newest */
-async function run({ q, args = "", at }, newest) {
-  const moment = await resolve(at, newest);
+async function run({ q, args = "", at, db }, newest) {
+  const moment = await resolve(at, newest, db);
   const request = { query: q, args: parseArguments(args), asOf: moment.t, db: moment.db };
   const { result, next } = await call("v1/query", { ...request, limit: SHOWN_ROWS });
   const shape = findShape(q);
@@ -92,12 +92,12 @@ async function run({ q, args = "", at }, newest) {
       "div",
       { class: "stepper" },
       h("h2", {}, `${size} · ${moment.note}`),
-      saveButton("All rows as CSV", `query-t${moment.t}.csv`, async () =>
-        csv([
-          columns,
-          ...(next ? tabulate(shape, await allPages("v1/query", request)).rows : rows),
-        ]),
-      ),
+      saveButton("All rows as CSV", `query-t${moment.t}.csv`, async () => {
+        const all = shape.single
+          ? (await call("v1/query", request, { edn: true })).result
+          : await allPages("v1/query", request, { edn: true });
+        return csv([columns, ...tabulate(shape, all).rows]);
+      }),
     ),
     table("list", columns.map(text), rows, (row) =>
       h(

@@ -64,13 +64,15 @@ export class Story {
  * Fixes a typed moment as a basis.
  * @param {string | undefined} typed
  * @param {Basis} newest
+ * @param {string | undefined} from the database that a number comes from, if that is known
  */
-export async function resolve(typed, newest) {
+export async function resolve(typed, newest, from) {
   const { asOf, meaning } = parseMoment(typed ?? "", zone());
-  if (typeof asOf === "number" && asOf > newest.t) {
+  if (typeof asOf === "number" && asOf > newest.t && (from ?? newest.db) === newest.db) {
     throw new Error(`This peer has no transaction ${asOf}: its newest is ${newest.t}.`);
   }
-  const fixed = asOf === undefined ? newest : await basis(asOf);
+  const fixed =
+    asOf === undefined ? newest : await basis(asOf, typeof asOf === "number" ? from : undefined);
   const note = typeof asOf === "number" ? meaning : `${meaning} · after transaction ${fixed.t}`;
   return { ...fixed, note };
 }

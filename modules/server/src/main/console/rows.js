@@ -5,7 +5,8 @@
 /**
  * @typedef {{tree: Tree | null, attributes: Map<string, Attribute>}} State
  * @typedef {{depth: number, e: number, attribute: Attribute, part: boolean, changed: boolean,
- *   before?: Value, after?: Value}} Row a ref is its id; a part is followed by its own rows
+ *   moved?: boolean, before?: Value, after?: Value}} Row a ref is its id; a part is followed by
+ *   its own rows; a part that has moved within the record has them at its new place only
  */
 
 /** @param {State} state @returns {Map<number, {attribute: Attribute, values: Value[]}>} */
@@ -49,12 +50,31 @@ function pairs(attribute, before, after) {
 }
 
 /**
+ * Finds an entity and its parts at any depth, by id.
+ * @param {Value | undefined} value @param {Map<Value | undefined, Tree>} found
+ */
+function members(value, found = new Map()) {
+  if (isTree(value) && Object.keys(value).length > 1) {
+    found.set(value["db/id"], value);
+    for (const inner of Object.values(value).flat()) {
+      members(inner, found);
+    }
+  }
+  return found;
+}
+
+/**
  * Returns an entity's own values, and then its parts.
  * @param {State} before
  * @param {State} after
  * @returns {Row[]}
  */
-export function align(before, after, depth = 0) {
+export function align(
+  before,
+  after,
+  depth = 0,
+  everywhere = { before: members(before.tree), after: members(after.tree) },
+) {
   const e = Number((after.tree ?? before.tree)?.["db/id"]);
   const [old, current] = [facts(before), facts(after)];
   return [...new Map([...old, ...current]).values()]
@@ -67,11 +87,21 @@ export function align(before, after, depth = 0) {
         ([x, y]) => {
           const changed = key(x) !== key(y);
           const row = { depth, e, attribute, part, changed, before: plain(x), after: plain(y) };
+          if (!part) {
+            return [row];
+          }
+          if (y === undefined && everywhere.after.has(plain(x))) {
+            return [{ ...row, moved: true }];
+          }
+          const earlier = x ?? everywhere.before.get(plain(y));
           const inner = (/** @type {State} */ state, /** @type {Value | undefined} */ value) => ({
             tree: isTree(value) ? value : null,
             attributes: state.attributes,
           });
-          return part ? [row, ...align(inner(before, x), inner(after, y), depth + 1)] : [row];
+          return [
+            { ...row, moved: earlier !== x },
+            ...align(inner(before, earlier), inner(after, y), depth + 1, everywhere),
+          ];
         },
       );
     });

@@ -4,7 +4,8 @@
 /** @import { Story } from "./record.js" */
 import { basis } from "./api.js";
 import { count, form, h, labelled, table } from "./dom.js";
-import { go, here, link } from "./place.js";
+import { elsewhereNotices } from "./holders.js";
+import { here, link } from "./place.js";
 import { causeCell, momentInput, onlyChanges, readRows, recordRow, resolve } from "./record.js";
 import { differences } from "./rows.js";
 import { text, when, who } from "./values.js";
@@ -14,18 +15,20 @@ const NEIGHBOURS = 100;
 /** @type {View} */
 export const timeline = {
   page: "timeline",
+  moment: "at",
 
-  controls: ({ e }, params) =>
+  controls: (_, params, submit) =>
     form(
       { class: "controls" },
-      (fields) => go("timeline", { e, ...fields }),
+      submit,
       labelled("As it stood on", momentInput("at", params.at)),
       h("button", { class: "primary" }, "Show"),
       onlyChanges("Only what changed", params),
     ),
 
-  async body(story, newest, params) {
-    const moment = await resolve(params.at, newest);
+  async body({ story, newest, shared }, params) {
+    const moment = await resolve(params.at, newest, params.db);
+    const elsewhere = elsewhereNotices(shared, story.e, moment.t, "this moment");
     const index = story.steps.findLastIndex((step) => step.first.t <= moment.t);
     const stepper = h(
       "div",
@@ -36,15 +39,23 @@ export const timeline = {
     );
     const last = story.steps[index]?.first;
     if (!last) {
-      const nothing = h("p", { class: "notice" }, "Nothing had been recorded yet.");
+      const nothing = h(
+        "p",
+        { class: "notice" },
+        shared.length > 0 ? "This record did not exist yet." : "Nothing had been recorded yet.",
+      );
       return h(
         "div",
         { class: "timeline" },
         steps(story, index),
-        h("section", {}, stepper, nothing),
+        h("section", {}, stepper, nothing, elsewhere),
       );
     }
-    const { rows, before, after } = await readRows(story.e, await basis(last.t - 1), moment);
+    const { rows, before, after } = await readRows(
+      story.e,
+      await basis(last.t - 1, newest.db),
+      moment,
+    );
     const record = table(
       "record",
       ["Attribute", "Value", "Recorded"],
@@ -80,14 +91,14 @@ export const timeline = {
       "div",
       { class: "timeline" },
       steps(story, index),
-      h("section", {}, stepper, notice, record),
+      h("section", {}, stepper, elsewhere, notice, record),
     );
   },
 };
 
 /** @param {number} t */
 function linkAt(t) {
-  return link("timeline", { ...here().params, at: t });
+  return link("timeline", { ...here().params, at: t, db: undefined });
 }
 
 /** @param {Story} story @param {number} index @param {string} label @param {string} [key] */

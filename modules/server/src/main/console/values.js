@@ -27,6 +27,7 @@ export async function names(entities, basis) {
     query: "[:find [(pull ?e pattern) ...] :in $ [?e ...] pattern]",
     args: [[...new Set(entities)], pattern],
     asOf: basis.t,
+    db: basis.db,
   });
   /** @type {Names} */
   const found = new Map();
@@ -71,7 +72,7 @@ export function valueNode(value, attribute, known, t) {
   }
 }
 
-/** @param {Stamp} stamp */
+/** @param {{instant: string}} stamp */
 export function when({ instant }) {
   return h("time", { title: instant }, formatInstant(instant, zone()));
 }

@@ -37,7 +37,9 @@ async function transact(body) {
     headers: { Authorization: `Bearer ${readFileSync(join(dir, "token"), "utf8").trim()}` },
     body: JSON.stringify({ timeoutMs: 60_000, ...body }),
   });
-  assert.equal(reply.status, 200, await reply.text());
+  const text = await reply.text();
+  assert.equal(reply.status, 200, text);
+  return JSON.parse(text);
 }
 
 /** @param {string} text */
@@ -235,7 +237,7 @@ test("stored text stays text, and numbers stay exact", async () => {
   assert.equal(await page.locator("main img").count(), 0);
   await shoot("text");
   const file = readFileSync(await saved("History as CSV"), "utf8");
-  for (const cell of [LONG, DECIMAL, `"'=HYPERLINK(""x"")"`]) {
+  for (const cell of [`"'${LONG}"`, `"'${DECIMAL}"`, `"'=HYPERLINK(""x"")"`]) {
     assert.ok(file.includes(`,${cell},"added",`), cell);
   }
   assert.doesNotMatch(file, /,"?=/);
@@ -254,6 +256,74 @@ test("a retracted claim is still found", async () => {
   await see("Nothing has ever had the value");
 });
 
+test("a number that was given again leads to the record that had it at the moment", async () => {
+  await transact({ data: [{ "claim/number": "C-1002", "claim/reserve": "77.00" }] });
+  await find("C-1002");
+  await see("77.00");
+  assert.equal(await page.locator(".holders li").count(), 2);
+  const byId = page.url();
+  await page.getByLabel("As it stood on").fill("2024-06-30");
+  await press("Show");
+  await see("A stone cracked the windscreen.");
+  await shoot("number-given-again");
+  await page.goto(`${byId}&at=2024-06-30`);
+  await see("This record did not exist yet.");
+  await page.locator(".problem a").click();
+  await see("A stone cracked the windscreen.");
+});
+
+test("the time shown for a change leads to that change", async () => {
+  await transact({ data: [{ "claim/number": "C-timed", "claim/reserve": "1.00" }] });
+  await find("C-timed");
+  await see("1 transaction");
+  const shown = String(await page.locator(".step time").textContent());
+  // Until that second is over, the page says that the moment is still to come.
+  await page.waitForTimeout(1000);
+  await page.getByLabel("As it stood on").fill(shown);
+  await press("Show");
+  await see(`End of ${shown}`);
+  assert.deepEqual(await texts("ins"), ["C-timed", "1.00"]);
+});
+
+test("the page and its CSV credit a moved part to whoever moved it", async () => {
+  const [first, second] = ["M-1", "M-2"].map((number) => ["claim/number", number]);
+  const notes = [{ "db/id": "note", "note/body": "0012345" }];
+  const { tempids } = await transact({
+    data: [{ "claim/number": "M-1", "claim/notes": notes }, { "claim/number": "M-2" }],
+  });
+  await transact({
+    user: "frank",
+    data: [
+      ["db/retract", first, "claim/notes", tempids.note],
+      ["db/add", second, "claim/notes", tempids.note],
+    ],
+  });
+  await transact({ user: "gina", data: [["db/add", tempids.note, "note/body", "Changed"]] });
+  await find("M-1");
+  await follow("Compare two dates");
+  await see("1 difference, after 1 transaction in between");
+  assert.deepEqual(await texts("tr:has(del) .cause b"), ["frank", "frank"]);
+  await shoot("moved");
+  const lines = readFileSync(await saved("Differences as CSV"), "utf8")
+    .trim()
+    .split("\r\n");
+  assert.deepEqual(
+    lines.slice(1).map((line) => line.split(",").slice(3, 8).join()),
+    [
+      `"claim/notes",${tempids.note},"retracted","peer-1/admin","frank"`,
+      `"note/body","'0012345","retracted","peer-1/admin","frank"`,
+    ],
+  );
+});
+
+test("a link names its database, and another database refuses it", async () => {
+  await find("M-1");
+  await see("2 transactions");
+  const other = "00000000-0000-4000-8000-000000000000";
+  await page.goto(page.url().replace(/db=[\w-]+/, `db=${other}`));
+  await see(`the request is for database ${other}`);
+});
+
 test("a long history is drawn in parts", async () => {
   const notes = Array.from({ length: 11_000 }, (_, i) => ({ "note/body": `Note ${i}` }));
   await transact({ data: [{ "claim/number": "C-giant", "claim/notes": notes }] });
@@ -269,6 +339,30 @@ test("a long history is drawn in parts", async () => {
   assert.deepEqual(await texts("tbody th"), ["claim/notes", "note/body"]);
 });
 
+test("printing draws every row", async () => {
+  const notes = Array.from({ length: 300 }, (_, i) => ({ "note/body": `Note ${i}` }));
+  await transact({ data: [{ "claim/number": "C-long", "claim/notes": notes }] });
+  await find("C-long");
+  await see("Show more (101 rows left)");
+  await page.pdf({ path: "target/screenshots/printed.pdf" });
+  assert.equal(await page.locator("tbody tr").count(), 601);
+});
+
+test("the cluster page says so when its own peer is frozen", async () => {
+  await follow("Cluster");
+  await see("All 10 nodes answer");
+  const { pid } = await (await fetch(new URL("/health", start))).json();
+  process.kill(pid, "SIGSTOP");
+  try {
+    await see("The peer that serves this page does not answer.");
+    assert.deepEqual(await texts("tbody tr"), []);
+    await shoot("cluster-frozen");
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await see("All 10 nodes answer");
+});
+
 test("the cluster page plots commits and reports a stopped node", {
   timeout: 180_000,
 }, async () => {
@@ -281,7 +375,7 @@ test("the cluster page plots commits and reports a stopped node", {
     await Promise.all(Array.from({ length: 20 }, () => transact({ data: [] })));
   }
   varve("down", "storage-3");
-  await see("No answer from 1 of 10 nodes.");
+  await see("Down or failing: 1 of 10 nodes.");
   assert.deepEqual(await texts("figure h2"), ["Commit rate", "Unindexed facts", "Peer lag"]);
   await shoot("cluster");
 });

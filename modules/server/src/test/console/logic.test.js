@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sample } from "../../main/console/cluster.js";
 import { csv } from "../../main/console/csv.js";
+import { Numeral, parseEdn } from "../../main/console/edn.js";
 import { formatInstant, parseMoment } from "../../main/console/moments.js";
 import { align, differences } from "../../main/console/rows.js";
 import { findShape, tabulate } from "../../main/console/shape.js";
@@ -37,7 +38,9 @@ test("other moments", () => {
   const read = (/** @type {string} */ typed) => parseMoment(typed, "Europe/Paris").asOf;
   assert.equal(read(" Now "), undefined);
   assert.equal(read("42"), 42);
-  assert.equal(read("2024-05-20 14:30"), "2024-05-20T12:30:00Z");
+  assert.equal(read("2024-05-20 14:30"), "2024-05-20T12:30:59.999999Z");
+  assert.equal(read("2024-05-20 14:30:05"), "2024-05-20T12:30:05.999999Z");
+  assert.equal(read("2024-05-20 14:30:05.25"), "2024-05-20T12:30:05.25Z");
   assert.equal(read("2024-05-20T14:30:05.000123+0530"), "2024-05-20T09:00:05.000123Z");
   assert.equal(read("2024-05-20 14:30:05 -03"), "2024-05-20T17:30:05Z");
   assert.equal(formatInstant("2024-05-20T22:30:00.999999Z", "Europe/Paris"), "2024-05-21 00:30:00");
@@ -64,14 +67,41 @@ test("CSV keeps numbers exact and lets no formula start a cell", async () => {
     "\t",
     "'a",
     'a"\n,',
-    "-12.50",
-    "9223372036854775807",
+    new Numeral("-12.50", true),
+    new Numeral("9223372036854775807", true),
+    new Numeral("0.30000000000000004", false),
     null,
     [1],
   ];
   assert.deepEqual(
     Buffer.from(await csv([row]).arrayBuffer()).toString(),
-    `\uFEFF"'=1+1","' @x","'-2+3","'\t","''a","a""\n,",-12.50,9223372036854775807,,"[1]"\r\n`,
+    `\uFEFF"'=1+1","' @x","'-2+3","'\t","''a","a""\n,",-12.50,"'9223372036854775807",0.30000000000000004,,"[1]"\r\n`,
+  );
+});
+
+test("CSV guards the text that a spreadsheet would turn into something else, and no other", async () => {
+  const written = async (/** @type {string} */ text) => (await csv([[text]]).text()).trim();
+  const altered = "0012345|1.50|12E3|1-2|3/4|(5)|50%|$5|1,000|9:30 pm|MAR1|2 June|true|#N/A";
+  for (const text of altered.split("|")) {
+    assert.equal(await written(text), `"'${text}"`);
+  }
+  for (const text of ["C-1001", "2 Main Street", "May", "peer-1/admin", "2024-05-28T15:30:00Z"]) {
+    assert.equal(await written(text), `"${text}"`);
+  }
+});
+
+test("EDN tells a decimal from a text", () => {
+  assert.deepEqual(
+    parseEdn('{:result [["1.50" 1.50M 2 0.5 :a/b nil #{true} #inst "2024" "[\\"\\n"]], :next nil}'),
+    {
+      result: [
+        [
+          ...["1.50", new Numeral("1.50", true), new Numeral("2", true), new Numeral("0.5", false)],
+          ...["a/b", null, [true], "2024", '["\n'],
+        ],
+      ],
+      next: null,
+    },
   );
 });
 
@@ -102,6 +132,27 @@ test("rows line up across a rename, and differences keep their parts", () => {
       [3, "body", "b", undefined],
       [1, "parts", 4, 4],
       [4, "body", "c", "d"],
+    ],
+  );
+});
+
+test("a part that moves within a record differs only in its links", () => {
+  const attributes = new Map(
+    ["parts", "body"].map((ident, id) => {
+      const part = ident === "parts";
+      return [ident, { id, ident, type: "any", many: part, unique: false, component: part }];
+    }),
+  );
+  const note = { "db/id": 3, body: "a" };
+  const rows = align(
+    { tree: { "db/id": 1, parts: [{ "db/id": 2, body: "b" }, note] }, attributes },
+    { tree: { "db/id": 1, parts: [{ "db/id": 2, body: "b", parts: [note] }] }, attributes },
+  );
+  assert.deepEqual(
+    rows.filter((row) => row.changed).map((row) => [row.e, row.before, row.after, row.moved]),
+    [
+      [2, undefined, 3, true],
+      [1, 3, undefined, true],
     ],
   );
 });

@@ -1,0 +1,123 @@
+// Which records have held a unique value, and when. A number can be given again once it is free.
+
+/** @import { Basis, Value } from "./api.js" */
+/** @import { Story } from "./record.js" */
+import { call } from "./api.js";
+import { h } from "./dom.js";
+import { link } from "./place.js";
+import { asText, text, when } from "./values.js";
+
+/**
+ * @typedef {{t: number, instant: string}} Moment
+ * @typedef {{e: number, from: Moment, until?: Moment}} Tenure
+ * @typedef {{ident: string, value: Value, tenures: Tenure[]}} SharedValue
+ */
+
+const QUERY = `[:find ?t ?added ?e ?instant :in $ ?a ?v
+  :where [?e ?a ?v ?tx ?added] [(tx->t ?tx) ?t] [?tx :db/txInstant ?instant]]`;
+
+/**
+ * Lists them oldest first.
+ * @param {string} ident @param {Value} value @param {Basis} newest
+ */
+export async function tenures(ident, value, { t, db }) {
+  /** @type {{result: [number, boolean, number, string][]}} */
+  const { result } = await call("v1/query", {
+    query: QUERY,
+    args: [ident, value],
+    history: true,
+    asOf: t,
+    db,
+  });
+  /** @type {Tenure[]} */
+  const found = [];
+  for (const [t, added, e, instant] of result) {
+    const open = found.findLast((tenure) => tenure.e === e);
+    if (added) {
+      found.push({ e, from: { t, instant } });
+    } else if (open) {
+      open.until = { t, instant };
+    }
+  }
+  return found;
+}
+
+/** Returns the holder at t, or else the last before it. @param {Tenure[]} all @param {number} t */
+export function tenureBy(all, t) {
+  return all.findLast(({ from }) => from.t <= t);
+}
+
+/** @param {Tenure | undefined} tenure @param {number} t */
+export function holds(tenure, t) {
+  return tenure !== undefined && (tenure.until?.t ?? Number.POSITIVE_INFINITY) > t;
+}
+
+/**
+ * Finds those of a record's latest unique values that some other record has held too.
+ * @param {Story} story @param {Basis} newest
+ * @returns {Promise<SharedValue[]>}
+ */
+export async function sharedValues({ e, changes }, newest) {
+  const latest = new Map(
+    changes
+      .filter((change) => change.e === e && change.added && newest.attributes.get(change.a)?.unique)
+      .map(({ a, v }) => [a, v]),
+  );
+  const all = await Promise.all(
+    [...latest].map(async ([ident, value]) => ({
+      ident,
+      value,
+      tenures: await tenures(ident, value, newest),
+    })),
+  );
+  return all.filter((shared) => shared.tenures.some((tenure) => tenure.e !== e));
+}
+
+/** Lists every record that has held a value. @param {SharedValue} shared @param {number} shown */
+export function holdersNotice({ ident, value, tenures }, shown) {
+  return h(
+    "div",
+    { class: "notice holders" },
+    h("q", {}, text(asText(value))),
+    " has been the ",
+    text(ident),
+    " of more than one record:",
+    h(
+      "ul",
+      {},
+      tenures.map(({ e, from, until }) =>
+        h(
+          "li",
+          {},
+          h("a", { href: link("timeline", { e, at: until && until.t - 1 }) }, `Entity ${e}`),
+          until ? [" from ", when(from), " until ", when(until)] : [" since ", when(from)],
+          e === shown && h("b", {}, " (shown here)"),
+        ),
+      ),
+    ),
+  );
+}
+
+/**
+ * Says that a value of the record on screen was another's at some moment, if it was.
+ * @param {SharedValue[]} values @param {number} shown @param {number} t @param {string} moment
+ */
+export function elsewhereNotices(values, shown, t, moment) {
+  return values.map(({ value, tenures }) => {
+    const then = tenureBy(tenures, t);
+    return (
+      then !== undefined &&
+      then.e !== shown &&
+      holds(then, t) &&
+      h(
+        "p",
+        { class: "problem" },
+        `At ${moment}, `,
+        h("q", {}, text(asText(value))),
+        " was another record: ",
+        h("a", { href: link("timeline", { e: then.e, at: t }) }, `entity ${then.e}`),
+        ".",
+      )
+    );
+  });
+}
