@@ -274,8 +274,8 @@ components:
   schemas:
     T: { type: integer, format: int64, minimum: 0, description: A transaction number. }
     Instant: { type: string, format: date-time }
-    Moment: { type: [integer, string], description: A transaction number or an instant with an offset. }
-    Db: { type: string, format: uuid, description: The identity of the database. }
+    Moment: { type: [integer, string], description: "A transaction's number or entity id, or an instant with an offset." }
+    Db: { type: string, format: uuid, description: The identity of the database. A restored one needs it with a number past its fork. }
     Entity: { type: [integer, string, array], description: "An id, an ident with its colon or a lookup ref." }
     Value: { description: Written as its attribute's type decides. }
     With: { type: array, description: Operations to apply first without saving them. }

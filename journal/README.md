@@ -42,6 +42,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The full size](full-size.md) | 5 billion facts and 500 peers: histories shared by a relay, homes for lists, a fallback that made overload permanent, and why the p99 was missed |
 | [The fetch storm](fetch-storm.md) | New roots and cold starts at full scale, a comparison that misled, and reading around |
 | [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
+| [The history of a whole claim](whole-history.md) | Who changed what when components move, and answers that came back empty |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |
 | [Lists](lists.md) | Worklists at full size: bitmaps and spans of common values, single values, stopping at a full page, and lists made by the relay |
 

@@ -54,8 +54,28 @@ whatever the transactor's clock says. An importing database gets none, or its im
 
 The signing key is new too. The two histories diverge, and one key must not sign both.
 
-A restored cluster's bare t past the fork cannot be refused, since it is also a t of the new history. Starting the new
-numbers after a gap would break the promise of no gaps, and nobody knows how far the parent got. So `db` carries that.
+## A number past the fork
+
+I first held that a bare t past the fork cannot be refused, since it is also a t of the new history, and left it to callers to send
+`db`. That was wrong. Trying a restore as a user would showed an audit's saved number reading another history without a word, and a
+subscription that resumed as the manual said skipping the new database's first transactions.
+
+| Option | Verdict |
+| --- | --- |
+| Start the new numbers after a gap | Breaks the promise of no gaps, and nobody knows how far the parent got |
+| Fill the gap with empty transactions | A lost number would then read a state without its transaction, in silence |
+| Trust a number that this connection has itself handed out | A `long` does not say where it came from. The stored 105 and the new 105 are equal |
+| Refuse every bare number past the fork | Chosen. A program that keeps bare numbers fails loudly after a restore, and not before |
+
+The price is that such programs, read-your-write among them, stop after a restore until they send `db`. So an operator may give the
+parent's last number, above which there is no doubt. It is a ref of its own and not a field of the fork, because peers of 0.2.0 decode
+the fork. A peer fetches it only when a number is in doubt. A backup does not carry it, so a second restore has to be told again.
+
+Numbers hid in more places than the basis: `since`, a history's `from`, cursors, exports, `db/unchangedSince` and the console's links.
+One class, `Numbering`, checks them all. A `from` of the fork plus one is allowed, since that reader has seen nothing that was lost.
+
+Entity ids past the fork have the same flaw, and are refused only when the parent's `db` comes with them. Refusing bare ones too would
+stop every program that uses an id it has just read.
 
 ## Figures
 

@@ -23,7 +23,21 @@ All elements come from one function that makes text nodes of strings. The policy
 and allows no policy, so a later `innerHTML` throws instead of becoming a hole.
 
 In CSV, the usual advice is to put an apostrophe before anything that starts with `-`. That turns every
-negative amount into text, so plain numbers are exempt.
+negative amount into text, so I exempted whatever looked like a number. That was a mistake: the text `0012345` looks like one too.
+Of 27 awkward texts in quotes, LibreOffice Calc with detection of special numbers turned 16 into numbers, dates or truth values, and it
+rounded a long to 15 digits. With the guard it altered none. Excel was not tried.
+
+The guard needs each cell's type, and JSON writes a decimal as a string. A history has the attribute. For a query I considered inferring
+each column's type from its text, which fails for anything computed. The export asks for EDN instead, which keeps the types apart, at the
+price of a 50-line reader. `="0012345"` would hide the apostrophe, but it is a formula, and other readers of CSV would have to undo it.
+
+## What misled
+
+- A change's time is shown to the second, and typing it meant the start of that second, which is before the change. A typed minute or
+  second now means its end, as a day did. Showing microseconds everywhere would have been exact and unreadable.
+- A frozen peer keeps its connections open, so the Cluster page's poll never failed and its last verdict stood. Every call has a time limit.
+- A number was resolved once, at the newest basis. A page still shows one entity, since splicing two records into one timeline would
+  hide that they are two. It lists the others, and a typed moment leads to the one that had the number then.
 
 ## The end of a day
 
