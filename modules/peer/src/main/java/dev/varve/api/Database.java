@@ -6,6 +6,7 @@ import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +48,22 @@ public interface Database {
   Database since(Bookmark bookmark);
 
   /**
-   * Reads an entity as a tree of maps and lists.
+   * Reads an entity as a tree of maps and lists. A map's {@code get} also takes a key as a string.
    *
    * @param pattern Datomic's pull grammar, as EDN text or as lists and maps
    * @return null if the entity has no facts
    */
   @Nullable Map<Keyword, Object> pull(Object pattern, Object entity);
+
+  /**
+   * Reads an entity as a record, whose components say what to pull. See {@link Records}.
+   *
+   * @return null if the entity has no facts
+   */
+  default <R extends Record> @Nullable R pull(Class<R> type, Object entity) {
+    Map<Keyword, Object> pulled = pull(Records.pattern(type, schema()), entity);
+    return pulled == null ? null : Records.read(type, pulled);
+  }
 
   /** Pulls several entities, fetching them together. */
   List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities);
@@ -89,6 +100,13 @@ public interface Database {
   /** Runs a query with the default limits, and returns its {@link QueryResult#value}. */
   default @Nullable Object query(String edn, Object... args) {
     return query(Query.of(edn, args)).value();
+  }
+
+  /** Runs a query with the default limits, and reads each row as a record. See {@link Records}. */
+  default <R extends Record> List<R> query(Class<R> type, String edn, Object... args) {
+    List<R> records = new ArrayList<>();
+    query(Query.of(edn, args)).forEach(row -> records.add(Records.read(type, row)));
+    return records;
   }
 
   /**

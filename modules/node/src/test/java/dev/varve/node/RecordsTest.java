@@ -1,0 +1,180 @@
+package dev.varve.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.api.Ident;
+import dev.varve.api.Records;
+import dev.varve.model.Keyword;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Results as an application reads them: by name, and as its own records. */
+class RecordsTest {
+  private static final Object CLAIM = List.of("claim/number", "C-1");
+  private static final Instant NOON = Instant.parse("2024-03-31T12:00:00.123456Z");
+
+  enum Status {
+    OPEN,
+    IN_REVIEW
+  }
+
+  record Spot(long x, String name) {}
+
+  record Note(String body) {}
+
+  record Party(String name, Party parent) {}
+
+  record Claim(
+      String number,
+      Status status,
+      Keyword stage,
+      @Ident("claim/stage") Status stageAsEnum,
+      Instant lossDate,
+      int visits,
+      Optional<BigDecimal> reserve,
+      Set<String> tags,
+      Spot spot,
+      List<Note> notes,
+      Party party) {}
+
+  private static Connection connection;
+
+  @BeforeAll
+  static void open(@TempDir Path dir) {
+    connection = Embedded.open(dir);
+    connection.transact(
+        """
+        [{:db/ident :claim/number :db/valueType :db.type/string :db/cardinality :db.cardinality/one :db/unique :db.unique/identity}
+         {:db/ident :claim/status :db/valueType :db.type/keyword :db/cardinality :db.cardinality/one}
+         {:db/ident :claim/stage :db/valueType :db.type/ref :db/cardinality :db.cardinality/one}
+         {:db/ident :claim/loss-date :db/valueType :db.type/instant :db/cardinality :db.cardinality/one :db/index true}
+         {:db/ident :claim/visits :db/valueType :db.type/long :db/cardinality :db.cardinality/one}
+         {:db/ident :claim/reserve :db/valueType :db.type/bigdec :db/cardinality :db.cardinality/one}
+         {:db/ident :claim/tags :db/valueType :db.type/keyword :db/cardinality :db.cardinality/many}
+         {:db/ident :claim/spot :db/valueType :db.type/tuple :db/tupleTypes [:db.type/long :db.type/string] :db/cardinality :db.cardinality/one}
+         {:db/ident :claim/notes :db/valueType :db.type/ref :db/cardinality :db.cardinality/many :db/isComponent true}
+         {:db/ident :claim/party :db/valueType :db.type/ref :db/cardinality :db.cardinality/one}
+         {:db/ident :note/body :db/valueType :db.type/string :db/cardinality :db.cardinality/one}
+         {:db/ident :party/name :db/valueType :db.type/string :db/cardinality :db.cardinality/one :db/unique :db.unique/identity}
+         {:db/ident :party/parent :db/valueType :db.type/ref :db/cardinality :db.cardinality/one}
+         {:db/ident :stage/open}]
+        """);
+    connection.transact(
+        """
+        [{:db/id "group" :party/name "Group"}
+         {:db/id "shop" :party/name "Shop" :party/parent "group"}
+         {:claim/number "C-1" :claim/status :status/in-review :claim/stage :stage/open :claim/visits 2
+          :claim/tags [:peril/hail] :claim/spot [7 "roof"] :claim/notes [{:note/body "Hail"}] :claim/party "shop"}
+         {:claim/number "C-2" :claim/visits 5000000000}]
+        """);
+    connection.transact(List.of(List.of("db/add", CLAIM, "claim/loss-date", NOON.plusNanos(789))));
+  }
+
+  @AfterAll
+  static void close() {
+    connection.close();
+  }
+
+  @Test
+  @SuppressWarnings("CollectionIncompatibleType")
+  void aPulledEntityIsReadByName() {
+    Map<Keyword, Object> claim = connection.db().pull("[*]", CLAIM);
+    assertThat(claim.get("claim/number")).isEqualTo("C-1");
+    assertThat(claim.get(":claim/visits")).isEqualTo(2L);
+    assertThat(claim.containsKey("claim/reserve")).isFalse();
+    assertThat(((Map<?, ?>) ((List<?>) claim.get("claim/notes")).getFirst()).get("note/body"))
+        .isEqualTo("Hail");
+  }
+
+  @Test
+  void anInstantIsCutToTheMicrosecondAsAValueAndAsAnArgument() {
+    Database db = connection.db();
+    Instant fine = NOON.plusNanos(1);
+    assertThat(db.entity(CLAIM).get("claim/loss-date")).isEqualTo(NOON);
+    assertThat(db.query("[:find (count ?c) . :in $ ?at :where [?c :claim/loss-date ?at]]", fine))
+        .isEqualTo(1L);
+    assertThat(db.query("[:find ?at . :in ?at]", fine)).isEqualTo(NOON);
+    assertThat(db.indexRange("claim/loss-date", fine, null)).hasSize(1);
+  }
+
+  @Test
+  void aRecordSaysWhatToPull() {
+    assertThat(connection.db().pull(Claim.class, CLAIM))
+        .isEqualTo(
+            new Claim(
+                "C-1",
+                Status.IN_REVIEW,
+                Keyword.of("stage/open"),
+                Status.OPEN,
+                NOON,
+                2,
+                Optional.empty(),
+                Set.of("peril/hail"),
+                new Spot(7, "roof"),
+                List.of(new Note("Hail")),
+                new Party("Shop", new Party("Group", null))));
+    assertThat(connection.db().asOf(0).pull(Claim.class, CLAIM)).isNull();
+  }
+
+  @Test
+  void namesCanBeGivenAndRefsFollowedBackwards() {
+    @Ident("claim")
+    record Brief(long id, long party) {}
+    record Claimant(@Ident("claim/_party") List<Brief> claims) {}
+
+    Database db = connection.db();
+    Object shop = List.of("party/name", "Shop");
+    assertThat(db.pull(Claimant.class, shop).claims())
+        .containsExactly(new Brief(db.entity(CLAIM).id(), db.entity(shop).id()));
+  }
+
+  @Test
+  void rowsAreReadByPosition() {
+    record Line(String number, Note note) {}
+
+    Database db = connection.db();
+    String where = " :where [?c :claim/number ?n] [?c :claim/notes ?note]]";
+    assertThat(db.query(Line.class, "[:find ?n (pull ?note [*])" + where))
+        .containsExactly(new Line("C-1", new Note("Hail")));
+    assertThat(
+            db.query(
+                Note.class,
+                "[:find [(pull ?note p) ...] :in $ p" + where,
+                Records.pattern(Note.class, db.schema())))
+        .containsExactly(new Note("Hail"));
+    assertThatThrownBy(() -> db.query(Line.class, "[:find ?n" + where))
+        .hasMessage("Line needs a pulled entity or a row of 2 columns, not [C-1]");
+  }
+
+  @Test
+  void aMistakeIsNamedAndNeverReadAsNull() {
+    record Typo(@Ident("claim/nubmer") String number) {}
+    record Mistyped(@Ident("claim/number") long number) {}
+    record Missing(@Ident("claim/reserve") double reserve) {}
+    record Narrow(@Ident("claim/visits") int visits) {}
+    record Unlisted(@Ident("claim/tags") List<Status> tags) {}
+
+    Database db = connection.db();
+    assertThatThrownBy(() -> db.pull(Typo.class, CLAIM)).hasMessageContaining("claim/nubmer");
+    assertThatThrownBy(() -> db.pull(Mistyped.class, CLAIM))
+        .hasMessage("Mistyped.number is of type Long, and cannot hold \"C-1\"");
+    assertThatThrownBy(() -> db.pull(Missing.class, CLAIM))
+        .hasMessageStartingWith("Missing.reserve has no value");
+    assertThatThrownBy(() -> db.pull(Narrow.class, List.of("claim/number", "C-2")))
+        .hasMessageEndingWith("cannot hold 5000000000");
+    assertThatThrownBy(() -> db.pull(Unlisted.class, CLAIM))
+        .hasMessageEndingWith("cannot hold :peril/hail");
+  }
+}
