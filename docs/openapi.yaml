@@ -70,11 +70,12 @@ paths:
           application/edn: { schema: { $ref: "#/components/schemas/QueryRequest" } }
       responses:
         "200":
-          description: The answer, one page of it, or with stream its lines.
+          description: The answer, one page of it, with stream its lines, or with csv a table.
           content:
             application/json: { schema: { $ref: "#/components/schemas/QueryReply" } }
             application/edn: { schema: { $ref: "#/components/schemas/QueryReply" } }
             application/x-ndjson: { schema: { $ref: "#/components/schemas/Line" } }
+            text/csv: { schema: { type: string } }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/datoms:
@@ -324,6 +325,7 @@ components:
         maxBytes: { type: integer, minimum: 1, default: 67108864, description: The query's memory. }
         explain: { type: boolean }
         stream: { type: boolean, description: "Send the answer as lines, whatever its size. It takes no cursor." }
+        csv: { type: boolean, description: "Stream the answer as CSV. The headers Varve-T and Varve-Db name its basis." }
         history: { type: boolean, description: Match every assertion and retraction. }
         since: { $ref: "#/components/schemas/Moment" }
         with: { $ref: "#/components/schemas/With" }

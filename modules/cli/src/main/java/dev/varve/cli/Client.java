@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -190,14 +191,23 @@ final class Client {
 
   /** Prints a streamed reply as it arrives. Once it has begun, no other peer is tried. */
   void stream(String path, Map<String, ?> body, Format reply, Duration timeout) {
+    stream(path, body, reply, timeout, in -> new LinePrinter(reply, System.out).print(in));
+  }
+
+  void stream(
+      String path,
+      Map<String, ?> body,
+      Format reply,
+      Duration timeout,
+      Consumer<InputStream> printer) {
     call(
         path,
         body,
         reply,
-        // The pause between two parts of a query's answer has its time limit, and so have pulls.
+        // A query has its time limit, and then so have the pulls of its first rows.
         timeout.multipliedBy(2),
         in -> {
-          new LinePrinter(reply, System.out).print(in);
+          printer.accept(in);
           return new byte[0];
         });
   }

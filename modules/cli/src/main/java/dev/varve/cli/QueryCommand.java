@@ -1,6 +1,9 @@
 package dev.varve.cli;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +45,9 @@ final class QueryCommand extends Reads.Read {
   @Option(names = "--stream", description = "Print an answer of any size, a row on each line.")
   private boolean stream;
 
+  @Option(names = "--csv", description = "Print an answer of any size as CSV, with a header.")
+  private boolean csv;
+
   @Option(names = "--explain", description = "Show the steps that ran, and their rows.")
   private boolean explain;
 
@@ -59,6 +65,11 @@ final class QueryCommand extends Reads.Read {
     put("cursor", cursor);
     put("explain", explain);
     put("stream", stream);
+    put("csv", csv);
+    if (Objects.equals(fields.get("csv"), true)) {
+      client.stream("/v1/query", fields, options.format(), finish(), QueryCommand::copy);
+      return null;
+    }
     if (Objects.equals(fields.get("stream"), true)) {
       return stream(client, "/v1/query");
     }
@@ -70,6 +81,22 @@ final class QueryCommand extends Reads.Read {
       }
       Console.print(options.format(), page.body());
       put("cursor", next);
+    }
+  }
+
+  /** CSV has no line that marks its end, so only a reply that breaks off shows a failure. */
+  private static void copy(InputStream in) {
+    byte[] buffer = new byte[64 << 10];
+    try {
+      for (int read; (read = in.read(buffer)) >= 0; ) {
+        System.out.write(buffer, 0, read);
+        if (System.out.checkError()) {
+          throw new VarveException(ErrorCode.UNAVAILABLE, "the output cannot be written");
+        }
+      }
+    } catch (IOException e) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, "the answer is incomplete: " + e.getMessage(), e);
     }
   }
 }

@@ -17,6 +17,11 @@ public interface QueryResult extends Iterable<@Nullable Object> {
   /** Tells whether each item is a row of columns, rather than one value. */
   boolean hasRows();
 
+  /**
+   * Returns a name for each column: its key, or one such as {@code amount} or {@code sum_amount}.
+   */
+  List<String> columns();
+
   /** Tells whether the longs in a column, counted from 0, are entity ids. */
   boolean holdsEntities(int column);
 
@@ -28,4 +33,7 @@ public interface QueryResult extends Iterable<@Nullable Object> {
 
   /** Explains the query: a line for each step that ran, with its method and its rows in and out. */
   List<String> plan();
+
+  /** Frees the disk space of a streamed answer at once. Reading it to its end does that too. */
+  void close();
 }

@@ -6,11 +6,10 @@ import dev.varve.model.VarveException;
 import dev.varve.query.Answer;
 import dev.varve.query.Datalog;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -44,18 +43,26 @@ final class Queries {
     if (query.cursor() != null) {
       throw VarveException.invalid("a streamed answer has no pages, so it takes no cursor");
     }
-    Answer first =
+    Answer answer =
         datalog.stream(
             query.query(),
             arguments(datalog, db, null, query),
             new Datalog.Limits(0, query.limit(), query.timeout(), query.maxBytes()));
-    return new Streamed(db.t(), first);
+    return new Result(db.t(), answer, null);
   }
 
   private static List<@Nullable Object> arguments(
       Datalog datalog, PeerDatabase asked, @Nullable Cursor cursor, Query query) {
     List<String> inputs = datalog.inputs(query.query());
-    List<String> expected = inputs.stream().filter(input -> !input.equals("$")).toList();
+    // As in Datomic, a list of tuples may be passed for $ too.
+    boolean readsAsked =
+        inputs.contains("$")
+            && !(inputs.size() == query.args().size()
+                && query.args().get(inputs.indexOf("$")) instanceof Collection<?> tuples
+                && !tuples.isEmpty()
+                && tuples.stream().allMatch(List.class::isInstance));
+    List<String> expected =
+        readsAsked ? inputs.stream().filter(input -> !input.equals("$")).toList() : inputs;
     if (expected.size() != query.args().size()) {
       throw VarveException.invalid(
           ":in asks for "
@@ -73,16 +80,16 @@ final class Queries {
               ? (cursor != null && other.isViewOf(asked) ? other.at(cursor) : other).source()
               : arg);
     }
-    if (inputs.contains("$")) {
+    if (readsAsked) {
       arguments.add(inputs.indexOf("$"), (cursor == null ? asked : asked.at(cursor)).source());
     }
     return arguments;
   }
 
-  private static class Result implements QueryResult {
+  private static final class Result implements QueryResult {
     private final long t;
     private final @Nullable String next;
-    Answer answer;
+    private final Answer answer;
 
     Result(long t, Answer answer, @Nullable String next) {
       this.t = t;
@@ -117,14 +124,20 @@ final class Queries {
 
     @Override
     public @Nullable Object value() {
-      List<@Nullable Object> items = items();
+      List<@Nullable Object> items = answer.toList();
       return !isSingle()
           ? Collections.<@Nullable Object>unmodifiableList(items)
           : items.isEmpty() ? null : items.getFirst();
     }
 
-    List<@Nullable Object> items() {
-      return answer.toList();
+    @Override
+    public List<String> columns() {
+      return answer.columns();
+    }
+
+    @Override
+    public void close() {
+      answer.close();
     }
 
     @Override
@@ -135,51 +148,6 @@ final class Queries {
     @Override
     public Iterator<@Nullable Object> iterator() {
       return answer.iterator();
-    }
-  }
-
-  /** Lets go of each part of an answer as it moves to the next. */
-  private static final class Streamed extends Result {
-    private boolean started;
-
-    Streamed(long t, Answer first) {
-      super(t, first, null);
-    }
-
-    /** Even a single value may lie in a later part, after an offset. */
-    @Override
-    List<@Nullable Object> items() {
-      List<@Nullable Object> items = new ArrayList<>();
-      forEach(items::add);
-      return items;
-    }
-
-    @Override
-    public Iterator<@Nullable Object> iterator() {
-      if (started) {
-        throw new IllegalStateException("a streamed answer can be read only once");
-      }
-      started = true;
-      return new Iterator<>() {
-        private Iterator<@Nullable Object> rows = answer.iterator();
-
-        @Override
-        public boolean hasNext() {
-          for (Supplier<Answer> rest; !rows.hasNext() && (rest = answer.rest()) != null; ) {
-            answer = rest.get();
-            rows = answer.iterator();
-          }
-          return rows.hasNext();
-        }
-
-        @Override
-        public @Nullable Object next() {
-          if (!hasNext()) {
-            throw new NoSuchElementException();
-          }
-          return rows.next();
-        }
-      };
     }
   }
 }

@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,11 +63,6 @@ public final class Answer implements Iterable<@Nullable Object> {
     this.budget = budget;
     this.pullers = pullers;
     this.plan = plan;
-  }
-
-  /** Returns null: an answer has one part. */
-  public @Nullable Supplier<Answer> rest() {
-    return null;
   }
 
   public Shape shape() {

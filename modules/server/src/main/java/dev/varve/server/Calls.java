@@ -104,10 +104,15 @@ final class Calls {
       if (data instanceof LongReply reply) {
         return stream(call, reply, Objects.requireNonNull(outlet));
       }
-      Response first = encode(call, data);
-      return data instanceof Lines lines && !lines.hasEnded()
-          ? stream(call, lines, first, Objects.requireNonNull(outlet))
-          : first;
+      if (data instanceof StreamedReply rows) {
+        try (rows) {
+          Response first = encode(call, rows);
+          return rows.hasEnded()
+              ? first
+              : stream(call, rows, first, Objects.requireNonNull(outlet));
+        }
+      }
+      return encode(call, data);
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError thrown) {
       VarveException e = VarveException.from(thrown);
       if ((e.code() == ErrorCode.INTERNAL || e.code() == ErrorCode.CORRUPT)
@@ -121,16 +126,16 @@ final class Calls {
   }
 
   /** Sends all parts but the last. The next is made only once the one before has gone. */
-  private Response stream(Call call, Lines lines, Response first, Outlet outlet) {
+  private Response stream(Call call, StreamedReply rows, Response first, Outlet outlet) {
     if (!streams.tryAcquire()) {
       first.body().close();
       throw tooManyStreams();
     }
     try {
       Response part = first;
-      while (!lines.hasEnded()) {
+      while (!rows.hasEnded()) {
         outlet.part(part);
-        part = encode(call, lines);
+        part = encode(call, rows);
       }
       return part;
     } finally {

@@ -406,6 +406,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     if (!response.contentType().startsWith("application/")) {
       WebConsole.HEADERS.forEach(headers::set);
     }
+    response.headers().forEach(headers::set);
     if (allow != null) {
       headers.set(HttpHeaderNames.ALLOW, allow);
     }

@@ -7,20 +7,35 @@ import org.jspecify.annotations.Nullable;
  * A streamed reply: its head, a line for each row, and a last line that counts them. A stream that
  * fails has an error in place of that line.
  */
-final class Lines {
-  private static final int PART_BYTES = 60 << 10;
-
+final class Lines implements StreamedReply {
   private final Iterator<? extends @Nullable Object> rows;
+  private final Runnable release;
   private @Nullable Reply head;
   private long count;
   private boolean ended;
 
   Lines(Reply head, Iterator<? extends @Nullable Object> rows) {
+    this(head, rows, () -> {});
+  }
+
+  Lines(Reply head, Iterator<? extends @Nullable Object> rows, Runnable release) {
+    this.release = release;
     this.head = head;
     this.rows = rows;
   }
 
-  boolean hasEnded() {
+  @Override
+  public String mediaType(Format format) {
+    return format.linesMediaType();
+  }
+
+  @Override
+  public void close() {
+    release.run();
+  }
+
+  @Override
+  public boolean hasEnded() {
     return ended;
   }
 
@@ -37,8 +52,8 @@ final class Lines {
     return line.build();
   }
 
-  /** Encodes whole lines, until a part is large enough to send or the stream has ended. */
-  void fill(ReplyBuffer part, Format format) {
+  @Override
+  public void fill(ReplyBuffer part, Format format) {
     Iterator<Object> some =
         new Iterator<>() {
           @Override

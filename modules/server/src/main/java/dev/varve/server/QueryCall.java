@@ -5,6 +5,7 @@ import dev.varve.api.Database;
 import dev.varve.api.Query;
 import dev.varve.api.QueryResult;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Hurry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,8 @@ final class QueryCall {
     "since",
     "history",
     "with",
-    "stream"
+    "stream",
+    "csv"
   };
 
   private static final List<String> SOURCE_FIELDS = List.of("asOf", "since", "history");
@@ -43,6 +45,13 @@ final class QueryCall {
   Object answer(LongFunction<Reply> replyAt) {
     Object text = request.required("query");
     String cursor = request.text("cursor");
+    boolean csv = request.flag("csv");
+    if (csv) {
+      Hurry.beforeSlowWork();
+      if (request.flag("explain")) {
+        throw VarveException.invalid("CSV has no place for a plan: ask for explain without csv");
+      }
+    }
     if (request.optional("with") != null && cursor != null) {
       throw VarveException.invalid(
           "a cursor cannot keep a basis that was never saved: page a query that has \"with\" by :offset and asOf");
@@ -54,7 +63,7 @@ final class QueryCall {
       args.add(
           isSource(arg) ? source(db, request.part((Map<?, ?>) Objects.requireNonNull(arg))) : arg);
     }
-    boolean stream = request.flag("stream");
+    boolean stream = csv || request.flag("stream");
     Query query =
         new Query(
             text,
@@ -64,6 +73,9 @@ final class QueryCall {
             request.timeLeft(),
             request.number("maxBytes", 1, Long.MAX_VALUE, Query.DEFAULT_MAX_BYTES));
     QueryResult result = stream ? view(db, request).stream(query) : view(db, request).query(query);
+    if (csv) {
+      return new CsvReply(result, saved.t(), connection.info().id());
+    }
 
     Function<@Nullable Object, @Nullable Object> written =
         request.flag("longsAsStrings")
@@ -83,7 +95,7 @@ final class QueryCall {
     reply
         .withOptional("next", result.next())
         .withOptional("plan", request.flag("explain") ? result.plan() : null);
-    return stream ? new Lines(reply, rows.iterator()) : reply.build();
+    return stream ? new Lines(reply, rows.iterator(), result::close) : reply.build();
   }
 
   /** Returns the database that {@code asOf}, {@code since} and {@code history} name. */

@@ -4,20 +4,26 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
 
 /**
  * An encoded reply, or the next part of a streamed one. Whoever ends up with it closes its body.
  */
-record Response(HttpResponseStatus status, String contentType, ReplyBuffer body) {
+record Response(
+    HttpResponseStatus status, String contentType, ReplyBuffer body, Map<String, String> headers) {
+  Response(HttpResponseStatus status, String contentType, ReplyBuffer body) {
+    this(status, contentType, body, Map.of());
+  }
+
   static Response of(HttpResponseStatus status, Format format, Object data, ReplyBuffer body) {
     try {
       if (data instanceof Route.Document document) {
         body.write(document.bytes(), 0, document.bytes().length);
         return new Response(status, document.contentType(), body);
       }
-      if (data instanceof Lines lines) {
-        lines.fill(body, format);
-        return new Response(status, format.linesMediaType(), body);
+      if (data instanceof StreamedReply rows) {
+        rows.fill(body, format);
+        return new Response(status, rows.mediaType(format), body, rows.headers());
       }
       format.write(data, body);
       return new Response(status, format.mediaType(), body);

@@ -1,0 +1,118 @@
+package dev.varve.server;
+
+import dev.varve.api.QueryResult;
+import dev.varve.model.Instants;
+import dev.varve.model.Keyword;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query's answer as RFC 4180 text with a header. Numbers, booleans and instants are bare, text is
+ * quoted, and null is an empty field. A pull or a collection is JSON text.
+ */
+final class CsvReply implements StreamedReply {
+  /** Tells a spreadsheet that the text is UTF-8. */
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  /**
+   * Text that a spreadsheet would run gets an apostrophe. So does text that starts with one, so
+   * that a leading apostrophe can always be taken off again.
+   */
+  private static final Pattern FORMULA =
+      Pattern.compile("['\\t\\r\\n]|[\\p{Z}\\p{C}]*+[=+\\-@＝＋－＠]");
+
+  private final QueryResult result;
+  private final Iterator<@Nullable Object> rows;
+  private final Map<String, String> headers;
+  private final StringBuilder text = new StringBuilder().append(BYTE_ORDER_MARK);
+  private boolean ended;
+
+  CsvReply(QueryResult result, long t, UUID database) {
+    this.result = result;
+    this.rows = result.iterator();
+    this.headers = Map.of("Varve-T", Long.toString(t), "Varve-Db", database.toString());
+    row(result.columns());
+  }
+
+  @Override
+  public String mediaType(Format format) {
+    return "text/csv; charset=utf-8; header=present";
+  }
+
+  @Override
+  public Map<String, String> headers() {
+    return headers;
+  }
+
+  @Override
+  public void fill(ReplyBuffer part, Format format) {
+    while (text.length() < PART_BYTES && rows.hasNext()) {
+      Object row = rows.next();
+      if (result.hasRows() && row instanceof Map<?, ?> named) {
+        row(named.values());
+      } else if (result.hasRows() && row instanceof Collection<?> cells) {
+        row(cells);
+      } else {
+        cell(row);
+        text.append("\r\n");
+      }
+    }
+    ended = !rows.hasNext();
+    byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
+    text.setLength(0);
+    part.write(bytes, 0, bytes.length);
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  @Override
+  public void close() {
+    result.close();
+  }
+
+  private void row(Collection<?> cells) {
+    for (Object cell : cells) {
+      cell(cell);
+      text.append(',');
+    }
+    text.setLength(text.length() - 1);
+    text.append("\r\n");
+  }
+
+  private void cell(@Nullable Object value) {
+    switch (value) {
+      case null -> {}
+      case String string -> quote(string);
+      case Long number -> text.append(number.longValue());
+      case BigDecimal number -> text.append(number.toPlainString());
+      case Keyword keyword -> quote(keyword.text());
+      case Instant instant -> text.append(Instants.format(instant));
+      case Number _, Boolean _ -> text.append(value);
+      case Map<?, ?> _, Collection<?> _ -> {
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        Format.JSON.write(value, json);
+        quote(json.toString(StandardCharsets.UTF_8).stripTrailing());
+      }
+      default -> quote(value.toString());
+    }
+  }
+
+  private void quote(String string) {
+    boolean guarded =
+        !string.isEmpty()
+            && !Character.isLetterOrDigit(string.charAt(0))
+            && FORMULA.matcher(string).lookingAt();
+    text.append(guarded ? "\"'" : "\"").append(string.replace("\"", "\"\"")).append('"');
+  }
+}

@@ -1,0 +1,97 @@
+package dev.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Connection;
+import dev.varve.node.Embedded;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CsvTest {
+  private static Connection connection;
+  private static TestServer http;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    connection = Embedded.open(dir.resolve("db"));
+    http = new TestServer(dir, connection, ServerConfig.defaults());
+    http.ok("transact", TestServer.SCHEMA);
+    http.ok(
+        "transact",
+        """
+        {'data': [{'claim/number': 'Zoë, \\'Z\\'\\n', 'claim/status': 'status/open', 'claim/count': -3,
+                   'claim/reserve': '1200.50', 'claim/lost': '2024-03-31T23:59:59-04:00', 'claim/risk': 0.5}]}
+        """);
+  }
+
+  @AfterAll
+  static void stop() {
+    http.close();
+    connection.close();
+  }
+
+  @Test
+  void numbersAreBareAndTextIsQuoted() {
+    assertThat(
+            csv(
+                "[:find ?n ?s ?k ?r ?lost ?risk ?yes ?none (pull ?c [:claim/count]) :where"
+                    + " [?c :claim/number ?n] [?c :claim/status ?s] [?c :claim/count ?k]"
+                    + " [?c :claim/reserve ?r] [?c :claim/lost ?lost] [?c :claim/risk ?risk]"
+                    + " [(ground [true nil]) [?yes ?none]]]",
+                ""))
+        .containsExactly(
+            "\"n\",\"s\",\"k\",\"r\",\"lost\",\"risk\",\"yes\",\"none\",\"c\"",
+            "\"Zoë, \"\"Z\"\"\n\",\"status/open\",-3,1200.50,2024-04-01T03:59:59.000Z,0.5,true,,"
+                + "\"{\"\"claim/count\"\":-3}\"");
+  }
+
+  @Test
+  void everyFormOfFindHasAHeader() {
+    assertThat(csv("[:find (sum ?r) . :where [_ :claim/reserve ?r]]", ""))
+        .containsExactly("\"sum_r\"", "1200.50");
+    assertThat(csv("[:find ?k ?k :keys one two :where [_ :claim/count ?k]]", ""))
+        .containsExactly("\"one\",\"two\"", "-3,-3");
+    assertThat(csv("[:find [?c ...] :where [?c :claim/count 9]]", "")).containsExactly("\"c\"");
+  }
+
+  @Test
+  void aSpreadsheetRunsNoText() {
+    assertThat(csv("[:find ?t :in [?t ...]]", "['=1+1', ' @x', '-2', '\\u0027a', '', 'a=b']"))
+        .containsExactly("\"t\"", "\"\"", "\"' @x\"", "\"''a\"", "\"'-2\"", "\"'=1+1\"", "\"a=b\"");
+  }
+
+  @Test
+  void anAnswerOfManyPartsIsWholeAndNamesItsBasis() throws IOException {
+    String query = "[:find ?a ?b :where [(range 300) [?a ...]] [(range 300) [?b ...]]]";
+    assertThat(csv(query, "")).hasSize(90_001).endsWith("299,299");
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
+      String request = http.request("query", "{'csv': true, 'query': '" + query + "'}");
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      assertThat(new String(socket.getInputStream().readNBytes(1000), StandardCharsets.UTF_8))
+          .contains("text/csv", "Varve-T: 2", "Varve-Db: " + connection.info().id());
+    }
+  }
+
+  @Test
+  void whatCsvCannotShowIsRefused() {
+    for (String field : List.of("'explain': true", "'cursor': '2-1'")) {
+      String body = "{'csv': true, 'query': '[:find ?c :where [?c :claim/count]]', " + field + "}";
+      assertThat(http.post("query", body).outcome()).isEqualTo("400 invalid");
+    }
+  }
+
+  private static String[] csv(String query, String args) {
+    String text =
+        http.ok("query", "{'csv': true, 'query': '" + query + "', 'args': [" + args + "]}").text();
+    assertThat(text).startsWith("\uFEFF").endsWith("\r\n");
+    return text.substring(1, text.length() - 2).split("\r\n", -1);
+  }
+}
