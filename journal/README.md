@@ -58,6 +58,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [What a read over HTTP costs](http-speed.md) | The floor under a round trip, and ten remedies with their figures |
 | [Streaming an answer](streaming.md) | Lines that cannot end by accident, and sorted answers larger than memory |
 | [The console](console.md) | Exact numbers and dates in a browser, and operating a cluster from the manual |
+| [A library that imposes no versions](libraries.md) | Relocating Netty and the rest, and reading results as records |
+| [Broken nodes](broken-nodes.md) | Mending an unreadable sector safely, and naming a full disk |
 | [Local processes](local-processes.md) | Keeping track of ten processes with no supervisor |
 
 ## Testing
