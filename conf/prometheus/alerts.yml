@@ -45,7 +45,9 @@ groups:
           summary: "{{ $labels.instance }} does not vote. Restart no other storage node."
 
       - alert: VarveDiskFailing
-        expr: increase(varve_log_disk_failures_total{job="varve"}[5m]) > 0
+        expr: >-
+          increase(varve_log_disk_failures_total{job="varve"}[5m]) > 0
+          or increase(varve_segment_disk_failures_total{job="varve"}[5m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "The disk of {{ $labels.instance }} is full or failing. Its /health and its log say which."

@@ -31,6 +31,7 @@ tests:
       - { series: 'varve_log_member{job="varve",instance="s1"}', values: 1x80 }
       - { series: 'varve_log_voting{job="varve",instance="s1"}', values: 0x80 }
       - { series: 'varve_log_disk_failures_total{job="varve",instance="s1"}', values: 0+30x80 }
+      - { series: 'varve_segment_disk_failures_total{job="varve",instance="s2"}', values: 0+1x80 }
       - { series: 'varve_segments_damaged{job="varve",instance="s2"}', values: 1x80 }
       - { series: 'varve_segments_misplaced{job="varve",instance="s2"}', values: 7x80 }
       - { series: 'varve_t{job="varve",instance="t2"}', values: 9x80 }
@@ -48,6 +49,7 @@ tests:
           - { labels: '{alertname="VarveIndexingBehind"}', value: 1 }
           - { labels: '{alertname="VarveLogMemberNotVoting",instance="s1"}', value: 1 }
           - { labels: '{alertname="VarveDiskFailing",instance="s1"}', value: 1 }
+          - { labels: '{alertname="VarveDiskFailing",instance="s2"}', value: 1 }
           - { labels: '{alertname="VarveSegmentDamaged",instance="s2"}', value: 1 }
           - { labels: '{alertname="VarveSegmentsLackCopies",instance="s2"}', value: 1 }
           - { labels: '{alertname="VarveNodeBehind",instance="p1"}', value: 1 }

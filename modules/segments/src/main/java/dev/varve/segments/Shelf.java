@@ -12,6 +12,7 @@ import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.segment.SegmentProtocol;
 import dev.varve.storage.segment.SegmentProtocol.Holding;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -57,6 +58,11 @@ final class Shelf implements AutoCloseable {
           .thenComparingInt(SegmentId::part)
           .thenComparingLong(SegmentId::shard);
 
+  /** How long a failed write counts against this node's health, if no later one succeeds. */
+  private static final Duration FAILURE_LASTS = Duration.ofMinutes(1);
+
+  private record Failure(String cause, long atNs) {}
+
   private record Staged(SegmentId id, String path, CompletableFuture<Unit> done) {}
 
   final OpenSegments open;
@@ -70,6 +76,8 @@ final class Shelf implements AutoCloseable {
   private final Queue<Staged> staged = new ConcurrentLinkedQueue<>();
   private final AtomicLong temporaries = new AtomicLong();
   private final LongAdder directorySyncs;
+  private final LongAdder diskFailures;
+  private volatile @Nullable Failure lastFailure;
   private volatile @Nullable Keepers keepers;
   private volatile Consumer<SegmentId> onArrival = _ -> {};
   private volatile Runnable onNewKeepers = () -> {};
@@ -85,6 +93,15 @@ final class Shelf implements AutoCloseable {
     directorySyncs = metrics.counter("segment_directory_syncs", "Syncs that listed new segments");
     metrics.gauge("segments_held", "Segments on this node", listed::size);
     metrics.gauge("segments_damaged", "Segments that wait to be mended", damaged::size);
+    diskFailures = metrics.counter("segment_disk_failures", "Segments that the disk refused");
+    metrics.watch(this::trouble);
+  }
+
+  private @Nullable String trouble() {
+    Failure failure = lastFailure;
+    return failure == null || host.nowNs() - failure.atNs() > FAILURE_LASTS.toNanos()
+        ? null
+        : "its disk refuses segments: " + failure.cause();
   }
 
   /** Names who hears of each segment as it is listed, and of each keeper list as it is adopted. */
@@ -286,6 +303,7 @@ final class Shelf implements AutoCloseable {
       return;
     }
     directorySyncs.increment();
+    lastFailure = null;
     for (Staged next : renamed) {
       listed.add(next.id);
       onArrival.accept(next.id);
@@ -299,6 +317,8 @@ final class Shelf implements AutoCloseable {
     unlink(file.path);
     if (cause instanceof IOException) {
       LOG.warn("Cannot store {}: {}", file.id, cause.toString());
+      diskFailures.increment();
+      lastFailure = new Failure(String.valueOf(cause.getMessage()), host.nowNs());
       file.done.completeExceptionally(
           new VarveException(
               ErrorCode.UNAVAILABLE, "its disk refuses the write: " + cause.getMessage(), cause));

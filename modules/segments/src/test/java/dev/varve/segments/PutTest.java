@@ -116,9 +116,12 @@ class PutTest {
     SegmentId old = w.fill(1).getFirst();
     w.world.disk("s0").capacity(w.world.disk("s0").usedBytes());
     assertThatThrownBy(() -> w.put(2, 2)).hasMessageContainingAll("s0", "No space left");
+    assertThat(w.hosts.get("s0").metrics().troubles())
+        .containsExactly("its disk refuses segments: No space left on device");
     w.check(w.client, old);
     w.world.await(w.client.delete(List.of(old.job())));
     w.check(w.client, w.put(2, 2));
+    assertThat(w.hosts.get("s0").metrics().troubles()).isEmpty();
   }
 
   @Test
