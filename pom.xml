@@ -25,6 +25,7 @@
     <module>modules/tx</module>
     <module>modules/query</module>
     <module>modules/feed</module>
+    <module>modules/relay</module>
     <module>modules/transactor</module>
     <module>modules/indexer</module>
     <module>modules/peer</module>
@@ -122,6 +123,11 @@
       <dependency>
         <groupId>dev.varve</groupId>
         <artifactId>varve-feed</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.varve</groupId>
+        <artifactId>varve-relay</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

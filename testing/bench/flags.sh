@@ -4,6 +4,5 @@
 # Dozens of JVMs share the cores, so each is told to start few threads.
 peer_flags="-XX:ActiveProcessorCount=2"
 
-# The peers would all wait while the relay was given new memory.
-relay_flags="-Xms13g -Xmx13g -XX:+AlwaysPreTouch -XX:ZCollectionIntervalMinor=4"
+relay_flags=""
 relay_options=()

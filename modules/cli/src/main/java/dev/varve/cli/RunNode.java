@@ -33,6 +33,8 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,8 +70,28 @@ class RunNode implements Callable<Integer> {
 
   @Command(name = "relay", description = "Run a relay in the foreground.")
   static final class Relay extends RunNode {
+    @Option(
+        names = "--cache",
+        paramLabel = "SIZE",
+        description =
+            "Memory outside the heap for recently written entities, such as 800m or 12g. Default: twice the heap.")
+    private @Nullable String cache;
+
     Relay() {
       super(Role.RELAY);
+    }
+
+    @Override
+    NodeConfig configure(NodeConfig config) {
+      if (cache == null) {
+        return config;
+      }
+      Matcher size = Pattern.compile("(?i)(\\d{1,7})([mg])").matcher(cache);
+      if (!size.matches()) {
+        throw VarveException.invalid("--cache takes a size such as 800m or 12g, not " + cache);
+      }
+      return config.withRelayCache(
+          Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 30 : 20));
     }
   }
 
@@ -161,6 +183,11 @@ class RunNode implements Callable<Integer> {
     return node;
   }
 
+  /** Applies the options that only one role has. */
+  NodeConfig configure(NodeConfig config) {
+    return config;
+  }
+
   /** Starts the node's parts. For a peer, it waits until it can read. */
   void start() {
     Path file = clusterFile != null ? clusterFile : dir("--cluster").clusterFile();
@@ -195,7 +222,7 @@ class RunNode implements Callable<Integer> {
             SystemHost.start(
                 self, cluster, listen, dataDir, credentials, Revocations.beside(file)));
     if (role != Role.PEER) {
-      NodeConfig config = NodeConfig.defaults();
+      NodeConfig config = configure(NodeConfig.defaults());
       keep(
           Nodes.start(
               host,

@@ -4,6 +4,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
+import dev.varve.model.Search;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ValueCodec;
 import java.lang.invoke.MethodHandles;
@@ -191,9 +192,9 @@ final class Chunk {
    * afterT}, {@code upToT}].
    */
   void forEachHash(BitSet topics, long afterT, long upToT, LongConsumer action) {
-    for (int link = 0, end = linkCount; link < end && t(link) <= upToT; link++) {
+    int end = linkCount;
+    for (int link = Search.first(end, i -> t(i) > afterT); link < end && t(link) <= upToT; link++) {
       if (topics.get(Key.topic(hash(link), narrow[link * Links.NARROW + 1] >>> 1))
-          && t(link) > afterT
           && (previous[link] < 0 || t(previous[link]) <= afterT)) {
         action.accept(hash(link));
       }

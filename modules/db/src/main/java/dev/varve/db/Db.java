@@ -1,6 +1,5 @@
 package dev.varve.db;
 
-import dev.varve.index.run.Listing;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
@@ -9,7 +8,6 @@ import dev.varve.model.Schema;
 import dev.varve.runtime.Unit;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -80,31 +78,16 @@ public interface Db {
     return Sieve.OPEN;
   }
 
-  /** Returns this same value for one query, which remembers what {@link #list} learns. */
-  default Db forQuery() {
-    return this;
-  }
-
-  /**
-   * Fetches the datoms that hold one value, less those whose entities certainly fail a test. The
-   * tests and the reads that the wish names then mostly need no fetch. Does not block.
-   *
-   * @return nothing, if the caller had better scan
-   */
-  default CompletableFuture<Optional<List<Datom>>> list(Listing.Value of, Listing.Wish wish) {
-    return CompletableFuture.completedFuture(Optional.empty());
-  }
-
   /** Streams every assertion and retraction in ({@code afterT}, t], in history order. */
   Iterator<Datom> history(Scan scan, long afterT);
 
-  /** Estimates, without fetching, how many datoms a scan walks through. */
+  /** Estimates, without reading storage, how many datoms a scan walks through. */
   long estimate(Scan scan);
 
   /**
    * Fetches together what these short scans need, so that reading them afterwards finds it cached:
-   * entities, single values and the refs to an entity. Does not block, and the future is already
-   * complete if nothing was missing.
+   * entities, single values and the refs to an entity. The future is already complete if nothing
+   * was missing, or if the value reads through a relay, which it calls on this thread.
    */
   CompletableFuture<Unit> prefetch(List<Scan> scans);
 
@@ -119,11 +102,16 @@ public interface Db {
     return prefetch(scans).thenApply(_ -> this);
   }
 
+  /** Finds the last transaction up to t whose instant is at or before this one, or 0. */
+  default CompletableFuture<Long> tAt(long instantMicros) {
+    return tAt(instantMicros, List.of());
+  }
+
   /**
-   * Finds the last transaction up to t whose instant is at or before this one, or 0. Does not
-   * block.
+   * As {@link #tAt(long)}, and in the same round trip fetches for these look-ups as {@link
+   * #prefetch} does. Where a look-up is cached already, it fetches for the entity found.
    */
-  CompletableFuture<Long> tAt(long instantMicros);
+  CompletableFuture<Long> tAt(long instantMicros, List<Scan> lookups);
 
   /** Opens a share of the memory for reads, for a caller that builds a result of any size. */
   Allowance allowance();

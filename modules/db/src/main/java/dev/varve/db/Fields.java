@@ -1,6 +1,5 @@
 package dev.varve.db;
 
-import com.carrotsearch.hppc.BitMixer;
 import dev.varve.db.KnownValues.Known;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
@@ -43,20 +42,8 @@ final class Fields {
   /** About twice what the whole family costs. */
   private static final int COST_BEFORE_FETCHING = 6 * SEARCH_COST;
 
-  record Field(long e, int a) {
-    @Override
-    public int hashCode() {
-      return (int) BitMixer.mix64(e * 31 + a);
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Field that && e == that.e && a == that.a;
-    }
-  }
-
-  /** The scans to be read here, and those whose histories are to be loaded. */
-  record Split(List<Scan> narrow, List<Scan> whole) {}
+  /** The fields to be read by value, and the scans whose histories are to be loaded. */
+  record Split(List<Field> narrow, List<Scan> whole) {}
 
   private final Supplier<Tiers> tiers;
   private final NewestRuns runs;
@@ -85,13 +72,8 @@ final class Fields {
     return families >= MANY_FAMILIES;
   }
 
-  /** Some of the schema's facts are in no run. */
-  static boolean canBeSearched(long e) {
-    return e >= Ids.MEMBERS_PER_FAMILY && !Ids.isTransaction(e);
-  }
-
-  /** A family is read here if all that is asked of it is single values of one entity. */
-  Split split(List<Scan> scans, Schema schema, boolean cacheHasRoom) {
+  /** A family is read by value if all that is asked of it is single values of one entity. */
+  static Split split(List<Scan> scans, Schema schema, Backend backend) {
     Map<Long, Long> entityOf = new HashMap<>();
     for (Scan scan : scans) {
       long e = scan.firstE();
@@ -99,23 +81,34 @@ final class Fields {
       boolean single =
           scan.index() == Index.EAVT
               && e == scan.lastE()
-              && canBeSearched(e)
+              && Ids.isOrdinary(e)
               && attribute != null
               && !attribute.everMany()
-              && !(cacheHasRoom && costs.of(Ids.family(e)) >= COST_BEFORE_FETCHING);
+              && !backend.prefersWhole(Ids.family(e));
       entityOf.merge(
           Ids.family(e), single ? e : Ids.NONE, (x, y) -> x.equals(y) ? x : (Long) Ids.NONE);
     }
     Split split = new Split(new ArrayList<>(), new ArrayList<>());
     for (Scan scan : scans) {
-      long family = Ids.family(scan.firstE());
-      boolean narrow = entityOf.getOrDefault(family, Ids.NONE) != Ids.NONE;
-      (narrow ? split.narrow : split.whole).add(scan);
-      if (!narrow && costs.of(family) >= COST_BEFORE_FETCHING) {
-        costs.forget(family);
+      if (entityOf.getOrDefault(Ids.family(scan.firstE()), Ids.NONE) == Ids.NONE) {
+        split.whole.add(scan);
+      } else {
+        split.narrow.add(new Field(scan.firstE(), scan.a()));
       }
     }
     return split;
+  }
+
+  /**
+   * Tells whether searching a family has cost more than fetching it would. The caller then fetches
+   * it, so the count starts again.
+   */
+  boolean hasCostEnough(long family) {
+    boolean enough = costs.of(family) >= COST_BEFORE_FETCHING;
+    if (enough) {
+      costs.forget(family);
+    }
+    return enough;
   }
 
   /**
@@ -123,16 +116,15 @@ final class Fields {
    *
    * @param soon attributes to fetch and keep as well, for the entities that need a fetch anyway
    */
-  CompletableFuture<Map<Field, List<Datom>>> load(List<Scan> scans, int[] soon, long t) {
+  CompletableFuture<Map<Field, List<Datom>>> load(List<Field> fields, int[] soon, long t) {
     Tiers now = tiers.get();
     long sweptT = Math.min(t, now.sweptT());
-    Map<Field, List<Datom>> found = HashMap.newHashMap(scans.size());
+    Map<Field, List<Datom>> found = HashMap.newHashMap(fields.size());
     Map<Field, Known> wanted = new LinkedHashMap<>();
     long lastSearched = Ids.NONE;
-    for (Scan scan : scans) {
-      long e = scan.firstE();
-      Field field = new Field(e, scan.a());
-      Datom recent = Scanner.lastInNovelty(scan, t, now);
+    for (Field field : fields) {
+      long e = field.e();
+      Datom recent = Scanner.lastInNovelty(Scan.entity(e, field.a()), t, now);
       Known kept = recent == null ? known.kept(field, sweptT) : null;
       if (kept == null || kept.reaches(sweptT, runs.get())) {
         found.put(field, holding(kept != null ? kept.last : recent));
@@ -156,16 +148,15 @@ final class Fields {
         ? CompletableFuture.completedFuture(found)
         : runs.read(newest -> known.extend(newest, wanted.values(), sweptT))
             .thenApply(extended -> {
-              for (Scan scan : scans) {
+              for (Field asked : fields) {
                 found.computeIfAbsent(
-                    new Field(scan.firstE(), scan.a()),
-                    field -> holding(Objects.requireNonNull(extended.get(field)).last));
+                    asked, field -> holding(Objects.requireNonNull(extended.get(field)).last));
               }
               return found;
             });
   }
 
-  static List<Datom> holding(@Nullable Datom last) {
+  private static List<Datom> holding(@Nullable Datom last) {
     return last != null && last.added() ? List.of(last) : List.of();
   }
 }

@@ -7,29 +7,25 @@ import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.Search;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The datoms of one {@link Key} from the beginning, as a few {@link Layer}s, oldest first.
  * Immutable.
- *
- * <p>Each layer is at least four times the size of the next, so adding a transaction to a long
- * history does not copy it.
  */
-final class History {
-  static final History EMPTY = new History(new Layer[0]);
+public final class History {
+  public static final History EMPTY = new History(new Layer[0]);
 
   /** Stands for a history that is too long to hold. Histories only grow, so this stays true. */
-  static final History GIANT = new History(new Layer[0]);
-
-  private static final int GROWTH = 4;
-  private static final int SMALL_LAYER_BYTES = 512;
+  public static final History GIANT = new History(new Layer[0]);
 
   private final Layer[] layers;
 
@@ -38,20 +34,42 @@ final class History {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  boolean isGiant() {
+  public boolean isGiant() {
     return this == GIANT;
   }
 
+  /** Takes layers of consecutive stretches of time, oldest first. */
+  public static History of(List<Layer> layers) {
+    return layers.isEmpty() ? EMPTY : new History(layers.toArray(new Layer[0]));
+  }
+
+  public List<Layer> layers() {
+    return List.of(layers);
+  }
+
+  /** Returns the last transaction that has a datom here, or -1. */
+  public long lastT() {
+    return layers.length == 0 ? -1 : layers[layers.length - 1].lastT;
+  }
+
   /** Adds the datoms of later transactions, given in any order. */
-  History plus(List<Datom> later) {
-    if (later.isEmpty()) {
-      return this;
+  public History plus(List<Datom> later) {
+    return later.isEmpty() ? this : plus(Layer.of(PackedDatoms.byEntity(later), 0, later.size()));
+  }
+
+  /** Adds a history of later transactions. */
+  public History plus(History later) {
+    History joined = this;
+    for (int i = 0; i < later.layers.length && layers.length > 0; i++) {
+      joined = joined.plus(later.layers[i]);
     }
-    Layer top = Layer.of(PackedDatoms.byEntity(later));
+    return layers.length == 0 ? later : joined;
+  }
+
+  private History plus(Layer later) {
+    Layer top = later;
     int kept = layers.length;
-    while (kept > 0
-        && layers[kept - 1].heapBytes()
-            <= Math.max(SMALL_LAYER_BYTES, GROWTH * (long) top.heapBytes())) {
+    while (kept > 0 && top.absorbs(layers[kept - 1].heapBytes())) {
       top = layers[--kept].merge(top);
     }
     Layer[] next = Arrays.copyOf(layers, kept + 1);
@@ -59,49 +77,74 @@ final class History {
     return new History(next);
   }
 
+  /** Returns the layers that end at or before t. */
+  public History layersUpTo(long t) {
+    return of(layers().subList(0, countUpTo(t)));
+  }
+
+  /** Returns the layers that end after t. The first may begin before it. */
+  public History layersAfter(long t) {
+    return isGiant() || t < 0 ? this : of(layers().subList(countUpTo(t), layers.length));
+  }
+
+  private int countUpTo(long t) {
+    return Search.first(layers.length, i -> layers[i].lastT > t);
+  }
+
   /** Reads what {@link #write} wrote. */
-  static History read(ByteReader in) {
+  public static History read(ByteReader in) {
     if (in.readByte() != 0) {
       return GIANT;
     }
     Layer[] layers = new Layer[in.readLength()];
-    Arrays.setAll(layers, _ -> Layer.read(in));
+    Arrays.setAll(layers, _ -> Layer.read(in, (_, length) -> in.readRaw(length)));
     return layers.length == 0 ? EMPTY : new History(layers);
   }
 
   /** Writes the history for another node. */
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     if (isGiant()) {
       out.writeByte(1);
       return;
     }
     out.writeByte(0).writeVarLong(layers.length);
     for (Layer layer : layers) {
-      layer.write(out);
+      layer.writeHead(out);
+      layer.writeBody(out);
     }
   }
 
-  /** Returns every datom of a ref that is not a component, in any order. */
-  List<Datom> outwardRefs(Schema schema) {
+  /** Shows a visitor the targets of refs that are not components, until it returns false. */
+  public void visitOutwardRefs(Schema schema, LongPredicate visitor) {
     List<Datom> refs = new ArrayList<>();
     for (Layer layer : layers) {
       for (int place = 0; place < layer.entities.length; place++) {
         for (Layer.Groups at = layer.groups(place, null); at.a != Layer.Groups.END; at.next()) {
           Attribute attribute = schema.attribute(at.a);
           if (attribute != null && attribute.isRef() && !attribute.component()) {
+            refs.clear();
             at.changes(-1, Long.MAX_VALUE, refs);
+            for (Datom ref : refs) {
+              if (!visitor.test((Long) ref.v())) {
+                return;
+              }
+            }
           }
         }
       }
     }
-    return refs;
   }
 
-  /** Drops what came after t. */
-  History upTo(long t) {
-    return layers.length == 0 || layers[layers.length - 1].lastT <= t
-        ? this
-        : EMPTY.plus(changes(Scan.all(Index.EAVT), -1, t));
+  /** Drops what came after t. Only a layer that spans t is decoded. */
+  public History upTo(long t) {
+    int whole = countUpTo(t);
+    if (whole == layers.length) {
+      return this;
+    }
+    History before = layersUpTo(t);
+    return layers[whole].firstT > t
+        ? before
+        : before.plus(of(List.of(layers[whole])).changes(Scan.all(Index.EAVT), -1, t));
   }
 
   /** Speeds up a walk through every entity that follows at once. */
@@ -111,7 +154,7 @@ final class History {
     }
   }
 
-  int datoms() {
+  public int datoms() {
     int datoms = 0;
     for (Layer layer : layers) {
       datoms += layer.datoms;
@@ -119,7 +162,7 @@ final class History {
     return datoms;
   }
 
-  int heapBytes() {
+  public int heapBytes() {
     int bytes = 0;
     for (Layer layer : layers) {
       bytes += layer.heapBytes();
@@ -128,7 +171,7 @@ final class History {
   }
 
   /** Returns what holds at t for one entity and one attribute or all, by attribute and value. */
-  List<Datom> facts(long e, int a, long t, Schema schema) {
+  public List<Datom> facts(long e, int a, long t, Schema schema) {
     Layer.Groups groups = groups(e);
     if (groups == null) {
       return List.of();
@@ -175,6 +218,7 @@ final class History {
 
   /** Streams what holds at t for a scan's entities and attribute, in EAVT order. */
   Iterator<Datom> facts(Scan scan, Sieve sieve, long t, Schema schema) {
+    sieve.prepare(this::entities);
     Passing[] places = placesOf(scan.firstE(), sieve);
     List<Datom> facts = new ArrayList<>(1);
     return new Datoms.Source() {
@@ -213,7 +257,7 @@ final class History {
   }
 
   /** Returns the highest entity with a datom up to t, or {@link Ids#NONE}. */
-  long lastEntity(long t) {
+  public long lastEntity(long t) {
     long last = Ids.NONE;
     for (Layer layer : layers) {
       for (int place = layer.entities.length - 1;
@@ -226,6 +270,10 @@ final class History {
       }
     }
     return last;
+  }
+
+  private long[] entities() {
+    return Arrays.stream(layers).flatMapToLong(layer -> Arrays.stream(layer.entities)).toArray();
   }
 
   private Passing[] placesOf(long firstE, Sieve sieve) {

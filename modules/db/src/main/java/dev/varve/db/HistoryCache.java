@@ -48,7 +48,7 @@ final class HistoryCache {
 
   private final Supplier<Tiers> tiers;
   private final NewestRuns runs;
-  private final @Nullable HistorySource nearby;
+
   private final DbConfig config;
   private final FifoCache<Long, Entry> entries;
   private final Map<Key, CompletableFuture<Entry>> inFlight = new ConcurrentHashMap<>();
@@ -76,8 +76,7 @@ final class HistoryCache {
     }
 
     int heapBytes() {
-      Object value = key.value();
-      return ENTRY_BYTES + history.heapBytes() + (value == null ? 0 : Views.heapBytes(value));
+      return ENTRY_BYTES + history.heapBytes() + key.valueHeapBytes();
     }
   }
 
@@ -86,13 +85,8 @@ final class HistoryCache {
 
   private long lentMiB;
 
-  HistoryCache(
-      Supplier<Tiers> tiers,
-      NewestRuns runs,
-      @Nullable HistorySource nearby,
-      DbConfig config,
-      Metrics metrics) {
-    this.nearby = nearby;
+  HistoryCache(Supplier<Tiers> tiers, NewestRuns runs, DbConfig config, Metrics metrics) {
+
     this.tiers = tiers;
     this.runs = runs;
     this.config = config;
@@ -141,6 +135,17 @@ final class HistoryCache {
     return round(keys.stream().map(HistoryCache::origin).toList(), t, new HashMap<>());
   }
 
+  /** As {@link TieredDb#caughtUp}. */
+  @Nullable History caughtUp(Key key, History history, long coversT) {
+    Tiers now = tiers.get();
+    if (coversT < now.sweptT() && runsMayHold(key, coversT, now.sweptT())) {
+      return null;
+    }
+    int room = maxDatoms(key.isLookup()) - history.datoms();
+    List<Datom> later = now.novelty().read(key, Math.max(coversT, now.sweptT()), now.t(), room + 1);
+    return later.size() > room ? History.GIANT : history.plus(later);
+  }
+
   /** Extends what is cached from the novelty up to {@code indexedT}, so that it can be dropped. */
   void sweep(Tiers now) {
     for (Chunk chunk : now.novelty().chunks()) {
@@ -185,7 +190,7 @@ final class HistoryCache {
         }
       }
     } finally {
-      fill(gaps, now.indexedT());
+      fetch(gaps, now.indexedT());
     }
     if (awaited.isEmpty()) {
       return CompletableFuture.completedFuture(found);
@@ -193,49 +198,6 @@ final class HistoryCache {
     return CompletableFuture.allOf(awaited.toArray(new CompletableFuture<?>[0]))
         .thenCompose(
             _ -> round(awaited.stream().map(CompletableFuture::resultNow).toList(), t, found));
-  }
-
-  private void fill(List<Gap> gaps, long upToT) {
-    if (nearby == null || gaps.isEmpty()) {
-      fetch(gaps, upToT);
-      return;
-    }
-    List<Key> keys = new ArrayList<>(gaps.size());
-    gaps.forEach(gap -> keys.add(gap.entry.key));
-    CompletableFuture.completedFuture(new Parcel.Order(upToT, keys))
-        .thenCompose(nearby::histories)
-        .thenApply(parcel -> unpack(parcel, gaps))
-        .whenComplete((landed, failure) -> {
-          List<Gap> left = new ArrayList<>();
-          for (Gap gap : gaps) {
-            Entry entry = failure == null ? landed.get(gap.entry.key) : null;
-            if (entry == null) {
-              left.add(gap);
-            } else {
-              inFlight.remove(entry.key);
-              gap.filled.complete(entry);
-            }
-          }
-          fetch(left, upToT);
-        });
-  }
-
-  /**
-   * Stores a parcel's histories, but for those that came unasked and are no news. Its t may be past
-   * this database's, which is no different from reading as of an earlier one.
-   */
-  private Map<Key, Entry> unpack(Parcel parcel, List<Gap> gaps) {
-    Map<Key, Entry> landed = new HashMap<>();
-    int era = tiers.get().era();
-    parcel.histories.forEach((key, history) -> {
-      Entry held = entries.peek(key.hash());
-      boolean asked = gaps.size() > 1 || key.equals(gaps.getFirst().entry.key);
-      if (asked || held == null || held.followedEra != era) {
-        boolean giant = history.datoms() > maxDatoms(key.isLookup());
-        landed.put(key, store(new Entry(key, giant ? History.GIANT : history, parcel.t)));
-      }
-    });
-    return landed;
   }
 
   private void fetch(List<Gap> gaps, long upToT) {
@@ -335,7 +297,7 @@ final class HistoryCache {
 
   /** Offers a new entry to the cache. No entry is ever put in twice. */
   private Entry store(Entry entry) {
-    int topic = Key.topic(entry.key.hash(), (int) entry.key.id());
+    int topic = entry.key.topic();
     if (!topics.get(topic)) {
       addTopic(topic);
     }
@@ -356,7 +318,7 @@ final class HistoryCache {
 
   private void follow(Entry entry) {
     Tiers now = tiers.get();
-    if (entry.coversT >= now.indexedT() && entry.key.link() == entry.key.hash()) {
+    if (entry.coversT >= now.indexedT() && entry.key.hasOwnLinks()) {
       entry.followedEra = now.era();
     }
   }

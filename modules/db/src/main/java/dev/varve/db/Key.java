@@ -1,6 +1,7 @@
 package dev.varve.db;
 
 import com.carrotsearch.hppc.BitMixer;
+import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
@@ -18,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * Names a set of datoms that is linked, fetched and cached as one.
  *
  * <p>Novelty and the cache know a key by its hash alone, which can be taken from a frame without
- * decoding it. Whoever follows a hash checks what it finds, so a collision costs only time.
+ * decoding it. Whoever follows a hash checks what it finds, so a collision costs only time. Relays
+ * tell peers which keys changed by these hashes, so a change to them needs a new name for that
+ * call.
  *
  * @param id the family, the slice, the entity, the attribute or the entity referred to
  */
-record Key(Kind kind, long id, @Nullable Object value, long hash) {
-  enum Kind {
+public record Key(Kind kind, long id, @Nullable Object value, long hash) {
+  public enum Kind {
     FAMILY,
     /** 1,024 consecutive members of a giant family, which fill a few blocks. */
     SLICE,
@@ -42,7 +45,7 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
   private static final List<Kind> KINDS =
       List.of(Kind.FAMILY, Kind.SLICE, Kind.ENTITY, Kind.VALUE, Kind.REFS);
 
-  static Key family(long family) {
+  public static Key family(long family) {
     return new Key(Kind.FAMILY, family, null, hash(Kind.FAMILY, family));
   }
 
@@ -60,11 +63,11 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
   }
 
   /** Returns the widest key that holds an entity's datoms. */
-  static Key holding(long e) {
+  public static Key holding(long e) {
     return Ids.isTransaction(e) ? entity(e) : family(Ids.family(e));
   }
 
-  static Key value(int a, Object value) {
+  public static Key value(int a, Object value) {
     return new Key(Kind.VALUE, a, value, hash(Kind.VALUE, ValueHash.of(a, value)));
   }
 
@@ -73,7 +76,7 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
   }
 
   /** Reads what {@link #write} wrote. */
-  static Key read(ByteReader in) {
+  public static Key read(ByteReader in) {
     int place = in.readByte();
     if (place >= KINDS.size()) {
       throw VarveException.corrupt("there is no kind of key " + place);
@@ -87,7 +90,7 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
   }
 
   /** Writes the key for another node. */
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.writeByte(KINDS.indexOf(kind)).writeVarLong(id);
     if (kind == Kind.VALUE) {
       ValueCodec.write(out, value);
@@ -95,8 +98,8 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
   }
 
   /** Keys of different kinds differ in their lowest bits. */
-  @SuppressWarnings("EnumOrdinal") // Never stored.
-  static long hash(Kind kind, long id) {
+  @SuppressWarnings("EnumOrdinal") // Never stored on disk.
+  public static long hash(Kind kind, long id) {
     return BitMixer.mix64(id) << KIND_BITS | kind.ordinal();
   }
 
@@ -128,6 +131,29 @@ record Key(Kind kind, long id, @Nullable Object value, long hash) {
   /** Returns the next smaller key that holds an entity of this one, or null if there is none. */
   @Nullable Key narrowedTo(long e) {
     return kind == Kind.FAMILY ? slice(e) : kind == Kind.SLICE ? entity(e) : null;
+  }
+
+  /** Returns the topic of this key's hash. */
+  public int topic() {
+    return topic(hash, (int) id);
+  }
+
+  /** Tells whether every change to this key is listed under its own hash. */
+  public boolean hasOwnLinks() {
+    return link() == hash;
+  }
+
+  /** Tells whether an attribute's values can be keys: it is indexed, or a ref. */
+  public static boolean hasValueKeys(@Nullable Attribute attribute) {
+    // Instants are asked for by range, and frames are already in their order.
+    return attribute != null
+        && (attribute.indexed() || attribute.isRef())
+        && attribute.id() != BuiltIns.TX_INSTANT;
+  }
+
+  /** Estimates the heap that a looked-up value takes. */
+  public int valueHeapBytes() {
+    return Views.heapBytes(value);
   }
 
   boolean isLookup() {

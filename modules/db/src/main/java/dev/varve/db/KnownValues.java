@@ -1,13 +1,10 @@
 package dev.varve.db;
 
-import dev.varve.db.Fields.Field;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The last datoms of single-valued attributes that {@link Runs#latest} has found, in a table of
  * fixed size. Like a cached history, an entry is never invalid, only short. Thread-safe.
  */
-public final class KnownValues {
+final class KnownValues {
   /** About the heap that a place takes, once it is filled. */
   private static final int PLACE_BYTES = 160;
 
@@ -54,30 +51,8 @@ public final class KnownValues {
 
   private final AtomicReferenceArray<@Nullable Known> table;
 
-  public KnownValues(long bytes) {
+  KnownValues(long bytes) {
     table = new AtomicReferenceArray<>(Math.clamp(bytes / PLACE_BYTES, 1, MOST_PLACES));
-  }
-
-  /** Answers as {@link Runs#latest} does, searching only for what the table lacks. */
-  public CompletableFuture<List<Datom>> latest(Runs runs, List<Runs.Seek> seeks, long t) {
-    List<Known> kept = seeks.stream().map(seek -> kept(new Field(seek.e(), seek.a()), t)).toList();
-    Map<Field, Known> wanted = new LinkedHashMap<>();
-    kept.stream()
-        .filter(known -> !known.reaches(t, runs))
-        .forEach(known -> wanted.put(known.field, known));
-    return (wanted.isEmpty()
-            ? CompletableFuture.completedFuture(wanted)
-            : extend(runs, wanted.values(), t))
-        .thenApply(extended -> {
-          List<Datom> found = new ArrayList<>();
-          for (int i = 0; i < seeks.size(); i++) {
-            Datom last = extended.getOrDefault(kept.get(i).field, kept.get(i)).last;
-            if (last != null && last.t() > seeks.get(i).afterT()) {
-              found.add(last);
-            }
-          }
-          return found;
-        });
   }
 
   /** Returns what the table knows of a field up to t at most, which may be nothing after 0. */

@@ -13,9 +13,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Datoms in EAVT history order, packed into three arrays. Immutable, and never stored.
+ * Datoms in EAVT history order, packed into three arrays. Immutable. Relays send it to peers in
+ * this form, so a change to it needs a new name for their call. It is never stored on disk.
  *
  * <pre>
+ * layer  = head entity*
+ * head   = count:varint datoms:varint firstT:varint lastT:varint ((e - previous e):varint length:varint)*
  * entity = group*
  * group  = a:varint (length * 2 + revised):varint (entry | count:varint lastLength:varint mark* entry*)
  * mark   = t:i64 offset:i32
@@ -26,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  * after the first has a mark, so a value as of t is found by binary search however many revisions
  * there were.
  */
-final class Layer {
+public final class Layer {
+  private static final int GROWTH = 4;
+  private static final int SMALL_BYTES = 512;
   private static final int STRIDE = 8;
   private static final int MARK_BYTES = Long.BYTES + Integer.BYTES;
 
@@ -35,6 +40,7 @@ final class Layer {
 
   final long[] entities;
   final int datoms;
+  final long firstT;
   final long lastT;
 
   /** Where each entity starts in {@link #bytes}, and where the last one ends. */
@@ -42,64 +48,115 @@ final class Layer {
 
   private final byte[] bytes;
 
-  private Layer(long[] entities, int[] starts, byte[] bytes, int datoms, long lastT) {
+  /** The entities of a written layer, wherever they are kept. */
+  public interface Body {
+    /** Returns a copy of some of their bytes. */
+    byte[] copy(int from, int length);
+  }
+
+  private Layer(long[] entities, int[] starts, byte[] bytes, int datoms, long firstT, long lastT) {
     this.entities = entities;
     this.starts = starts;
     this.bytes = bytes;
     this.datoms = datoms;
+    this.firstT = firstT;
     this.lastT = lastT;
   }
 
-  private static Layer of(Builder built, int datoms, long lastT) {
+  private static Layer of(Builder built, int datoms, long firstT, long lastT) {
     built.starts.add(built.out.size());
     return new Layer(
-        built.entities.toArray(), built.starts.toArray(), built.out.toArray(), datoms, lastT);
+        built.entities.toArray(),
+        built.starts.toArray(),
+        built.out.toArray(),
+        datoms,
+        firstT,
+        lastT);
   }
 
-  /** Reads what {@link #write} wrote. */
-  static Layer read(ByteReader in) {
-    long[] entities = new long[in.readLength()];
+  /** Reads a layer, from its head and its body. */
+  public static Layer read(ByteReader head, Body body) {
+    long[] entities = new long[head.readLength()];
+    int datoms = head.readVarInt();
+    long firstT = head.readVarLong();
+    long lastT = head.readVarLong();
     int[] starts = new int[entities.length + 1];
+    long e = 0;
     for (int i = 0; i < entities.length; i++) {
-      entities[i] = (i == 0 ? 0 : entities[i - 1]) + in.readVarLong();
-      starts[i + 1] = starts[i] + in.readVarInt();
+      e += head.readVarLong();
+      entities[i] = e;
+      starts[i + 1] = starts[i] + head.readVarInt();
     }
-    return new Layer(entities, starts, in.readBytes(), in.readVarInt(), in.readVarLong());
+    byte[] bytes = body.copy(0, starts[entities.length]);
+    return new Layer(entities, starts, bytes, datoms, firstT, lastT);
   }
 
-  /** Writes the layer for another node. */
-  void write(ByteWriter out) {
-    out.writeVarLong(entities.length);
+  /**
+   * As {@link #read}, for one entity alone, or null if the layer lacks it. The counts and times are
+   * still those of the whole layer.
+   */
+  public static @Nullable Layer readEntity(ByteReader head, Body body, long wanted) {
+    int count = head.readLength();
+    int datoms = head.readVarInt();
+    long firstT = head.readVarLong();
+    long lastT = head.readVarLong();
+    long e = 0;
+    for (int i = 0, start = 0; i < count && e < wanted; i++) {
+      e += head.readVarLong();
+      int length = head.readVarInt();
+      if (e == wanted) {
+        return new Layer(
+            new long[] {e}, new int[] {0, length}, body.copy(start, length), datoms, firstT, lastT);
+      }
+      start += length;
+    }
+    return null;
+  }
+
+  public void writeHead(ByteWriter out) {
+    out.writeVarLong(entities.length).writeVarLong(datoms).writeVarLong(firstT).writeVarLong(lastT);
     for (int i = 0; i < entities.length; i++) {
       out.writeVarLong(entities[i] - (i == 0 ? 0 : entities[i - 1]));
       out.writeVarLong((long) starts[i + 1] - starts[i]);
     }
-    out.writeBytes(bytes).writeVarLong(datoms).writeVarLong(lastT);
   }
 
-  /** Packs one or more datoms that are in EAVT history order. */
-  static Layer of(PackedDatoms datoms) {
-    int size = datoms.size();
-    Builder builder = new Builder(datoms.valueBytes() + 8 * size);
+  public void writeBody(ByteWriter out) {
+    out.writeRaw(bytes);
+  }
+
+  /**
+   * Tells whether an older layer of some size is to be merged with this one. Each layer that stays
+   * is over four times the size of the next, so adding to a long history does not copy it.
+   */
+  public boolean absorbs(int olderBytes) {
+    return olderBytes <= Math.max(SMALL_BYTES, GROWTH * (long) heapBytes());
+  }
+
+  /** Packs a range of one or more datoms that are in EAVT history order. */
+  public static Layer of(PackedDatoms datoms, int from, int to) {
+    Builder builder = new Builder(datoms.valueBytes(from, to) + 8 * (to - from));
+    long firstStamp = Long.MAX_VALUE;
     long lastStamp = 0;
-    for (int first = 0, end; first < size; first = end) {
+    for (int first = from, end; first < to; first = end) {
       long e = datoms.e(first);
       int a = datoms.a(first);
-      if (first == 0 || datoms.e(first - 1) != e) {
+      if (first == from || datoms.e(first - 1) != e) {
         builder.startEntity(e);
       }
       end = first + 1;
-      while (end < size && datoms.a(end) == a && datoms.e(end) == e) {
+      while (end < to && datoms.a(end) == a && datoms.e(end) == e) {
         end++;
       }
       builder.addGroup(datoms, first, end);
+      firstStamp = Math.min(firstStamp, datoms.stamp(first));
       lastStamp = Math.max(lastStamp, datoms.stamp(end - 1));
     }
-    return of(builder, size, lastStamp >>> 1);
+    return of(builder, to - from, firstStamp >>> 1, lastStamp >>> 1);
   }
 
   /** Joins this layer and one of later transactions. What only one of them has is copied whole. */
-  Layer merge(Layer later) {
+  public Layer merge(Layer later) {
     Builder builder = new Builder(bytes.length + later.bytes.length + 16);
     int i = 0;
     int j = 0;
@@ -114,7 +171,7 @@ final class Layer {
         builder.mergeGroups(groups(i++, null), later.groups(j++, null));
       }
     }
-    return of(builder, datoms + later.datoms, later.lastT);
+    return of(builder, datoms + later.datoms, firstT, later.lastT);
   }
 
   /** Returns the entity at a place, or one above all if that is past the end. */

@@ -1,7 +1,6 @@
 package dev.varve.db;
 
 import dev.varve.model.Attribute;
-import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Scan;
@@ -73,6 +72,11 @@ record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
   Novelty after(long t) {
     return new Novelty(
         Arrays.stream(chunks).filter(chunk -> chunk.lastT() > t).toArray(Chunk[]::new), linked);
+  }
+
+  /** Tells whether it holds every frame from t to the newest. */
+  boolean holds(long t) {
+    return chunks.length > 0 && chunks[0].firstT <= t;
   }
 
   /** Returns a key's datoms in ({@code afterT}, {@code upToT}], in any order, up to a limit. */
@@ -151,12 +155,11 @@ record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
     return sum;
   }
 
-  /** Instants are left out: they are asked for by range, and frames are already in their order. */
   private static BitSet linkedIn(Schema schema, BitSet before) {
     BitSet linked = new BitSet();
     linked.or(before);
     for (Attribute attribute : schema.attributes()) {
-      if ((attribute.indexed() || attribute.isRef()) && attribute.id() != BuiltIns.TX_INSTANT) {
+      if (Key.hasValueKeys(attribute)) {
         linked.set(attribute.id());
       }
     }

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
  * not fit, the largest finishes and the rest are refused, however often they are sent again. A
  * little more is kept for middling reads and for small ones, which larger ones cannot crowd out.
  */
-final class ReadMemory {
+public final class ReadMemory {
   static final long SMALL_READ_BYTES = 1 << 20;
 
   final LongAdder shortReads = new LongAdder();
@@ -21,7 +21,7 @@ final class ReadMemory {
   private final LongAdder refusals;
   private long takenBytes;
 
-  ReadMemory(long readBytes, Metrics metrics) {
+  public ReadMemory(long readBytes, Metrics metrics) {
     this.readBytes = readBytes;
     refusals = metrics.counter("db_refused_reads", "Reads refused because others held the memory");
     metrics.gauge("db_read_bytes", "Heap held by reads in progress", () -> (double) takenBytes());

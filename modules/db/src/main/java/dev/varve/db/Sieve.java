@@ -1,6 +1,7 @@
 package dev.varve.db;
 
 import dev.varve.model.Ids;
+import java.util.function.Supplier;
 
 /**
  * Rules out entities from memory. It may let through some that do not belong, and never stops one
@@ -10,6 +11,12 @@ public interface Sieve {
   Sieve OPEN = _ -> true;
 
   boolean admits(long e);
+
+  /**
+   * Names the entities that it is about to be asked about, in any order. A sieve that a relay keeps
+   * fetches its verdicts on them here, so this may block.
+   */
+  default void prepare(Supplier<long[]> entities) {}
 
   /** Tells whether an entity certainly belongs, so that it need not be read. */
   default boolean vouchesFor(long e) {
@@ -27,13 +34,19 @@ public interface Sieve {
 
   /** The schema's family and the transactions are in no table of holders. */
   static boolean alwaysPasses(long e) {
-    return Ids.family(e) == Ids.SCHEMA_FAMILY || Ids.isTransaction(e);
+    return !Ids.isOrdinary(e);
   }
 
   /** Lets through what both do, and vouches as this one does. */
   default Sieve and(Sieve other) {
     Sieve first = this;
     return new Sieve() {
+      @Override
+      public void prepare(Supplier<long[]> entities) {
+        first.prepare(entities);
+        other.prepare(entities);
+      }
+
       @Override
       public boolean admits(long e) {
         return first.admits(e) && other.admits(e);

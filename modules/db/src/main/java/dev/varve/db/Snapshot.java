@@ -1,7 +1,5 @@
 package dev.varve.db;
 
-import dev.varve.index.run.Listing;
-import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
@@ -20,17 +18,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A value of a {@link TieredDb}: it sends each read to the cache or to the scanner. */
+/** A database value over a {@link Backend}: it reads a key's history, or else streams a scan. */
 final class Snapshot implements Db {
-  private static final int MAX_COUNTED_LINKS = 256;
 
-  private final TieredDb source;
+  private final Backend source;
   private final long t;
   private final Schema schema;
   private final long lastFamily;
@@ -41,16 +38,13 @@ final class Snapshot implements Db {
   private final Imagined imagined;
   private final @Nullable Pins pins;
 
-  /** The last list that a query made, if this value is that query's own. */
-  private final @Nullable AtomicReference<Listed> lastList;
-
   /** The histories that one thread is working through, safe from eviction. */
   private static final class Pins {
     static final int RECENT = 16;
 
     final Allowance allowance;
     Map<Key, History> loaded = Map.of();
-    Map<Fields.Field, List<Datom>> fields = Map.of();
+    Map<Field, List<Datom>> fields = Map.of();
 
     /** Histories that were just read, each by a slice that it holds. */
     final long[] slices = new long[RECENT];
@@ -62,19 +56,18 @@ final class Snapshot implements Db {
     }
   }
 
-  Snapshot(TieredDb source, Tiers now) {
-    this(source, now.t(), now.schema(), now.lastFamily(), Imagined.NONE, now.t(), null, null);
+  Snapshot(Backend source, long t, Schema schema, long lastFamily) {
+    this(source, t, schema, lastFamily, Imagined.NONE, t, null);
   }
 
   private Snapshot(
-      TieredDb source,
+      Backend source,
       long t,
       Schema schema,
       long lastFamily,
       Imagined imagined,
       long baseT,
-      @Nullable Pins pins,
-      @Nullable AtomicReference<Listed> lastList) {
+      @Nullable Pins pins) {
     this.source = source;
     this.t = t;
     this.schema = schema;
@@ -82,7 +75,6 @@ final class Snapshot implements Db {
     this.imagined = imagined;
     this.baseT = baseT;
     this.pins = pins;
-    this.lastList = lastList;
   }
 
   @Override
@@ -106,8 +98,7 @@ final class Snapshot implements Db {
         earlierT <= baseT
             ? Imagined.NONE
             : new Imagined(imagined.frames.subList(0, (int) (earlierT - baseT)), then);
-    return new Snapshot(
-        source, earlierT, then, lastFamily, kept, Math.min(baseT, earlierT), null, null);
+    return new Snapshot(source, earlierT, then, lastFamily, kept, Math.min(baseT, earlierT), null);
   }
 
   @Override
@@ -116,8 +107,7 @@ final class Snapshot implements Db {
     Schema next = schema.with(frame.datoms());
     List<Frame> frames = new ArrayList<>(imagined.frames);
     frames.add(frame);
-    return new Snapshot(
-        source, t + 1, next, lastFamily, new Imagined(frames, next), baseT, null, null);
+    return new Snapshot(source, t + 1, next, lastFamily, new Imagined(frames, next), baseT, null);
   }
 
   @Override
@@ -126,7 +116,7 @@ final class Snapshot implements Db {
     if (attribute != null) {
       return attribute;
     }
-    Attribute today = Names.attribute(source.tiers().schema(), name);
+    Attribute today = Names.attribute(source.schema(), name);
     if (today == null) {
       throw VarveException.invalid("unknown attribute " + Coercion.describe(name));
     }
@@ -168,12 +158,13 @@ final class Snapshot implements Db {
     List<Attribute> attributes =
         a == Scan.ANY ? schema.attributes() : only == null ? List.of() : List.of(only);
     try (Allowance own = allowance()) {
-      return source.scanner.giantEntity(
-          e,
-          attributes,
-          baseT,
-          imagined.select(Scan.entity(e, a), baseT),
-          pins == null ? own : pins.allowance);
+      return scanner()
+          .giantEntity(
+              e,
+              attributes,
+              baseT,
+              imagined.select(Scan.entity(e, a), baseT),
+              pins == null ? own : pins.allowance);
     }
   }
 
@@ -184,70 +175,10 @@ final class Snapshot implements Db {
 
   @Override
   public Sieve sieve(int a, Object v, int candidates) {
-    if (!isSearchable(a)) {
-      return Sieve.OPEN;
-    }
-    Key key = Key.value(a, v);
-    Sieve listed = listed().sieve(key, candidates);
-    return listed != null ? listed : source.sieves.of(key, t, candidates);
-  }
-
-  @Override
-  public Db forQuery() {
-    return new Snapshot(
-        source,
-        t,
-        schema,
-        lastFamily,
-        imagined,
-        baseT,
-        null,
-        new AtomicReference<>(Listed.NOTHING));
-  }
-
-  @Override
-  public CompletableFuture<Optional<List<Datom>>> list(Listing.Value of, Listing.Wish wish) {
-    AtomicReference<Listed> memory = lastList;
-    CompletableFuture<Optional<Listed>> listed =
-        memory != null
-                && isSearchable(of.a())
-                && wish.tests().stream().allMatch(test -> isSearchable(test.a()))
-                && wish.shown().stream().allMatch(this::hasOnlyBeenSingle)
-                && (wish.sortedBy() == Scan.ANY || hasOnlyBeenSingle(wish.sortedBy()))
-            ? source.lists.of(of, wish, t)
-            : null;
-    if (memory == null || listed == null) {
-      return Db.super.list(of, wish);
-    }
-    return listed.thenApply(found -> {
-      found.ifPresent(memory::set);
-      return found.map(Listed::members);
-    });
-  }
-
-  private boolean isSearchable(int a) {
     Attribute attribute = schema.attribute(a);
-    return t == baseT && attribute != null && (attribute.indexed() || attribute.isRef());
-  }
-
-  private boolean hasOnlyBeenSingle(int a) {
-    Attribute attribute = schema.attribute(a);
-    return attribute != null && !attribute.everMany();
-  }
-
-  private Listed listed() {
-    return lastList == null ? Listed.NOTHING : Objects.requireNonNull(lastList.get());
-  }
-
-  private List<Scan> unlisted(List<Scan> scans) {
-    Map<Fields.Field, List<Datom>> fields = listed().fields();
-    return fields.isEmpty()
-        ? scans
-        : scans.stream()
-            .filter(scan ->
-                !isOneEntity(scan)
-                    || !fields.containsKey(new Fields.Field(scan.firstE(), scan.a())))
-            .toList();
+    return t == baseT && attribute != null && (attribute.indexed() || attribute.isRef())
+        ? source.sieve(Key.value(a, v), t, candidates)
+        : Sieve.OPEN;
   }
 
   @Override
@@ -260,12 +191,13 @@ final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      return source.scanner.facts(
-          scan,
-          baseT,
-          imagined.select(scan, baseT),
-          _ -> {},
-          pins == null ? () -> {} : () -> pins.allowance.take(0));
+      return scanner()
+          .facts(
+              scan,
+              baseT,
+              imagined.select(scan, baseT),
+              _ -> {},
+              pins == null ? () -> {} : () -> pins.allowance.take(0));
     }
     Iterator<Datom> facts = history.facts(scan, sieve, t, schema);
     if (scan.index() != Index.VAET || scan.a() != Scan.ANY) {
@@ -287,12 +219,13 @@ final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      return source.scanner.history(
-          scan,
-          afterT,
-          baseT,
-          imagined.select(scan, afterT),
-          pins == null ? _ -> {} : pins.allowance::take);
+      return scanner()
+          .history(
+              scan,
+              afterT,
+              baseT,
+              imagined.select(scan, afterT),
+              pins == null ? _ -> {} : pins.allowance::take);
     }
     List<Datom> changes = history.changes(scan, afterT, t);
     changes.sort(scan.index().historyOrder());
@@ -304,26 +237,13 @@ final class Snapshot implements Db {
     if (spansAttributes(scan)) {
       return byAttribute(scan).stream().mapToLong(this::estimate).sum();
     }
-    Tiers now = source.tiers();
-    long indexedT = Math.min(baseT, now.indexedT());
-    long indexed =
-        indexedT == 0 ? 0 : source.runs.get().estimate(new Runs.Read(scan, 0, indexedT, true));
-    long recent = now.novelty().datoms(indexedT, baseT);
-    if (scan.a() != Scan.ANY) {
-      recent = Math.min(recent, now.novelty().datomsOf(scan.a()));
-    }
-    Key key = keyOf(scan);
-    int links =
-        key == null
-            ? MAX_COUNTED_LINKS
-            : now.novelty().links(key.link(), indexedT, MAX_COUNTED_LINKS);
-    return indexed + (links < MAX_COUNTED_LINKS ? Math.min(recent, links) : recent);
+    return source.estimate(scan, keyOf(scan), baseT);
   }
 
   @Override
   public CompletableFuture<Db> pinned(List<Scan> scans, int[] soon, Allowance allowance) {
     Snapshot pinning = pinning(allowance);
-    List<Scan> missing = pinning.missing(pinning.unlisted(scans));
+    List<Scan> missing = pinning.missing(scans);
     return missing.isEmpty()
         ? CompletableFuture.completedFuture(pinning)
         : pinning.hold(missing, soon, Fields.spanManyFamilies(scans)).thenApply(_ -> pinning);
@@ -338,22 +258,28 @@ final class Snapshot implements Db {
   }
 
   @Override
-  public CompletableFuture<Long> tAt(long instantMicros) {
-    Tiers now = source.tiers();
-    long recent = Math.max(imagined.tAt(instantMicros), now.novelty().tAt(instantMicros, baseT));
-    long sweptT = Math.min(baseT, now.sweptT());
-    recent = recent >= 0 ? recent : source.instants.tAt(instantMicros, sweptT);
-    return recent >= 0 || sweptT == 0
-        ? CompletableFuture.completedFuture(Math.max(0, recent))
-        : source
-            .runs
-            .read(runs -> runs.tAt(instantMicros))
-            .thenApply(found -> Math.min(found, sweptT));
+  public CompletableFuture<Long> tAt(long instantMicros, List<Scan> lookups) {
+    long imaginedT = imagined.tAt(instantMicros);
+    if (imaginedT >= 0) {
+      return CompletableFuture.completedFuture(imaginedT);
+    }
+    Set<Key> missing = new LinkedHashSet<>();
+    for (Scan lookup : lookups) {
+      History holders = historyOf(lookup, false);
+      // The last holder of a value was most likely its holder on the date too.
+      long holder = holders == null ? Ids.NONE : holders.lastEntity(t);
+      if (holders == null) {
+        missing.add(Objects.requireNonNull(keyOf(lookup)));
+      } else if (holder != Ids.NONE && !isInMemory(holder)) {
+        missing.add(Key.holding(holder));
+      }
+    }
+    return source.tAt(instantMicros, baseT, missing);
   }
 
   @Override
   public Allowance allowance() {
-    return new Allowance(source.readMemory);
+    return new Allowance(source.readMemory());
   }
 
   @Override
@@ -371,13 +297,12 @@ final class Snapshot implements Db {
 
   /** Returns the same value for one thread's use, which keeps what {@link #pin} loads. */
   Snapshot pinning(Allowance allowance) {
-    return new Snapshot(
-        source, t, schema, lastFamily, imagined, baseT, new Pins(allowance), lastList);
+    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, new Pins(allowance));
   }
 
   /** Fetches these scans together and holds them, in place of those held before. */
   void pin(List<Scan> scans) {
-    source.host.await(hold(unlisted(scans), new int[0], Fields.spanManyFamilies(scans)));
+    source.await(hold(scans, new int[0], Fields.spanManyFamilies(scans)));
   }
 
   /**
@@ -387,10 +312,12 @@ final class Snapshot implements Db {
     Pins held = Objects.requireNonNull(pins);
     Fields.Split split =
         asFields && t == baseT
-            ? source.fields.split(scans, schema, source.cache.hasRoom())
+            ? Fields.split(scans, schema, source)
             : new Fields.Split(List.of(), scans);
-    CompletableFuture<Map<Fields.Field, List<Datom>>> fields =
-        source.fields.load(split.narrow(), soon, t);
+    CompletableFuture<Map<Field, List<Datom>>> fields =
+        split.narrow().isEmpty()
+            ? CompletableFuture.completedFuture(Map.of())
+            : source.values(split.narrow(), soon, t);
     return load(split.whole())
         .thenCombine(
             fields,
@@ -413,11 +340,7 @@ final class Snapshot implements Db {
 
   /** Returns null unless the value was fetched without its entity's history. */
   @Nullable List<Datom> pinnedField(long e, int a) {
-    Map<Fields.Field, List<Datom>> listed = listed().fields();
-    List<Datom> field = listed.isEmpty() ? null : listed.get(new Fields.Field(e, a));
-    return field != null || pins == null || pins.fields.isEmpty()
-        ? field
-        : pins.fields.get(new Fields.Field(e, a));
+    return pins == null || pins.fields.isEmpty() ? null : pins.fields.get(new Field(e, a));
   }
 
   boolean isInMemory(long e) {
@@ -450,15 +373,18 @@ final class Snapshot implements Db {
         keys.add(key);
       }
     }
-    return source
-        .cache
-        .load(keys, baseT)
-        .thenCompose(more -> {
+    CompletableFuture<Map<Key, History>> loading = source.load(keys, baseT);
+    Function<Map<Key, History>, CompletableFuture<Map<Key, History>>> narrow =
+        more -> {
           found.putAll(more);
           return more.values().stream().anyMatch(History::isGiant)
               ? load(scans, found)
               : CompletableFuture.completedFuture(found);
-        });
+        };
+    // A backend that blocks must not be called from a future's callback.
+    return loading.state() == Future.State.SUCCESS
+        ? narrow.apply(loading.resultNow())
+        : loading.thenCompose(narrow);
   }
 
   /** Returns the key whose history holds a scan, or null if the scan has to be streamed. */
@@ -474,7 +400,7 @@ final class Snapshot implements Db {
     if (scan.a() == Scan.ANY) {
       return scan.index() == Index.VAET && value instanceof Long target ? Key.refs(target) : null;
     }
-    return source.tiers().novelty().linked().get(scan.a()) && imagined.links(scan.a())
+    return source.hasValueKeys(scan.a()) && imagined.links(scan.a())
         ? Key.value(scan.a(), value)
         : null;
   }
@@ -520,17 +446,18 @@ final class Snapshot implements Db {
   private @Nullable History historyOf(Key key, boolean fetch) {
     History history = pins == null || pins.loaded.isEmpty() ? null : pins.loaded.get(key);
     if (history == null) {
-      history = source.cache.peek(key, baseT);
+      history = source.peek(key, baseT);
     }
     if (history == null && fetch) {
-      history = source.host.await(source.cache.load(List.of(key), baseT)).get(key);
+      history = source.await(source.load(List.of(key), baseT)).get(key);
     }
     return history == null ? null : imagined.join(key, history);
   }
 
   /** Reads on from the last answer, so that a growing family is streamed only once. */
   private long lastOfGiant(Key key) {
-    TieredDb.LastEntity known = source.lastEntities.getIfPresent(key.id());
+    TieredDb tiered = source.tiered(baseT);
+    TieredDb.LastEntity known = tiered.lastEntities.getIfPresent(key.id());
     if (known == null || known.t() > baseT) {
       known = new TieredDb.LastEntity(-1, Ids.NONE);
     }
@@ -542,9 +469,13 @@ final class Snapshot implements Db {
       last = later.next().e();
     }
     if (t == baseT) {
-      source.lastEntities.put(key.id(), new TieredDb.LastEntity(t, last));
+      tiered.lastEntities.put(key.id(), new TieredDb.LastEntity(t, last));
     }
     return last;
+  }
+
+  private Scanner scanner() {
+    return source.tiered(baseT).scanner;
   }
 
   /** Splits a scan of a whole index. Which attributes AVET has is decided as of t. */

@@ -1,16 +1,24 @@
 package dev.varve.db;
 
+import com.carrotsearch.hppc.LongArrayList;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.varve.index.run.Runs;
+import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
+import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,21 +31,23 @@ import org.slf4j.LoggerFactory;
  * <p>Its values hold a t and a schema, and no data. Any runs and novelty that tile (0, t] give the
  * same answer, so each read uses the newest, and a value that is held for hours pins nothing.
  */
-public final class TieredDb implements LiveDb {
+public final class TieredDb implements LiveDb, Backend {
   private static final Logger LOG = LoggerFactory.getLogger(TieredDb.class);
+
+  private static final int MAX_COUNTED_LINKS = 256;
 
   /** The highest entity of a giant family up to some t. */
   record LastEntity(long t, long e) {}
 
   final Host host;
   final NewestRuns runs;
-  final HistoryCache cache;
+  private final HistoryCache cache;
   final Scanner scanner;
-  final Sieves sieves;
-  final Fields fields;
-  final Lists lists;
-  final ReadMemory readMemory;
-  final RecentInstants instants = new RecentInstants();
+  private final Sieves sieves;
+  private final Fields fields;
+
+  private final ReadMemory readMemory;
+  private final RecentInstants instants = new RecentInstants();
   final Cache<Long, LastEntity> lastEntities =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(4096).build();
 
@@ -58,25 +68,33 @@ public final class TieredDb implements LiveDb {
    */
   public TieredDb(
       Host host, Runs first, Supplier<CompletableFuture<Runs>> newestRuns, DbConfig config) {
-    this(host, first, newestRuns, null, config, host.metrics());
+    this(
+        host,
+        first,
+        newestRuns,
+        config,
+        new ReadMemory(config.readBytes(), host.metrics()),
+        host.metrics());
   }
 
-  /** Takes a cache nearby too, if there is one. */
+  /**
+   * Starts one that serves another backend, whose memory for reads and whose gauges it leaves be.
+   */
   public TieredDb(
       Host host,
       Runs first,
       Supplier<CompletableFuture<Runs>> newestRuns,
-      @Nullable HistorySource nearby,
-      DbConfig config) {
-    this(host, first, newestRuns, nearby, config, host.metrics());
+      DbConfig config,
+      ReadMemory shared) {
+    this(host, first, newestRuns, config, shared, host.metrics().withoutGauges());
   }
 
-  TieredDb(
+  private TieredDb(
       Host host,
       Runs first,
       Supplier<CompletableFuture<Runs>> newestRuns,
-      @Nullable HistorySource nearby,
       DbConfig config,
+      ReadMemory readMemory,
       Metrics metrics) {
     this.host = host;
     this.config = config;
@@ -85,12 +103,12 @@ public final class TieredDb implements LiveDb {
         new Tiers(0, t, t, t, first.schema(), first.lastFamily(), Novelty.empty(first.schema()));
     runs = new NewestRuns(host, first, newestRuns);
     views = new Views(config.viewBytes());
-    cache = new HistoryCache(this::tiers, runs, nearby, config, metrics);
+    cache = new HistoryCache(this::tiers, runs, config, metrics);
     scanner = new Scanner(host, this::tiers, runs, views);
-    readMemory = new ReadMemory(config.readBytes(), metrics);
+    this.readMemory = readMemory;
     sieves = new Sieves(this, config, metrics);
     fields = new Fields(this::tiers, runs, config, metrics);
-    lists = new Lists(this, metrics);
+
     sweepTime = metrics.timer("db_sweep", "Time to extend the cache before novelty is dropped");
     metrics.gauge(
         "db_novelty_datoms", "Datoms after the adopted runs", () -> (double) noveltyDatoms());
@@ -105,7 +123,8 @@ public final class TieredDb implements LiveDb {
 
   @Override
   public Db latest() {
-    return new Snapshot(this, tiers);
+    Tiers now = tiers;
+    return value(now.t(), now.schema(), now.lastFamily());
   }
 
   @Override
@@ -168,9 +187,125 @@ public final class TieredDb implements LiveDb {
     return tiers.novelty().heapBytes();
   }
 
-  /** Fills another node's order from this one's cache, or sends nothing if it is too far behind. */
-  public CompletableFuture<Parcel> pack(Parcel.Order order) {
-    return Packer.pack(this, order);
+  @Override
+  public Schema schema() {
+    return tiers.schema();
+  }
+
+  @Override
+  public boolean hasValueKeys(int a) {
+    return tiers.novelty().linked().get(a);
+  }
+
+  /** Tells whether a key that another process chose can be loaded here. */
+  public boolean canLoad(Key key) {
+    return key.kind() != Key.Kind.VALUE || hasValueKeys((int) key.id());
+  }
+
+  @Override
+  public @Nullable History peek(Key key, long t) {
+    return cache.peek(key, t);
+  }
+
+  @Override
+  public CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t) {
+    return cache.load(keys, t);
+  }
+
+  @Override
+  public CompletableFuture<Long> tAt(long instantMicros, long t, Collection<Key> alongside) {
+    Tiers now = tiers;
+    long sweptT = Math.min(t, now.sweptT());
+    long recent = now.novelty().tAt(instantMicros, t);
+    recent = recent >= 0 ? recent : instants.tAt(instantMicros, sweptT);
+    if (recent >= 0 || sweptT == 0) {
+      return CompletableFuture.completedFuture(Math.max(0, recent));
+    }
+    // Whoever reads those keys next joins this fetch, and hears of its failure.
+    var _ = cache.load(alongside, t);
+    return runs.read(newest -> newest.tAt(instantMicros))
+        .thenApply(found -> Math.min(found, sweptT));
+  }
+
+  @Override
+  public boolean prefersWhole(long family) {
+    return cache.hasRoom() && fields.hasCostEnough(family);
+  }
+
+  @Override
+  public CompletableFuture<Map<Field, List<Datom>>> values(List<Field> wanted, int[] soon, long t) {
+    return fields.load(wanted, soon, t);
+  }
+
+  @Override
+  public Sieve sieve(Key value, long t, int candidates) {
+    return sieves.of(value, t, candidates);
+  }
+
+  @Override
+  public long estimate(Scan scan, @Nullable Key key, long t) {
+    Tiers now = tiers;
+    long indexedT = Math.min(t, now.indexedT());
+    long indexed = indexedT == 0 ? 0 : runs.get().estimate(new Runs.Read(scan, 0, indexedT, true));
+    long recent = now.novelty().datoms(indexedT, t);
+    if (scan.a() != Scan.ANY) {
+      recent = Math.min(recent, now.novelty().datomsOf(scan.a()));
+    }
+    int links =
+        key == null
+            ? MAX_COUNTED_LINKS
+            : now.novelty().links(key.link(), indexedT, MAX_COUNTED_LINKS);
+    return indexed + (links < MAX_COUNTED_LINKS ? Math.min(recent, links) : recent);
+  }
+
+  @Override
+  public TieredDb tiered(long t) {
+    return this;
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    return host.await(future);
+  }
+
+  @Override
+  public ReadMemory readMemory() {
+    return readMemory;
+  }
+
+  /** Returns the newest runs, which reach {@link #indexedT} at least. */
+  public Runs runs() {
+    return runs.get();
+  }
+
+  /** Makes a read of the runs, again on newer ones while it finds them collected. */
+  public <T> CompletableFuture<T> readRuns(Function<Runs, CompletableFuture<T>> read) {
+    return runs.read(read);
+  }
+
+  /**
+   * Brings a key's history, which another cache keeps, from {@code coversT} up to the newest t.
+   *
+   * @return null if novelty no longer reaches back that far
+   */
+  public @Nullable History caughtUp(Key key, History history, long coversT) {
+    return cache.caughtUp(key, history, coversT);
+  }
+
+  /**
+   * Lists the hashes of the keys in some {@link Key#topic topics} that changed in ({@code afterT},
+   * {@code upToT}], or returns null if there are too many or novelty does not hold that stretch.
+   */
+  public long @Nullable [] changedKeys(BitSet topics, long afterT, long upToT, int limit) {
+    Novelty novelty = tiers.novelty();
+    if (afterT < upToT && (!novelty.holds(afterT + 1) || novelty.datoms(afterT, upToT) > limit)) {
+      return null;
+    }
+    LongArrayList hashes = new LongArrayList();
+    for (Chunk chunk : novelty.chunks()) {
+      chunk.forEachHash(topics, afterT, upToT, hashes::add);
+    }
+    return hashes.toArray();
   }
 
   Tiers tiers() {

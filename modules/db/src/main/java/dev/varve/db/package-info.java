@@ -9,8 +9,8 @@
  * <p>A list of many families goes round the cache: {@code Sieves} tell which of them hold a common
  * value, and {@code Fields} fetches single values.
  *
- * <p>Beside a relay, the cache is filled by {@link dev.varve.db.Parcel}s that the relay's {@code
- * Packer} makes, and {@code Lists} has its {@link dev.varve.db.Lister} make the lists.
+ * <p>A value reads through a {@link dev.varve.db.Backend}, which is the {@code TieredDb} itself or,
+ * in a peer that has relays, their client.
  */
 @NullMarked
 package dev.varve.db;

@@ -12,6 +12,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.storage.segment.SegmentProtocol.Read;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,11 +46,7 @@ final class FakeStorage {
   }
 
   TieredDb open(Host host, DbConfig config) {
-    return open(host, null, config);
-  }
-
-  TieredDb open(Host host, HistorySource nearby, DbConfig config) {
-    return new TieredDb(host, newest, () -> delay.get().thenApply(_ -> newest), nearby, config);
+    return new TieredDb(host, newest, () -> delay.get().thenApply(_ -> newest), config);
   }
 
   synchronized Runs index(long t) {

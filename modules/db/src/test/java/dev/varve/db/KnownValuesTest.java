@@ -2,24 +2,37 @@ package dev.varve.db;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
-import java.util.ArrayList;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.LocalNetwork;
+import dev.varve.runtime.Role;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class KnownValuesTest {
   private final Ledger ledger = new Ledger();
   private final FakeStorage storage = new FakeStorage(ledger);
   private final Random random = new Random(1);
+  private final Host host = new LocalNetwork().host("peer", Role.PEER, new Address("p", 0), null);
+
+  /** Its table of values has room for a dozen. */
+  private final TieredDb db = TieredDb.empty(host, DbConfig.defaults().withCacheBytes(32_000));
+
+  @AfterEach
+  void stop() {
+    host.close();
+  }
 
   @Test
   void aCrowdedTableAnswersAsTheLogDoesAtAnyT() {
-    KnownValues known = new KnownValues(2000);
     for (int step = 0; step < 400; step++) {
       long e = entity();
       String body = "note " + step;
@@ -27,20 +40,20 @@ class KnownValuesTest {
       if (random.nextInt(4) == 0) {
         ledger.retract(e, Ledger.BODY, body).commit();
       }
-      Runs runs = storage.index(ledger.t());
+      db.adopt(storage.index(ledger.t()));
       long t = random.nextBoolean() ? ledger.t() : random.nextLong(ledger.t() + 1);
-      List<Runs.Seek> seeks =
-          IntStream.range(0, 6)
-              .mapToObj(_ ->
-                  new Runs.Seek(
-                      entity(), Ledger.BODY, random.nextBoolean() ? 0 : random.nextLong(t + 1)))
-              .toList();
-      List<Datom> expected = new ArrayList<>();
-      for (Runs.Seek seek : seeks) {
-        List<Datom> history = ledger.history(Scan.entity(seek.e(), seek.a()), seek.afterT(), t);
-        expected.addAll(history.subList(Math.max(0, history.size() - 1), history.size()));
+      List<Field> fields =
+          IntStream.range(0, 6).mapToObj(_ -> new Field(entity(), Ledger.BODY)).toList();
+      Map<Field, List<Datom>> expected = new HashMap<>();
+      for (Field field : fields) {
+        List<Datom> history = ledger.history(Scan.entity(field.e(), field.a()), 0, t);
+        expected.put(
+            field,
+            history.isEmpty() || !history.getLast().added()
+                ? List.of()
+                : List.of(history.getLast()));
       }
-      assertThat(known.latest(runs, seeks, t)).isCompletedWithValue(expected);
+      assertThat(db.values(fields, new int[0], t)).isCompletedWithValue(expected);
     }
   }
 
@@ -48,12 +61,11 @@ class KnownValuesTest {
   void aValueThatItHasCostsNoFetch() {
     long e = entity();
     ledger.set(e, Ledger.BODY, "first").commit();
-    Runs runs = storage.index(ledger.t());
-    KnownValues known = new KnownValues(2000);
-    List<Runs.Seek> seeks = List.of(new Runs.Seek(e, Ledger.BODY, 0));
-    known.latest(runs, seeks, ledger.t()).join();
+    db.adopt(storage.index(ledger.t()));
+    Field field = new Field(e, Ledger.BODY);
+    db.values(List.of(field), new int[0], ledger.t()).join();
     int fetches = storage.fetches.get();
-    assertThat(known.latest(runs, seeks, ledger.t()).join())
+    assertThat(db.values(List.of(field), new int[0], ledger.t()).join().get(field))
         .extracting(Datom::v)
         .containsExactly("first");
     assertThat(storage.fetches).hasValue(fetches);

@@ -14,7 +14,7 @@ import java.time.Duration;
  * @param pace the least time between a follower's requests, while nobody waits for news
  * @param rootPace about how often a follower looks for a new root
  * @param maxNoveltyBytes a follower that holds this much novelty takes in no more until a root
- *     covers some of it
+ *     covers some of it. One that would need more than this to catch up with a root jumps to it
  */
 public record FeedConfig(
     long bufferBytes,
@@ -35,14 +35,20 @@ public record FeedConfig(
         192 << 20);
   }
 
+  /** Returns the same, with the quicker pace and the larger novelty of a relay. */
+  public FeedConfig forRelay(Duration relayPace, long relayNoveltyBytes) {
+    return new FeedConfig(
+        bufferBytes, replyBytes, hold, patience, relayPace, rootPace, relayNoveltyBytes);
+  }
+
   /**
    * Returns how long a follower rests after a reply. One that an import has left behind takes
    * little more and jumps from root to root, since the writer's network is what limits an import.
    */
-  Duration restAfter(Batch reply, Position reached, Duration usual) {
+  Duration restAfter(Batch reply, Position reached) {
     if (reply.size() >= replyBytes / 2 && !reached.live()) {
       return rootPace.dividedBy(2);
     }
-    return reply.size() < replyBytes ? usual : Duration.ZERO;
+    return reply.size() < replyBytes ? pace : Duration.ZERO;
   }
 }

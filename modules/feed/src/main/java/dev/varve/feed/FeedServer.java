@@ -91,7 +91,8 @@ public final class FeedServer {
     wake();
   }
 
-  synchronized void announce(@Nullable FeedWriter current) {
+  /** Sets the writer that its replies name. */
+  public synchronized void announce(@Nullable FeedWriter current) {
     writer = current;
   }
 

@@ -2,6 +2,7 @@ package dev.varve.feed;
 
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
+import dev.varve.index.root.Root;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Batch;
 import dev.varve.model.Position;
@@ -11,8 +12,10 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,12 +27,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a {@link LiveDb} up to date with what has committed, for a peer or a standby.
+ * Keeps a {@link LiveDb} up to date with what has committed, for a relay, a standby, or a peer that
+ * reads storage itself.
  *
  * <p>It asks for news at a relaxed pace, which keeps following cheap, and at once whenever someone
- * is waiting. It adopts new roots as it finds them, and jumps to one that is ahead of it.
+ * is waiting. It adopts a new root once it has reached the root's end. It jumps there only if too
+ * much lies between, since a jump makes every cached history short.
  */
-public final class Follower implements AutoCloseable {
+public final class Follower implements Following {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
   /**
@@ -39,11 +44,26 @@ public final class Follower implements AutoCloseable {
    */
   public record View(Db db, Position position) {}
 
+  /**
+   * Where a follower gets the feed, and who hears of what it takes in. For the follower's thread.
+   */
+  public interface Route {
+    /** Returns the servers to follow now, in order of preference. */
+    List<Address> servers();
+
+    default void applied(Batch batch, @Nullable FeedWriter writer) {}
+
+    default void jumped(Position to, @Nullable FeedWriter writer) {}
+  }
+
+  /** A generous guess at what a datom takes in novelty, with its links. */
+  private static final int NOVELTY_BYTES_PER_DATOM = 64;
+
   private final Host host;
   private final StoredDatabase stored;
   private final LiveDb live;
   private final FeedConfig config;
-  private final Upstream upstream;
+  private final Route route;
   private final Progress progress;
   private final Loop loop;
   private final LongAdder jumps;
@@ -55,10 +75,14 @@ public final class Follower implements AutoCloseable {
   private volatile boolean stopping;
   private final AtomicLong committedT = new AtomicLong();
   private volatile long rootVersion;
+  private volatile Upstream upstream;
+
+  /** The root to be adopted next, which may be ahead. It belongs to the loop. */
+  private StoredDatabase.@Nullable Opened nextRoot;
 
   private Follower(
       Host host,
-      List<Address> servers,
+      Route route,
       StoredDatabase stored,
       Position start,
       LiveDb live,
@@ -67,7 +91,8 @@ public final class Follower implements AutoCloseable {
     this.stored = stored;
     this.live = live;
     this.config = config;
-    this.upstream = new Upstream(host, config, stored, servers);
+    this.route = route;
+    this.upstream = new Upstream(host, config, stored, route.servers());
     this.progress = new Progress(start);
     this.view = new View(live.latest(), start);
     this.loop = host.newLoop("follower");
@@ -77,7 +102,7 @@ public final class Follower implements AutoCloseable {
 
   /**
    * Starts following, and owns the database's {@code append} and {@code adopt} until it is stopped.
-   * A transactor follows the other transactors, and anyone else the relays.
+   * A transactor follows the other transactors, and anyone else the relays before them.
    *
    * @param live a database that stands at the root's position
    */
@@ -90,34 +115,74 @@ public final class Follower implements AutoCloseable {
       FeedConfig config) {
     boolean standby =
         cluster.nodes(Role.TRANSACTOR).stream().anyMatch(node -> node.name().equals(host.name()));
-    List<Address> servers =
-        standby ? Upstream.transactors(host, cluster) : Upstream.relaysFirst(host, cluster);
-    Follower follower = new Follower(host, servers, stored, root.root().indexed(), live, config);
+    List<Address> servers = new ArrayList<>(standby ? List.of() : Upstream.relays(host, cluster));
+    servers.addAll(Upstream.transactors(host, cluster));
+    return start(host, stored, root, live, config, () -> servers);
+  }
+
+  /** As above, by a route of the caller's. */
+  public static Follower start(
+      Host host,
+      StoredDatabase stored,
+      StoredDatabase.Opened root,
+      LiveDb live,
+      FeedConfig config,
+      Route route) {
+    Follower follower = new Follower(host, route, stored, root.root().indexed(), live, config);
     follower.loop.execute(follower::step);
     follower.lookForRootLater();
     return follower;
   }
 
-  /** Returns the newest value with its position. */
+  @Override
   public View view() {
     return view;
   }
 
+  @Override
   public Position position() {
     return progress.position();
   }
 
-  /** Returns the transactor that was last heard to be writing. */
+  @Override
   public @Nullable FeedWriter writer() {
     return upstream.writer();
   }
 
-  /**
-   * Completes once {@link #view} meets a goal, which may be never. To give up, complete the future.
-   * Its callbacks must not block.
-   */
+  @Override
   public CompletableFuture<Position> when(Predicate<Position> goal) {
     return progress.when(goal);
+  }
+
+  @Override
+  public void await(Position goal, Duration limit) {
+    progress.await(host, goal, limit);
+  }
+
+  /**
+   * Completes once {@link #view} has reached a position, or when time is up. Its callbacks must not
+   * block.
+   *
+   * @param urgent whether to ask for news at once
+   */
+  public CompletableFuture<Position> within(Position goal, Duration limit, boolean urgent) {
+    if (!goal.isAfter(position())) {
+      return CompletableFuture.completedFuture(position());
+    }
+    CompletableFuture<Position> reached = progress.when(now -> !goal.isAfter(now), urgent);
+    Timer timer = host.schedule(limit, () -> reached.complete(position()));
+    reached.thenRun(timer::cancel);
+    return reached;
+  }
+
+  @Override
+  public long indexedT() {
+    return live.indexedT();
+  }
+
+  @Override
+  public long noveltyDatoms() {
+    return live.noveltyDatoms();
   }
 
   /**
@@ -158,13 +223,15 @@ public final class Follower implements AutoCloseable {
         host.awaitAtMost(config.hold(), urgent);
         return;
       }
+      if (!route.servers().equals(upstream.servers())) {
+        upstream = new Upstream(host, config, stored, route.servers());
+      }
       Batch batch =
           position().t() < committedT.get()
               ? upstream.catchUp(position())
               : upstream.next(position(), urgent);
       apply(batch);
-      long restNs =
-          config.restAfter(batch, position(), config.pace()).toNanos() - (host.nowNs() - startNs);
+      long restNs = config.restAfter(batch, position()).toNanos() - (host.nowNs() - startNs);
       if (restNs > 0) {
         host.awaitAtMost(
             Duration.ofNanos(restNs), CompletableFuture.anyOf(progress.wanted(), urgent));
@@ -181,17 +248,40 @@ public final class Follower implements AutoCloseable {
     long held = live.latest().t();
     if (held <= batch.end().t()) {
       batch.after(held).frames().forEach(live::append);
+      route.applied(batch.after(position().t()), writer());
       moveTo(batch.end());
     }
   }
 
   private void adoptFoundRoot() {
-    StoredDatabase.Opened found = foundRoot.getAndSet(null);
-    if (found != null && found.runs().indexedT() >= live.indexedT()) {
-      jumps.add(found.runs().indexedT() > position().t() ? 1 : 0);
-      live.adopt(found.runs());
-      moveTo(found.root().indexed());
+    StoredDatabase.Opened found = foundRoot.get();
+    if (found != null && (nextRoot == null || mustJumpTo(found.root()))) {
+      nextRoot = foundRoot.getAndSet(null);
     }
+    StoredDatabase.Opened next = nextRoot;
+    if (next == null) {
+      return;
+    }
+    boolean ahead = next.runs().indexedT() > position().t();
+    if (ahead && !mustJumpTo(next.root())) {
+      return;
+    }
+    nextRoot = null;
+    if (next.runs().indexedT() >= live.indexedT()) {
+      live.adopt(next.runs());
+      if (ahead) {
+        jumps.increment();
+        route.jumped(next.root().indexed(), writer());
+      }
+      moveTo(next.root().indexed());
+    }
+  }
+
+  /** An import's frames come faster than the writer's link can send them to everyone. */
+  private boolean mustJumpTo(Root root) {
+    long lackingBytes = root.datomsAfter(position().t()) * NOVELTY_BYTES_PER_DATOM;
+    return root.indexed().t() > position().t()
+        && (!position().live() || live.noveltyBytes() + lackingBytes > config.maxNoveltyBytes());
   }
 
   private void moveTo(Position reached) {

@@ -1,21 +1,24 @@
 package dev.varve.feed;
 
 import dev.varve.model.Position;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** A position that moves forward, and those who wait for it to get somewhere. Thread-safe. */
-final class Progress {
-  private record Waiter(Predicate<Position> goal, CompletableFuture<Position> reached) {}
+public final class Progress {
+  private record Waiter(
+      Predicate<Position> goal, boolean urgent, CompletableFuture<Position> reached) {}
 
   private final List<Waiter> waiters = new ArrayList<>();
   private volatile Position position;
   private CompletableFuture<Unit> wanted = new CompletableFuture<>();
 
-  Progress(Position start) {
+  public Progress(Position start) {
     position = start;
   }
 
@@ -24,8 +27,25 @@ final class Progress {
   }
 
   /** Completes once the position meets a goal. Completing the future from outside ends the wait. */
-  CompletableFuture<Position> when(Predicate<Position> goal) {
-    Waiter waiter = new Waiter(goal, new CompletableFuture<>());
+  public CompletableFuture<Position> when(Predicate<Position> goal) {
+    return when(goal, true);
+  }
+
+  /** Blocks until the position has reached a goal, or until time is up. */
+  public void await(Host host, Position goal, Duration limit) {
+    if (goal.isAfter(position)) {
+      CompletableFuture<Position> reached = when(now -> !goal.isAfter(now));
+      try {
+        host.awaitAtMost(limit, reached);
+      } finally {
+        reached.cancel(false);
+      }
+    }
+  }
+
+  /** As {@link #when(Predicate)}. Only an urgent wait counts for {@link #wanted}. */
+  CompletableFuture<Position> when(Predicate<Position> goal, boolean urgent) {
+    Waiter waiter = new Waiter(goal, urgent, new CompletableFuture<>());
     CompletableFuture<Unit> signal;
     synchronized (this) {
       if (goal.test(position)) {
@@ -34,18 +54,20 @@ final class Progress {
       waiters.add(waiter);
       signal = wanted;
     }
-    signal.complete(Unit.UNIT);
+    if (urgent) {
+      signal.complete(Unit.UNIT);
+    }
     return waiter.reached();
   }
 
   /** Returns a future that completes as soon as anyone is waiting. */
-  synchronized CompletableFuture<Unit> wanted() {
+  public synchronized CompletableFuture<Unit> wanted() {
     waiters.removeIf(waiter -> waiter.reached().isDone());
-    wanted = waiters.isEmpty() ? new CompletableFuture<>() : Unit.done();
+    wanted = waiters.stream().noneMatch(Waiter::urgent) ? new CompletableFuture<>() : Unit.done();
     return wanted;
   }
 
-  void advance(Position next) {
+  public void advance(Position next) {
     List<Waiter> met = new ArrayList<>();
     Position now;
     synchronized (this) {

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Finds what comes after a position: from the best server that answers, and from the log when none
  * does or the server no longer holds it. For one task at a time.
  */
-final class Upstream {
+public final class Upstream {
   private static final Logger LOG = LoggerFactory.getLogger(Upstream.class);
 
   /**
@@ -71,25 +71,25 @@ final class Upstream {
   }
 
   /** Returns the transactors other than this node. */
-  static List<Address> transactors(Host host, Cluster cluster) {
+  public static List<Address> transactors(Host host, Cluster cluster) {
     return cluster.nodes(Role.TRANSACTOR).stream()
         .filter(node -> !node.name().equals(host.name()))
         .map(Cluster.Node::address)
         .toList();
   }
 
-  /**
-   * Returns this machine's relays, then the others in a random order, which spreads peers over
-   * them, then the transactors.
-   */
-  static List<Address> relaysFirst(Host host, Cluster cluster) {
+  /** Returns this machine's relays, and then the others in a random order, which spreads peers. */
+  public static List<Address> relays(Host host, Cluster cluster) {
     List<Address> servers =
         new ArrayList<>(cluster.nodes(Role.RELAY).stream().map(Cluster.Node::address).toList());
     Collections.shuffle(servers, host.random());
     Set<Address> local =
         servers.stream().filter(host.network()::isLocal).collect(Collectors.toSet());
     servers.sort(Comparator.comparing(server -> !local.contains(server)));
-    servers.addAll(transactors(host, cluster));
+    return servers;
+  }
+
+  List<Address> servers() {
     return servers;
   }
 

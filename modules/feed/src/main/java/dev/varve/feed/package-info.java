@@ -1,15 +1,10 @@
 /**
- * The stream of committed transactions, its relays and its followers.
+ * The stream of committed transactions, and the calls that peers make to relays.
  *
- * <p>A {@code FeedServer} holds the end of the log, and a {@code Follower} keeps a database up with
- * it through an {@code Upstream}. A {@link dev.varve.feed.Relay} passes it on, from the place that
- * the {@code RelayTree} gives it.
- *
- * <p>A relay also reads for the peers on its machine. {@code HistoryServer} sends whole histories,
- * {@code RunsServer} makes short reads and the lists that {@code Homes} places with it, and {@link
- * dev.varve.feed.Manifests} opens runs. A peer's side is {@link dev.varve.feed.LocalRelay}. Every
- * such call goes over a {@code RelayLink}, which leaves the work to the caller when the relay
- * fails.
+ * <p>A transactor or a relay keeps the end of the log in a {@link dev.varve.feed.FeedServer}. A
+ * {@link dev.varve.feed.Follower} pulls from the best one that answers, or else from the log, and
+ * keeps a database up to date. A peer that has relays takes only the news, by {@link
+ * dev.varve.feed.RelayProtocol}.
  */
 @NullMarked
 package dev.varve.feed;

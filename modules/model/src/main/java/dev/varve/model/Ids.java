@@ -40,6 +40,11 @@ public final class Ids {
     return e >= FIRST_TRANSACTION;
   }
 
+  /** Tells whether an id is of neither the schema's family nor a transaction. */
+  public static boolean isOrdinary(long e) {
+    return e >= MEMBERS_PER_FAMILY && !isTransaction(e);
+  }
+
   /** Returns the entity of transaction t. */
   public static long transaction(long t) {
     return FIRST_TRANSACTION + t;

@@ -4,6 +4,7 @@ import dev.varve.feed.FeedConfig;
 import dev.varve.index.run.RunConfig;
 import dev.varve.indexer.IndexerConfig;
 import dev.varve.quorum.LogConfig;
+import dev.varve.relay.RelayConfig;
 import dev.varve.segments.SegmentConfig;
 import dev.varve.transactor.TransactorConfig;
 
@@ -14,7 +15,8 @@ public record NodeConfig(
     TransactorConfig transactor,
     IndexerConfig indexer,
     RunConfig transactorRuns,
-    FeedConfig feed) {
+    FeedConfig feed,
+    RelayConfig relay) {
   public static NodeConfig defaults() {
     return new NodeConfig(
         LogConfig.defaults(),
@@ -22,12 +24,19 @@ public record NodeConfig(
         TransactorConfig.defaults(),
         IndexerConfig.defaults(),
         RunConfig.forTransactor(),
-        FeedConfig.defaults());
+        FeedConfig.defaults(),
+        RelayConfig.forHeap(Runtime.getRuntime().maxMemory()));
   }
 
   /** Makes the indexer flush as soon as so many facts are unindexed. */
   public NodeConfig withIndexAfter(long facts) {
     return new NodeConfig(
-        log, segments, transactor, indexer.withFlushAfterFacts(facts), transactorRuns, feed);
+        log, segments, transactor, indexer.withFlushAfterFacts(facts), transactorRuns, feed, relay);
+  }
+
+  /** Sets the memory outside the heap in which a relay keeps recently written families. */
+  public NodeConfig withRelayCache(long bytes) {
+    return new NodeConfig(
+        log, segments, transactor, indexer, transactorRuns, feed, relay.withCacheBytes(bytes));
   }
 }

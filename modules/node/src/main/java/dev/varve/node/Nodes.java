@@ -1,7 +1,5 @@
 package dev.varve.node;
 
-import dev.varve.feed.Manifests;
-import dev.varve.feed.Relay;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.root.StoredReader;
@@ -13,6 +11,8 @@ import dev.varve.model.VarveException;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.LogNode;
 import dev.varve.quorum.QuorumClient;
+import dev.varve.relay.Relay;
+import dev.varve.relay.RelayConfig;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
@@ -60,12 +60,9 @@ public final class Nodes {
             ::close;
       }
       case RELAY -> {
-        TailClient tail = new TailClient(host, cluster);
-        SegmentClient segments = new SegmentClient(host, cluster, tail);
-        Manifests.serve(host, segments);
-        StoredReader stored =
-            new StoredReader(host, tail, tail, segments, RunConfig.forRelay(host.heapBytes()));
-        yield Relay.start(host, cluster, stored, config.feed())::close;
+        RelayConfig relay = config.relay();
+        yield Relay.start(host, cluster, stored(host, cluster, relay.runs()), relay, config.feed())
+            ::close;
       }
       case PEER, ADMIN ->
           throw new IllegalArgumentException(

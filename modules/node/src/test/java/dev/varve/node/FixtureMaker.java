@@ -168,7 +168,8 @@ class FixtureMaker {
             usual.transactor(),
             indexer,
             usual.transactorRuns(),
-            usual.feed()),
+            usual.feed(),
+            NodeConfig.defaults().relay()),
         PeerConfig.defaults());
   }
 

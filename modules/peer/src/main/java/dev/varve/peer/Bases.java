@@ -2,6 +2,7 @@ package dev.varve.peer;
 
 import dev.varve.api.Basis;
 import dev.varve.feed.Follower;
+import dev.varve.feed.Following;
 import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
@@ -12,7 +13,6 @@ import dev.varve.runtime.Host;
 import dev.varve.storage.RefReader;
 import java.time.Instant;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Waits until a peer may answer at a basis, and refuses the bases that a restore has lost. */
@@ -21,11 +21,11 @@ final class Bases {
 
   private final Host host;
   private final DatabaseInfo database;
-  private final Follower follower;
+  private final Following follower;
   private final WriterClient writer;
   private final AtomicLong ownT = new AtomicLong();
 
-  Bases(Host host, DatabaseInfo database, RefReader refs, Follower follower, WriterClient writer) {
+  Bases(Host host, DatabaseInfo database, RefReader refs, Following follower, WriterClient writer) {
     this.numbering = new Numbering(database, () -> host.await(ParentEnd.peek(refs)));
     this.host = host;
     this.database = database;
@@ -54,12 +54,7 @@ final class Bases {
     Position synced =
         basis.sync() ? host.await(writer.sync(basis.timeout())) : Position.start(false);
     Position goal = synced.max(new Position(t, micros, false));
-    CompletableFuture<Position> reached = follower.when(position -> !goal.isAfter(position));
-    try {
-      host.awaitAtMost(basis.timeout().minusNanos(host.nowNs() - startNs), reached);
-    } finally {
-      reached.cancel(false);
-    }
+    follower.await(goal, basis.timeout().minusNanos(host.nowNs() - startNs));
     Position held = follower.position();
     if (goal.isAfter(held)) {
       throw notReady(held, goal);

@@ -3,7 +3,7 @@ package dev.varve.peer;
 import dev.varve.api.Connection;
 import dev.varve.api.Subscription;
 import dev.varve.api.Transaction;
-import dev.varve.feed.Follower;
+import dev.varve.feed.Following;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -37,7 +37,7 @@ final class LogSubscription implements Subscription {
 
   private final Host host;
   private final Connection connection;
-  private final Follower follower;
+  private final Following follower;
   private final Consumer<Transaction> listener;
   private final CompletableFuture<Long> ended;
   private volatile CompletableFuture<Position> waiting = new CompletableFuture<>();
@@ -47,7 +47,7 @@ final class LogSubscription implements Subscription {
   LogSubscription(
       Host host,
       Connection connection,
-      Follower follower,
+      Following follower,
       long afterT,
       Consumer<Transaction> listener) {
     this.host = host;

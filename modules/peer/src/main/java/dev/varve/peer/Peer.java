@@ -15,8 +15,7 @@ import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
-import dev.varve.feed.LocalRelay;
-import dev.varve.feed.Manifests;
+import dev.varve.feed.Following;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.root.StoredReader;
 import dev.varve.model.DatabaseInfo;
@@ -28,12 +27,12 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.text.Edn;
+import dev.varve.peer.relayed.RelayFollower;
 import dev.varve.query.Datalog;
 import dev.varve.query.Steering;
-import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
-import dev.varve.storage.segment.SegmentClient;
+import dev.varve.runtime.Role;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.TxRules;
 import java.time.Duration;
@@ -43,6 +42,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,8 +61,8 @@ public final class Peer implements Connection {
   private final TailClient tail;
   private final StoredReader stored;
   private final Exports exports;
-  private final LiveDb live;
-  private final Follower follower;
+
+  private final Following follower;
   private final WriterClient writer;
   private final Bases bases;
   private final PeerDatabase.Shared shared;
@@ -74,29 +74,24 @@ public final class Peer implements Connection {
     this.cluster = cluster;
     this.onClose = onClose;
     this.tail = new TailClient(host, cluster);
-    Address beside = LocalRelay.find(host, cluster).orElse(null);
-    this.stored =
-        beside == null
-            ? StoredReader.of(host, cluster, tail, config.runs())
-            : new StoredReader(
-                host,
-                tail,
-                tail,
-                Manifests.through(
-                    beside, new SegmentClient(host, cluster, tail), host, config.feed()),
-                config.runs().besideRelay());
-    LocalRelay relay = beside == null ? null : LocalRelay.at(beside, stored, host, config.feed());
-    StoredDatabase near = relay == null ? stored : relay;
-    StoredDatabase.Opened root = openRoot(near, config.connectTimeout());
-    this.info = root.root().database();
-    this.live =
-        new TieredDb(
-            host,
-            root.runs(),
-            () -> near.newest().thenApply(StoredDatabase.Opened::runs),
-            relay,
-            config.db());
-    this.follower = Follower.start(host, cluster, near, root, live, config.feed());
+    if (cluster.nodes(Role.RELAY).isEmpty()) {
+      this.stored = StoredReader.of(host, cluster, tail, config.runs());
+      StoredDatabase.Opened root = open(() -> host.await(stored.newest()), config.connectTimeout());
+      LiveDb live = new TieredDb(host, root.runs(), stored::newestRuns, config.db());
+      this.info = root.root().database();
+      this.follower = Follower.start(host, cluster, stored, root, live, config.feed());
+    } else {
+      this.stored = StoredReader.of(host, cluster, tail, config.runs().besideRelay());
+      RelayFollower relayed =
+          RelayFollower.start(host, cluster, stored, config.db(), config.feed());
+      this.follower = relayed;
+      try {
+        this.info = open(relayed::open, config.connectTimeout());
+      } catch (RuntimeException e) {
+        relayed.close();
+        throw e;
+      }
+    }
     this.writer = new WriterClient(host, cluster, this::acknowledged);
     this.exports = new Exports(host, cluster, stored);
     this.bases = new Bases(host, info, tail, follower, writer);
@@ -105,7 +100,8 @@ public final class Peer implements Connection {
             host,
             bases,
             new Patterns(),
-            new Datalog(host, () -> live.latest().allowance(), config.queryLanes(), Steering.NONE),
+            new Datalog(
+                host, () -> follower.view().db().allowance(), config.queryLanes(), Steering.NONE),
             new TxRules(),
             null);
   }
@@ -124,12 +120,12 @@ public final class Peer implements Connection {
             "The last transaction that this node holds",
             () -> (double) peer.follower.position().t());
     host.metrics()
-        .gauge("indexed_t", "Where this node's runs end", () -> (double) peer.live.indexedT());
+        .gauge("indexed_t", "Where this node's runs end", () -> (double) peer.follower.indexedT());
     host.metrics()
         .gauge(
             "unindexed_facts",
             "Facts after this node's runs",
-            () -> (double) peer.live.noveltyDatoms());
+            () -> (double) peer.follower.noveltyDatoms());
     peer.catchUp();
     return peer;
   }
@@ -237,8 +233,8 @@ public final class Peer implements Connection {
     FeedWriter heard = follower.writer();
     return new PeerStatus(
         follower.position(),
-        live.indexedT(),
-        live.noveltyDatoms(),
+        follower.indexedT(),
+        follower.noveltyDatoms(),
         heard == null ? null : heard.name());
   }
 
@@ -273,11 +269,11 @@ public final class Peer implements Connection {
     }
   }
 
-  private StoredDatabase.Opened openRoot(StoredDatabase near, Duration timeout) {
+  private <T> T open(Supplier<T> attempt, Duration timeout) {
     long startNs = host.nowNs();
     while (true) {
       try {
-        return host.await(near.newest());
+        return attempt.get();
       } catch (VarveException e) {
         if (Duration.ofNanos(host.nowNs() - startNs).compareTo(timeout) > 0) {
           throw new VarveException(

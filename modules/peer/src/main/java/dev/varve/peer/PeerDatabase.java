@@ -37,15 +37,14 @@ import java.util.Objects;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Database} over the engine's {@link Db}.
  *
- * <p>A value as of a date learns its t in the background, so that a cold read looks up its date and
- * its claim number in the same round trip.
+ * <p>A value as of a date learns its t when it is first read, so that a pull looks up its date and
+ * its claim in the same round trip.
  */
 final class PeerDatabase implements Database {
   /**
@@ -72,16 +71,11 @@ final class PeerDatabase implements Database {
   /** The value that this one was cut from, with the dates that were settled then. */
   private final Follower.View origin;
 
-  private final CompletableFuture<Db> cut;
+  private final Cut cut;
   private final long sinceT;
   private final boolean history;
 
-  private PeerDatabase(
-      Shared shared,
-      Follower.View origin,
-      CompletableFuture<Db> cut,
-      long sinceT,
-      boolean history) {
+  private PeerDatabase(Shared shared, Follower.View origin, Cut cut, long sinceT, boolean history) {
     this.shared = shared;
     this.origin = origin;
     this.cut = cut;
@@ -90,8 +84,7 @@ final class PeerDatabase implements Database {
   }
 
   static PeerDatabase of(Shared shared, Follower.View view) {
-    return new PeerDatabase(
-        shared, view, CompletableFuture.completedFuture(view.db()), NOT_SINCE, false);
+    return new PeerDatabase(shared, view, new Cut(view.db()), NOT_SINCE, false);
   }
 
   @Override
@@ -125,8 +118,7 @@ final class PeerDatabase implements Database {
     if (micros > origin.position().settledMicros()) {
       throw Bases.notReady(origin.position(), new Position(0, micros, false));
     }
-    Db db = db();
-    return new PeerDatabase(shared, origin, db.tAt(micros).thenApply(db::asOf), sinceT, history);
+    return new PeerDatabase(shared, origin, new Cut(db(), micros), sinceT, history);
   }
 
   @Override
@@ -156,19 +148,12 @@ final class PeerDatabase implements Database {
   @Override
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
     PullPattern parsed = shared.patterns().parse(pattern);
-    if (entities.size() > 1 || !cut.isDone()) {
-      List<Scan> lookups = Lookups.scans(origin.db(), entities);
+    boolean prefetches = entities.size() > 1 || !cut.isKnown();
+    List<Scan> lookups = prefetches ? Lookups.scans(origin.db(), entities) : List.of();
+    Db db = cut.db(shared.host(), entities.size() == 1 ? lookups : List.of());
+    if (entities.size() > 1) {
       shared.host().await(origin.db().prefetch(lookups));
-      if (lookups.size() == 1 && !cut.isDone()) {
-        // Today's holder of the value was most likely its holder on the date too.
-        origin
-            .db()
-            .scan(lookups.getFirst())
-            .forEachRemaining(
-                holder -> origin.db().prefetch(List.of(Scan.entity(holder.e(), Scan.ANY))));
-      }
     }
-    Db db = db();
     long[] ids = new long[entities.size()];
     for (int i = 0; i < ids.length; i++) {
       ids[i] = db.resolve(Objects.requireNonNull(entities.get(i)));
@@ -234,7 +219,7 @@ final class PeerDatabase implements Database {
     return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
   }
 
-  @SuppressWarnings("ReferenceEquality") // Views share the very future.
+  @SuppressWarnings("ReferenceEquality") // Views share the very cut.
   boolean isViewOf(PeerDatabase other) {
     return cut == other.cut;
   }
@@ -258,7 +243,7 @@ final class PeerDatabase implements Database {
   }
 
   private PeerDatabase cutAt(Db db) {
-    return new PeerDatabase(shared, origin, CompletableFuture.completedFuture(db), sinceT, history);
+    return new PeerDatabase(shared, origin, new Cut(db), sinceT, history);
   }
 
   @Override
@@ -267,7 +252,7 @@ final class PeerDatabase implements Database {
   }
 
   private Db db() {
-    return shared.host().await(cut);
+    return cut.db(shared.host(), List.of());
   }
 
   /** Returns what holds, which a history view does not say. */

@@ -110,8 +110,8 @@ record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
   }
 
   @Override
-  public CompletableFuture<Long> tAt(long instantMicros) {
-    return whole.tAt(instantMicros);
+  public CompletableFuture<Long> tAt(long instantMicros, List<Scan> lookups) {
+    return whole.tAt(instantMicros, lookups);
   }
 
   @Override

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
-import dev.varve.db.HistorySource;
 import dev.varve.db.TieredDb;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunOpener;
@@ -39,19 +38,15 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -105,37 +100,6 @@ class ThreadedListsTest {
     TieredDb live = TieredDb.empty(host, new DbConfig(cacheBytes, 1 << 20, 96, 128, 64, 80 << 20));
     readWhileWriting(new Random(cacheBytes), List.of(live), live::append, live::adopt);
     assertThat(host.metrics().counts().get("db_searched_entities")).isGreaterThan(500);
-  }
-
-  @Test
-  void soIsEveryListOfPeersThatShareARelayAndAdoptDifferentRoots() throws Exception {
-    Random random = new Random(1);
-    Runs none = host.await(opener.open(List.of()));
-    Supplier<CompletableFuture<Runs>> never = () -> CompletableFuture.completedFuture(none);
-    DbConfig small = new DbConfig(48 << 10, 1 << 20, 96, 1024, 64, 80 << 20);
-    DbConfig roomy = small.withCacheBytes(16 << 20);
-    TieredDb relay = TieredDb.empty(host, roomy);
-    HistorySource nearby = order -> host.spawn(() -> host.await(relay.pack(order)));
-    List<TieredDb> peers =
-        Stream.generate(() -> new TieredDb(host, none, never, nearby, small))
-            .limit(READERS)
-            .toList();
-    List<Frame> late = new ArrayList<>();
-    readWhileWriting(
-        random,
-        peers,
-        frame -> {
-          late.add(frame);
-          if (random.nextInt(3) == 0) {
-            late.stream().filter(next -> next.t() > relay.latest().t()).forEach(relay::append);
-            late.clear();
-          }
-          peers.forEach(peer -> peer.append(frame));
-        },
-        newest -> {
-          relay.adopt(newest);
-          peers.stream().filter(_ -> random.nextBoolean()).forEach(peer -> peer.adopt(newest));
-        });
   }
 
   private void readWhileWriting(

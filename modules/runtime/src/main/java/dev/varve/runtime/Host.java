@@ -5,6 +5,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -83,6 +85,32 @@ public interface Host extends AutoCloseable {
   }
 
   Network network();
+
+  /**
+   * Makes a call that changes nothing, and waits for the reply. Where it can, the calling thread
+   * itself writes to the socket and reads from it, which saves two hand-offs. It fails as {@link
+   * Network#call} does, and is sent again only if its connection broke.
+   *
+   * @param stillWanted is asked now and then while no reply comes, and ends the wait by saying no
+   */
+  default <Q, R> R exchange(
+      Address to, Rpc<Q, R> rpc, Q request, Duration timeout, BooleanSupplier stillWanted) {
+    Hurry.beforeSlowWork();
+    long deadlineNs = nowNs() + TimeUnit.NANOSECONDS.convert(timeout);
+    BooleanSupplier waits = () -> nowNs() - deadlineNs < 0 && stillWanted.getAsBoolean();
+    R reply = network().tryExchange(to, rpc, request, waits);
+    if (reply != null) {
+      return reply;
+    }
+    CompletableFuture<R> call = network().call(to, rpc, request, timeout);
+    while (!call.isDone()) {
+      awaitAtMost(BlockingConnection.SLICE, call);
+      if (!call.isDone() && !stillWanted.getAsBoolean()) {
+        throw Dispatcher.noReply(to, rpc, "the caller has given up on it");
+      }
+    }
+    return await(call);
+  }
 
   /** Returns the node's data directory. Only storage nodes have one. */
   Disk disk();

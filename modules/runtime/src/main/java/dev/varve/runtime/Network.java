@@ -2,6 +2,8 @@ package dev.varve.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests and replies between authenticated nodes of one database.
@@ -29,6 +31,17 @@ public interface Network {
    * is gone. Callbacks run on a network thread.
    */
   <Q, R> CompletableFuture<R> call(Address to, Rpc<Q, R> rpc, Q request, Duration timeout);
+
+  /**
+   * Makes a call on this thread, if a connection for that is at hand. For {@link Host#exchange}.
+   *
+   * @param stillWanted is asked now and then while no reply comes
+   * @return null if the call has to be made another way. It may have been delivered even so
+   */
+  default <Q, R> @Nullable R tryExchange(
+      Address to, Rpc<Q, R> rpc, Q request, BooleanSupplier stillWanted) {
+    return null;
+  }
 
   /** Starts answering a kind of call, at this node's address. */
   <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler);

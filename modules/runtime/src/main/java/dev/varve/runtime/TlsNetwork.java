@@ -2,6 +2,7 @@ package dev.varve.runtime;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -21,6 +22,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,12 +34,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls between processes, over one TCP connection for each address called.
+ * Calls between processes, over one TCP connection for each address called, and a few more for
+ * {@link #tryExchange calls on the calling thread}.
  *
  * <p>Every connection uses mutual TLS, on loopback too. A node is known by the name that the
  * cluster's authority signed, not by its host name, so nodes can move. A request is sent only if
@@ -62,12 +66,16 @@ final class TlsNetwork implements SystemHost.Link {
   private final UUID database;
   private final Revocations revoked;
   private final Dispatcher dispatcher;
+  private final LongAdder sentBytes;
+  private final LongAdder receivedBytes;
   private final SslContext clientTls;
   private final EventLoopGroup loops;
   private final Resolver resolver;
   private final long bytesPerKey;
   private final LongAdder renewals;
   private final Map<Address, Route> routes = new ConcurrentHashMap<>();
+  private final Map<Address, BlockingPool> pools = new ConcurrentHashMap<>();
+  private volatile boolean closed;
 
   TlsNetwork(
       SystemHost host,
@@ -91,6 +99,8 @@ final class TlsNetwork implements SystemHost.Link {
         host.metrics().counter("network_key_renewals", "Connections replaced to renew their keys");
     this.revoked = revoked;
     this.database = database;
+    this.sentBytes = Wire.sentBytes(host.metrics());
+    this.receivedBytes = Wire.receivedBytes(host.metrics());
     this.dispatcher = new Dispatcher(host.name());
     this.resolver = new Resolver(InetAddress::getByName, host.threads("resolver"));
     this.clientTls =
@@ -133,6 +143,63 @@ final class TlsNetwork implements SystemHost.Link {
   }
 
   @Override
+  public <Q, R> @Nullable R tryExchange(
+      Address to, Rpc<Q, R> rpc, Q request, BooleanSupplier stillWanted) {
+    byte[] bytes = rpc.request().encode(request);
+    if (closed || bytes.length > BlockingConnection.MAX_REQUEST_BYTES) {
+      return null;
+    }
+    BlockingPool pool = pools.computeIfAbsent(to, this::newPool);
+    BlockingConnection connection = pool.take();
+    if (connection == null) {
+      return null;
+    }
+    Thread caller = Thread.currentThread();
+    ByteReader outcome = null;
+    try {
+      if (!revoked.contains(connection.serial())) {
+        outcome =
+            connection.call(
+                rpc.name(),
+                bytes,
+                () -> !closed && !caller.isInterrupted() && stillWanted.getAsBoolean());
+      }
+    } catch (SocketTimeoutException e) {
+      throw caller.isInterrupted()
+          ? new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e)
+          : Dispatcher.noReply(to, rpc, "nothing came in time");
+    } catch (IOException _) {
+      // An idle connection may have broken long ago, which says nothing about the node now.
+    } finally {
+      if (outcome == null) {
+        pool.discard(connection);
+      } else {
+        pool.giveBack(connection);
+      }
+    }
+    if (outcome == null) {
+      return null;
+    }
+    sentBytes.add(bytes.length);
+    receivedBytes.add(outcome.remaining());
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    Dispatcher.complete(reply, rpc, outcome);
+    return host.await(reply);
+  }
+
+  private BlockingPool newPool(Address to) {
+    return new BlockingPool(
+        host,
+        () ->
+            BlockingConnection.open(
+                to,
+                host.await(resolver.resolve(to.host())),
+                CONNECT_TIMEOUT_MS,
+                clientTls,
+                database));
+  }
+
+  @Override
   public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
     dispatcher.serve(rpc, revoked.guard(handler));
   }
@@ -154,6 +221,8 @@ final class TlsNetwork implements SystemHost.Link {
 
   @Override
   public void close() {
+    closed = true;
+    pools.values().forEach(BlockingPool::close);
     resolver.close();
     // A call that still waits for a look-up has no channel whose closing would fail it.
     if (!loops.isShuttingDown()) {

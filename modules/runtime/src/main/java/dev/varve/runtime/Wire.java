@@ -40,6 +40,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int REVOKED = 0x52564B44;
   private static final int VERSION = 1;
   private static final int MAX_HEADER = 256;
+  static final int MAX_FRAME = Network.MAX_MESSAGE + MAX_HEADER;
   private static final int GATHERED_BYTES = 128 << 10;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
 
@@ -54,9 +55,16 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   Wire(UUID database, Revocations revoked, Metrics metrics) {
     this.revoked = revoked;
     this.database = database;
-    this.sentBytes = metrics.counter("network_sent_bytes", "Bytes sent to other nodes");
-    this.receivedBytes =
-        metrics.counter("network_received_bytes", "Bytes received from other nodes");
+    this.sentBytes = sentBytes(metrics);
+    this.receivedBytes = receivedBytes(metrics);
+  }
+
+  static LongAdder sentBytes(Metrics metrics) {
+    return metrics.counter("network_sent_bytes", "Bytes sent to other nodes");
+  }
+
+  static LongAdder receivedBytes(Metrics metrics) {
+    return metrics.counter("network_received_bytes", "Bytes received from other nodes");
   }
 
   /** Called once the other end has proved who it is and that it belongs to this database. */
@@ -75,7 +83,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
         .addLast(
             tls,
             new FlushConsolidationHandler(256, true),
-            new LengthFieldBasedFrameDecoder(Network.MAX_MESSAGE + MAX_HEADER, 0, 4, 0, 4),
+            new LengthFieldBasedFrameDecoder(MAX_FRAME, 0, 4, 0, 4),
             this);
   }
 
@@ -116,14 +124,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
         send(context.channel(), new ByteWriter().writeInt(REVOKED), new byte[0]);
         return;
       }
-      send(
-          context.channel(),
-          new ByteWriter()
-              .writeInt(MAGIC)
-              .writeByte(VERSION)
-              .writeLong(database.getMostSignificantBits())
-              .writeLong(database.getLeastSignificantBits()),
-          new byte[0]);
+      send(context.channel(), writeGreeting(new ByteWriter(), database), new byte[0]);
     }
   }
 
@@ -144,6 +145,21 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
       received(context.channel(), other, in.readVarLong(), in);
       return;
     }
+    checkGreeting(in, database);
+    Network.Caller who = Credentials.holder(certificate(context));
+    greeted(context.channel(), who);
+    other = who;
+  }
+
+  static ByteWriter writeGreeting(ByteWriter out, UUID database) {
+    return out.writeInt(MAGIC)
+        .writeByte(VERSION)
+        .writeLong(database.getMostSignificantBits())
+        .writeLong(database.getLeastSignificantBits());
+  }
+
+  /** Throws unless the other end accepts this one and belongs to the same database. */
+  static void checkGreeting(ByteReader in, UUID database) {
     int magic = in.readInt();
     if (magic == REVOKED) {
       throw new VarveException(
@@ -156,9 +172,6 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     if (!theirs.equals(database)) {
       throw VarveException.invalid("it belongs to database " + theirs + ", not " + database);
     }
-    Network.Caller who = Credentials.holder(certificate(context));
-    greeted(context.channel(), who);
-    other = who;
   }
 
   private static X509Certificate certificate(ChannelHandlerContext context)

@@ -32,10 +32,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -73,17 +71,8 @@ final class QuestionBench implements Callable<Integer> {
   @Option(names = "--queries", description = "Of each kind, in each round.")
   private int queries = 200;
 
-  @Option(names = "--routes", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
-  private List<Route> routes = List.of(Route.DIRECT);
-
   @Option(names = "--rounds", description = "How often everything is measured.")
   private int rounds = 3;
-
-  /** How a peer reaches the runs. A relay stays up, and so gets warmer. */
-  enum Route {
-    DIRECT,
-    RELAY
-  }
 
   private final LocalNetwork network = new LocalNetwork();
   private final Host host = network.host("bench", Role.PEER, new Address("bench", 1), null);
@@ -111,21 +100,14 @@ final class QuestionBench implements Callable<Integer> {
         runs.size(),
         runs.stream().mapToDouble(RunRef::bytes).sum()
             / runs.stream().mapToLong(RunRef::datoms).sum());
-    Map<Route, RelayedStore> relays = new EnumMap<>(Route.class);
-    routes.stream()
-        .filter(route -> route != Route.DIRECT)
-        .forEach(
-            route -> relays.put(route, new RelayedStore(network, route.name(), counting, runs)));
     for (int round = 0; round < rounds; round++) {
       for (Question question : Question.values()) {
         for (boolean past : new boolean[] {false, true}) {
-          for (Route route : routes) {
-            measure(load, question, past, route, relays.get(route), round);
-          }
+          measure(load, question, past, round);
         }
       }
     }
-    relays.values().forEach(RelayedStore::close);
+
     return 0;
   }
 
@@ -157,22 +139,17 @@ final class QuestionBench implements Callable<Integer> {
     }
   }
 
-  private void measure(
-      StandardLoad load,
-      Question question,
-      boolean past,
-      Route route,
-      @Nullable RelayedStore relay,
-      int round) {
+  private void measure(StandardLoad load, Question question, boolean past, int round) {
+
     Datalog datalog =
         new Datalog(
             host, TieredDb.empty(host, DbConfig.defaults()).latest()::allowance, 1, Steering.NONE);
     QueryChecker checker = new QueryChecker(load, new Checker(load, _ -> {}), _ -> {});
     long ticks = load.past().ticksAt(runs.getLast().lastT());
     long rows = 0;
-    long[] sums = new long[7];
+    long[] sums = new long[6];
     for (int i = 0; i < queries; i++) {
-      Db now = newPeer(relay);
+      Db now = newPeer();
       Dice dice = new Dice((long) round * queries + i);
       Claim claim = load.readers().claim(dice, ticks);
       long t = past ? load.past().tOf(load.readers().tickInLife(dice, claim, ticks)) : now.t();
@@ -186,29 +163,25 @@ final class QuestionBench implements Callable<Integer> {
     }
     System.out.printf(
         Locale.ROOT,
-        "%-8s %-4s %-8s %5.1f rows %4.1f relay calls %4.1f fetches %6.1f block requests %6.1f KB %6.2f ms of processor time (%.2f asking) %,6.0f KB allocated%n",
+        "%-8s %-4s %5.1f rows %4.1f fetches %6.1f block requests %6.1f KB %6.2f ms of processor time (%.2f asking) %,6.0f KB allocated%n",
         question,
         past ? "past" : "now",
-        route,
         rows / (double) queries,
-        sums[4] / (double) queries,
         sums[0] / (double) queries,
         sums[1] / (double) queries,
         sums[2] / 1e3 / queries,
         sums[3] / 1e6 / queries,
-        sums[5] / 1e6 / queries,
-        sums[6] / 1e3 / queries);
+        sums[4] / 1e6 / queries,
+        sums[5] / 1e3 / queries);
   }
 
   private long[] counts() {
-    long calls = host.metrics().counter("relayed_reads", "Batches of reads sent to a relay").sum();
     long cpuNs = LongStream.of(THREADS.getAllThreadIds()).map(THREADS::getThreadCpuTime).sum();
     return new long[] {
       segments.reads(),
       requests.get(),
       segments.bytesRead(),
       cpuNs,
-      calls,
       THREADS.getCurrentThreadCpuTime(),
       THREADS.getTotalThreadAllocatedBytes()
     };
@@ -221,9 +194,9 @@ final class QuestionBench implements Callable<Integer> {
     return new Target.Found(db.t(), datalog.run(question.edn, arguments, LIMITS).toList());
   }
 
-  private Db newPeer(@Nullable RelayedStore relay) {
-    Runs own = host.await(new RunOpener(host, counting, RunConfig.defaults()).open(runs));
-    Runs opened = relay == null ? own : relay.before(own, host);
+  private Db newPeer() {
+    Runs opened = host.await(new RunOpener(host, counting, RunConfig.defaults()).open(runs));
+
     return new TieredDb(
             host, opened, () -> CompletableFuture.completedFuture(opened), DbConfig.defaults())
         .latest();

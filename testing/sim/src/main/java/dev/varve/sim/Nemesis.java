@@ -39,8 +39,8 @@ final class Nemesis {
           "segments.put",
           "segments.delete",
           "segments.read",
-          "runs.fetch",
-          "runs.histories",
+          "relay.read",
+          "relay.values",
           "tx.offer",
           "tx.sync",
           "feed.poll");

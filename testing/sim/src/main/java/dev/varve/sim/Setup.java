@@ -6,6 +6,7 @@ import dev.varve.index.run.RunConfig;
 import dev.varve.indexer.IndexerConfig;
 import dev.varve.node.NodeConfig;
 import dev.varve.peer.PeerConfig;
+import dev.varve.relay.RelayConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
@@ -29,8 +30,17 @@ record Setup(
 
   /** Three storage nodes and two of everything else, with an indexer that is always busy. */
   static Setup plain() {
+    return plain(2);
+  }
+
+  /** The same, with so many relays. */
+  static Setup plain(int relays) {
     return new Setup(
-        cluster(3, 3, 2, 2, 2), List.of("p1", "p2", "p3"), small(), PeerConfig.defaults(), false);
+        cluster(3, 3, 2, 2, relays),
+        List.of("p1", "p2", "p3"),
+        small(),
+        PeerConfig.defaults(),
+        false);
   }
 
   /** Draws sizes at which a few hundred transactions reach every limit. */
@@ -81,6 +91,10 @@ record Setup(
     config = Parts.with(config, "transactor.feed", feed(random));
     config = Parts.with(config, "transactorRuns", runs(random).withPreloadedFilters());
     config = Parts.with(config, "feed", feed(random));
+    config = vary(random, config, "relay.cacheBytes", 0L, 4096L, 16_384L, 1L << 20);
+    config = Parts.with(config, "relay.db", db(random));
+    config = Parts.with(config, "relay.runs", runs(random));
+    config = vary(random, config, "relay.noveltyBytes", 120_000L, 16L << 20);
     PeerConfig peer = Parts.with(PeerConfig.defaults(), "db", db(random));
     peer = Parts.with(peer, "runs", runs(random));
     peer =
@@ -104,6 +118,7 @@ record Setup(
     config = Parts.with(config, "segments.openFiles", 1 << 16);
     config =
         Parts.with(config, "transactor", TransactorConfig.defaults().withMemory(1 << 20, 16 << 20));
+    config = Parts.with(config, "relay", RelayConfig.forHeap(128 << 20));
     return Parts.with(config, "transactorRuns", RunConfig.defaults().withPreloadedFilters());
   }
 

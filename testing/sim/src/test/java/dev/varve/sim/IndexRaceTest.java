@@ -101,9 +101,9 @@ class IndexRaceTest {
 
   @Test
   void aFetchLandsAfterItsNoveltyWasDropped() {
-    Stage.play(stage -> {
+    Stage.playWithoutRelays(stage -> {
       stage.world.runFor(Duration.ofSeconds(2));
-      // This peer has no relay on its machine, and so fetches for itself.
+
       Rig.Client cold = stage.restart("p3");
       Database before = cold.peer().db();
       List<Object> claim = Claims.claim(0);
@@ -149,7 +149,7 @@ class IndexRaceTest {
 
   @Test
   void aPeerIsPausedForLongerThanTheGracePeriod() {
-    Stage.play(stage -> {
+    Stage.playWithoutRelays(stage -> {
       Rig.Client sleeper = stage.restart("p1");
       Database held = sleeper.peer().db();
       sleeper.host().pause();

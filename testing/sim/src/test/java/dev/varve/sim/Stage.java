@@ -34,13 +34,22 @@ final class Stage {
   }
 
   static void play(int seeds, Consumer<Stage> race) {
+    play(seeds, 2, race);
+  }
+
+  /** Plays it on a cluster whose peers read storage themselves. */
+  static void playWithoutRelays(Consumer<Stage> race) {
+    play(2, 0, race);
+  }
+
+  private static void play(int seeds, int relays, Consumer<Stage> race) {
     LongStream.rangeClosed(1, seeds)
         .parallel()
         .forEach(seed -> {
           Outcome outcome =
               Trial.run(
                   seed,
-                  _ -> Setup.plain(),
+                  _ -> Setup.plain(relays),
                   trial -> {
                     Stage stage = new Stage(trial);
                     stage.changeClaims(20);

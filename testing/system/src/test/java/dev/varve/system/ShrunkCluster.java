@@ -83,7 +83,8 @@ final class ShrunkCluster {
             TransactorConfig.defaults().withParts(db(), feed()),
             indexer(),
             dice.percent(70) ? transactorRuns.withPreloadedFilters() : transactorRuns,
-            feed()));
+            feed(),
+            NodeConfig.defaults().relay()));
   }
 
   private Connection startPeer(int index) {

@@ -12,4 +12,14 @@ import java.util.List;
  * @param version rises with each change
  * @param indexed the position that the runs reach, with the last watermark that followed it
  */
-public record Root(DatabaseInfo database, long version, Position indexed, List<RunRef> runs) {}
+public record Root(DatabaseInfo database, long version, Position indexed, List<RunRef> runs) {
+  /** Estimates how many datoms its runs hold after t. */
+  public long datomsAfter(long t) {
+    double datoms = 0;
+    for (RunRef run : runs) {
+      double later = run.lastT() - Math.max(t, run.afterT());
+      datoms += later <= 0 ? 0 : run.datoms() * later / (run.lastT() - run.afterT());
+    }
+    return (long) datoms;
+  }
+}

@@ -16,6 +16,11 @@ public interface StoredDatabase {
    */
   CompletableFuture<Opened> newest();
 
+  /** As {@link #newest}, for the runs alone. */
+  default CompletableFuture<Runs> newestRuns() {
+    return newest().thenApply(Opened::runs);
+  }
+
   /** Returns where the newest root ends, without opening its runs. */
   CompletableFuture<Position> indexed();
 

@@ -120,11 +120,9 @@ final class BlockStream {
     return current == extents.size();
   }
 
-  /** Takes its first blocks out of a small cache, because the reader keeps their rows. */
+  /** Takes its first blocks out of the cache, because the reader keeps their rows. */
   void uncache() {
-    if (!fetcher.cache.isLarge()) {
-      first.forEach(fetcher.cache::remove);
-    }
+    first.forEach(fetcher.cache::remove);
   }
 
   /** Returns the next block, or null at the end. May block. */

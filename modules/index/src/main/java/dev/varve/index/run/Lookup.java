@@ -21,14 +21,15 @@ record Lookup(OpenRun run, BlockCache cache, Scan scan) {
   /** Notes that the read goes to storage, and tells whether to fetch the next few blocks too. */
   boolean missed(Extent extent) {
     boolean amongMany = isAmongMany(extent);
-    if (cache.isLarge() && (amongMany || isForAList() || run.ref.datoms() <= SMALL_RUN_DATOMS)) {
+    if (cache.isLarge()
+        && (amongMany
+            || isForAList()
+            || isAboutTransactions()
+            || run.ref.datoms() <= SMALL_RUN_DATOMS)) {
       run.wholes.missed(extent, leadingAttribute());
     }
-    // Neighbours spare a cold peer most of its messages, and waste at most one cacheful. A large
-    // cache also takes those of any one entity, such as a transaction's, and of a date.
-    return cache.hasRoom()
-        && extent.section() == Order.of(scan.index()).live()
-        && (amongMany || (cache.isLarge() && (scan.firstE() == scan.lastE() || isOfDates())));
+    // Neighbours spare a cold peer most of its messages, and waste at most one cacheful.
+    return cache.hasRoom() && amongMany && extent.section() == Order.of(scan.index()).live();
   }
 
   /** Tells whether it is for a unique value or a small family, which readers want at random. */
@@ -59,8 +60,11 @@ record Lookup(OpenRun run, BlockCache cache, Scan scan) {
     return extent.rows() <= SMALL_FAMILY_DATOMS * run.families.rangeCardinality(first, last + 1);
   }
 
-  private boolean isOfDates() {
-    return scan.index() == Index.AVET && scan.a() == BuiltIns.TX_INSTANT;
+  /** Tells whether it is for a date or an author, which any claim's past may need. */
+  private boolean isAboutTransactions() {
+    return scan.index() == Index.AVET
+        ? scan.a() == BuiltIns.TX_INSTANT
+        : Ids.isTransaction(scan.firstE());
   }
 
   private int leadingAttribute() {

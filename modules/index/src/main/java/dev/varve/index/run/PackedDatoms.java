@@ -1,8 +1,10 @@
 package dev.varve.index.run;
 
 import dev.varve.model.Datom;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
 import dev.varve.model.Index;
-import dev.varve.model.codec.ByteReader;
+import dev.varve.model.Search;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
 import java.util.AbstractList;
@@ -52,33 +54,19 @@ public final class PackedDatoms extends AbstractList<Datom> implements RandomAcc
     return new PackedDatoms(rows);
   }
 
-  /** Reads what {@link #write} wrote. */
-  public static PackedDatoms read(ByteReader in) {
-    int size = in.readLength();
-    int valueBytes = in.readLength();
-    Rows rows = new Rows(size, valueBytes);
-    rows.values.writeRaw(in.buffer(), in.skip(valueBytes), valueBytes);
-    long e = 0;
-    long time = 0;
-    for (int i = 0, start = 0; i < size; start += rows.length[i++]) {
-      e += in.readSigned();
-      time += in.readSigned();
-      rows.add(e, in.readVarInt(), time, start, in.readVarInt());
+  /** Returns a frame's datoms, which are in EAVT history order, without decoding them. */
+  public static PackedDatoms of(Frame frame) {
+    Rows rows = new Rows(frame.datomCount(), frame.bytes().length);
+    for (Frame.Cursor at = frame.cursor(); at.next(); ) {
+      rows.add(
+          at.e(),
+          at.a(),
+          Rows.time(frame.t(), at.added()),
+          frame.bytes(),
+          at.valueStart(),
+          at.valueEnd() - at.valueStart());
     }
     return new PackedDatoms(rows);
-  }
-
-  /** Writes the datoms for another node. The form is never stored. */
-  public void write(ByteWriter out) {
-    out.writeVarLong(rows.size).writeVarLong(valueBytes()).writeRaw(rows.bytes(), 0, valueBytes());
-    long e = 0;
-    long time = 0;
-    for (int i = 0; i < rows.size; i++) {
-      out.writeSigned(rows.e[i] - e).writeSigned(rows.time[i] - time);
-      out.writeVarLong(rows.a[i]).writeVarLong(rows.length[i]);
-      e = rows.e[i];
-      time = rows.time[i];
-    }
   }
 
   @Override
@@ -113,9 +101,15 @@ public final class PackedDatoms extends AbstractList<Datom> implements RandomAcc
     return rows.length[i];
   }
 
-  /** Returns the size of all the values together. */
-  public int valueBytes() {
-    return rows.values.size();
+  /** Returns the size of the values in a range of places. */
+  public int valueBytes(int from, int to) {
+    return rows.start[to - 1] + rows.length[to - 1] - rows.start[from];
+  }
+
+  /** Returns the place after the last datom of the family whose first is at this place. */
+  public int endOfFamily(int first) {
+    long family = Ids.family(rows.e[first]);
+    return first + Search.first(rows.size - first, i -> Ids.family(rows.e[first + i]) > family);
   }
 
   private boolean isByEntity() {

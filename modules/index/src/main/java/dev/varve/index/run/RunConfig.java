@@ -50,12 +50,15 @@ public record RunConfig(
         .withPreloadedFilters();
   }
 
-  /** Returns the limits of a relay, which keeps blocks for all the peers on its machine. */
+  /** Returns the limits of a relay, which keeps blocks for all its peers. */
   public static RunConfig forRelay(long heapBytes) {
-    return defaults().withCaches(Math.min(8L << 30, heapBytes / 7), heapBytes / 16);
+    return defaults().withCaches(heapBytes / 4, heapBytes / 16);
   }
 
-  /** Returns smaller caches, for a peer that reads for itself only while its relay is away. */
+  /**
+   * Returns smaller caches, for a peer that reads for itself only in long scans, or while no relay
+   * answers.
+   */
   public RunConfig besideRelay() {
     return withCaches(blockCacheBytes / 6, filterCacheBytes / 2);
   }

@@ -6,6 +6,7 @@ import dev.varve.model.Schema;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Open runs that tile (0, {@link #indexedT}], read as one. Immutable and thread-safe.
@@ -27,7 +28,12 @@ public interface Runs {
   /** Tells, from memory, whether a family may have datoms in the runs that overlap this stretch. */
   boolean mayHoldFamily(long family, long afterT, long upToT);
 
-  /** Tells the same of an attribute's value, by the filters that are loaded. */
+  /** Returns, from memory, the families that may have datoms after t. */
+  default RoaringBitmap familiesAfter(long t) {
+    return RoaringBitmap.bitmapOfRange(0, lastFamily() + 1);
+  }
+
+  /** As {@link #mayHoldFamily}, for an attribute's value, by the filters that are loaded. */
   boolean mayHoldValue(int a, Object value, long afterT, long upToT);
 
   /**
@@ -83,16 +89,6 @@ public interface Runs {
    */
   default CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
     return LatestSearch.of(this, seeks, upToT);
-  }
-
-  /** Tells whether {@link #list} is worth asking, because others share what it keeps. */
-  default boolean makesLists() {
-    return false;
-  }
-
-  /** Fetches a list in one call. Never fails: where it cannot, it finds nothing complete. */
-  default CompletableFuture<Listing.Found> list(Listing listing) {
-    return CompletableFuture.completedFuture(Listing.Found.NOTHING);
   }
 
   /** Fetches the last indexed transaction at or before an instant, or 0 if there is none. */

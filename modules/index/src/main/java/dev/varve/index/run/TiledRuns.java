@@ -13,6 +13,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
+import dev.varve.storage.segment.SegmentProtocol.Read;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Reads open runs as one. A fetch that memory can answer is complete when it returns. Any other
@@ -92,6 +94,12 @@ final class TiledRuns implements Runs {
       }
     }
     return false;
+  }
+
+  @Override
+  public RoaringBitmap familiesAfter(long t) {
+    return RoaringBitmap.or(
+        runs.stream().filter(run -> run.ref.lastT() > t).map(run -> run.families).iterator());
   }
 
   @Override

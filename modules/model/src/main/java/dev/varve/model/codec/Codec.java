@@ -1,6 +1,8 @@
 package dev.varve.model.codec;
 
 import dev.varve.model.VarveException;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** Writes and reads values of one type. */
 public interface Codec<T> {
@@ -35,5 +37,20 @@ public interface Codec<T> {
       throw VarveException.corrupt(in.remaining() + " bytes are left over after a record");
     }
     return value;
+  }
+
+  /** Makes a codec of its two halves. */
+  static <T> Codec<T> of(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
+    return new Codec<>() {
+      @Override
+      public void write(ByteWriter out, T value) {
+        writer.accept(out, value);
+      }
+
+      @Override
+      public T read(ByteReader in) {
+        return reader.apply(in);
+      }
+    };
   }
 }

@@ -1,0 +1,72 @@
+package dev.varve.db;
+
+import dev.varve.model.Datom;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a database value gets its datoms: from runs and novelty in this process ({@link TieredDb}),
+ * or from a relay. Thread-safe.
+ *
+ * <p>Every t that is passed in has been committed. A backend either returns a future at once, or
+ * blocks the calling thread and returns one that is complete.
+ */
+public interface Backend {
+  /** Returns the newest schema that this process knows. */
+  Schema schema();
+
+  /** Tells whether the holders of an attribute's values can be loaded by {@link Key#value}. */
+  boolean hasValueKeys(int a);
+
+  /** Returns a key's history up to t at least, or null if that takes a fetch. Does not block. */
+  @Nullable History peek(Key key, long t);
+
+  /** Returns the histories of distinct keys up to t at least, fetching together what is missing. */
+  CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t);
+
+  /**
+   * Finds the last transaction up to t that is at or before an instant, or 0.
+   *
+   * @param alongside keys that the caller will read next, to be fetched in the same round trip
+   */
+  CompletableFuture<Long> tAt(long instantMicros, long t, Collection<Key> alongside);
+
+  /** Tells whether a family is listed so often that it is better loaded than read by value. */
+  boolean prefersWhole(long family);
+
+  /**
+   * Fetches what holds at t for single-valued fields, without loading their families.
+   *
+   * @param soon attributes that the caller is about to ask of the same entities
+   */
+  CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, int[] soon, long t);
+
+  /** As {@link Db#sieve}, for the holders of a value at t. */
+  Sieve sieve(Key value, long t, int candidates);
+
+  /**
+   * Estimates how many datoms a scan walks through at t.
+   *
+   * @param key the key that holds the scan, if there is one
+   */
+  long estimate(Scan scan, @Nullable Key key, long t);
+
+  /** Returns runs and novelty that reach t, for reads that no key holds. May block. */
+  TieredDb tiered(long t);
+
+  /** Waits for a future that this backend returned. */
+  <T> T await(CompletableFuture<T> future);
+
+  /** Returns the heap that all reads of this backend's values share. */
+  ReadMemory readMemory();
+
+  /** Returns the database as of t, which has this schema and no family above {@code lastFamily}. */
+  default Db value(long t, Schema schema, long lastFamily) {
+    return new Snapshot(this, t, schema, lastFamily);
+  }
+}

@@ -1,0 +1,226 @@
+package dev.varve.feed;
+
+import dev.varve.db.Field;
+import dev.varve.db.History;
+import dev.varve.db.Key;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Datom;
+import dev.varve.model.Position;
+import dev.varve.model.Scan;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.Codec;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls by which a peer reads through a relay. None changes anything, and any relay that has
+ * reached a call's t gives an equivalent answer.
+ *
+ * <p>{@link #READ} is the main one. Its reply also tells the peer how far the database has got and
+ * which keys have changed, so a busy peer needs no feed of its own.
+ */
+public final class RelayProtocol {
+  /**
+   * What a peer has heard so far.
+   *
+   * @param t the last transaction whose changes it knows of
+   * @param schemaT the last that changed its schema
+   * @param topics the {@link Key#topic topics} of the keys that it may have cached. Never changed
+   */
+  public record Heard(long t, long schemaT, BitSet topics) {}
+
+  /**
+   * A position that the relay is to reach before it answers.
+   *
+   * @param holdMs how long it may wait for that. It then answers with the news alone
+   * @param urgent whether a reader is waiting, so that the relay should hurry its own feed
+   */
+  public record Wait(Position goal, int holdMs, boolean urgent) {}
+
+  /** Asks for a key's history, of which the peer holds everything up to {@code heldT}, or -1. */
+  public record Want(Key key, long heldT) {}
+
+  /** Asks for the last transaction up to {@code upToT} that is at or before an instant. */
+  public record Date(long instantMicros, long upToT) {}
+
+  public record Read(Heard heard, Wait until, List<Want> wants, @Nullable Date date) {}
+
+  /**
+   * The relay's state.
+   *
+   * @param warm whether it has loaded the recently written families
+   */
+  public record Status(
+      Position position,
+      long lastFamily,
+      long indexedT,
+      long noveltyDatoms,
+      @Nullable FeedWriter writer,
+      boolean warm) {}
+
+  /**
+   * What happened between {@link Heard} and the status's position.
+   *
+   * @param schema the datoms that shaped the schema
+   * @param changed the hashes of the keys that changed in the peer's topics, or null if the relay
+   *     cannot list them
+   */
+  public record News(Status status, List<Datom> schema, long @Nullable [] changed) {}
+
+  /**
+   * A key's datoms in ({@code afterT}, {@code coversT}]. {@code afterT} is at most the {@code
+   * heldT} that was asked with.
+   */
+  public record Found(Key key, long afterT, long coversT, History history) {}
+
+  /**
+   * The answer to a {@link Read}.
+   *
+   * @param found the first wants, at least one if the relay reached the goal, as many as fit. A
+   *     lone want is followed by what will most likely be read next
+   * @param dateT the date's transaction, or -1
+   */
+  public record Reply(News news, List<Found> found, long dateT) {}
+
+  /** Asks what holds at t for single-valued fields. See {@link dev.varve.db.Backend#values}. */
+  public record Values(List<Field> fields, List<Integer> soon, long t) {}
+
+  /** The datoms that hold, for those fields that have one. */
+  public record Datoms(List<Datom> datoms) {}
+
+  /** Asks which of some entities, in rising order, hold a value at t. */
+  public record Holders(Key value, long t, long[] entities) {}
+
+  /** Of the entities asked about, by place: those that may hold the value, and those that do. */
+  public record Verdicts(BitSet possible, BitSet certain) {}
+
+  private static final Codec<Position> POSITION = Codec.of(Position.class);
+  private static final Codec<Status> STATUS = Codec.of(Status.class);
+  private static final Codec<Datom> DATOM = Codec.of(Datom.class);
+
+  public static final Rpc<Unit, DatabaseInfo> OPEN =
+      Rpc.open("relay.open", Unit.class, DatabaseInfo.class);
+
+  public static final Rpc<Read, Reply> READ =
+      open(
+          "relay.read",
+          Codec.of(RelayProtocol::writeRead, RelayProtocol::readRead),
+          Codec.of(RelayProtocol::writeReply, RelayProtocol::readReply));
+
+  public static final Rpc<Values, Datoms> VALUES =
+      Rpc.open("relay.values", Values.class, Datoms.class);
+
+  public static final Rpc<Holders, Verdicts> HOLDERS =
+      open(
+          "relay.holders",
+          Codec.of(RelayProtocol::writeHolders, RelayProtocol::readHolders),
+          Codec.of(
+              (out, verdicts) -> {
+                out.writeBytes(verdicts.possible.toByteArray());
+                out.writeBytes(verdicts.certain.toByteArray());
+              },
+              in -> new Verdicts(BitSet.valueOf(in.readBytes()), BitSet.valueOf(in.readBytes()))));
+
+  /** Estimates how many datoms a scan walks through, as of the relay's newest transaction. */
+  public static final Rpc<Scan, Long> ESTIMATE = Rpc.open("relay.estimate", Scan.class, Long.class);
+
+  private RelayProtocol() {}
+
+  private static <Q, R> Rpc<Q, R> open(String name, Codec<Q> request, Codec<R> reply) {
+    return new Rpc<>(name, EnumSet.allOf(Role.class), request, reply);
+  }
+
+  private static void writeRead(ByteWriter out, Read read) {
+    out.writeVarLong(read.heard.t).writeVarLong(read.heard.schemaT);
+    out.writeBytes(read.heard.topics.toByteArray());
+    POSITION.write(out, read.until.goal);
+    out.writeVarLong(read.until.holdMs).writeByte(read.until.urgent ? 1 : 0);
+    out.writeVarLong(read.wants.size());
+    for (Want want : read.wants) {
+      want.key.write(out);
+      out.writeSigned(want.heldT);
+    }
+    out.writeByte(read.date == null ? 0 : 1);
+    if (read.date != null) {
+      out.writeSigned(read.date.instantMicros).writeVarLong(read.date.upToT);
+    }
+  }
+
+  private static Read readRead(ByteReader in) {
+    return new Read(
+        new Heard(in.readVarLong(), in.readVarLong(), BitSet.valueOf(in.readBytes())),
+        new Wait(POSITION.read(in), in.readVarInt(), in.readByte() != 0),
+        readList(in, _ -> new Want(Key.read(in), in.readSigned())),
+        in.readByte() == 0 ? null : new Date(in.readSigned(), in.readVarLong()));
+  }
+
+  private static void writeReply(ByteWriter out, Reply reply) {
+    STATUS.write(out, reply.news.status);
+    out.writeVarLong(reply.news.schema.size());
+    reply.news.schema.forEach(datom -> DATOM.write(out, datom));
+    long[] changed = reply.news.changed;
+    out.writeByte(changed == null ? 0 : 1);
+    if (changed != null) {
+      out.writeVarLong(changed.length);
+      for (long hash : changed) {
+        out.writeLong(hash);
+      }
+    }
+    out.writeVarLong(reply.found.size());
+    for (Found found : reply.found) {
+      found.key.write(out);
+      found.history.write(out.writeSigned(found.afterT).writeVarLong(found.coversT));
+    }
+    out.writeSigned(reply.dateT);
+  }
+
+  private static Reply readReply(ByteReader in) {
+    Status status = STATUS.read(in);
+    List<Datom> schema = readList(in, DATOM::read);
+    long[] changed = in.readByte() == 0 ? null : new long[in.readLength()];
+    for (int i = 0; changed != null && i < changed.length; i++) {
+      changed[i] = in.readLong();
+    }
+    List<Found> found =
+        readList(
+            in, _ -> new Found(Key.read(in), in.readSigned(), in.readVarLong(), History.read(in)));
+    return new Reply(new News(status, schema, changed), found, in.readSigned());
+  }
+
+  private static void writeHolders(ByteWriter out, Holders holders) {
+    holders.value.write(out);
+    out.writeVarLong(holders.t).writeVarLong(holders.entities.length);
+    long last = 0;
+    for (long e : holders.entities) {
+      out.writeSigned(e - last);
+      last = e;
+    }
+  }
+
+  private static Holders readHolders(ByteReader in) {
+    Holders holders = new Holders(Key.read(in), in.readVarLong(), new long[in.readLength()]);
+    long e = 0;
+    for (int i = 0; i < holders.entities.length; i++) {
+      e += in.readSigned();
+      holders.entities[i] = e;
+    }
+    return holders;
+  }
+
+  private static <T> List<T> readList(ByteReader in, Function<ByteReader, T> item) {
+    int size = in.readLength();
+    List<T> list = new ArrayList<>(size);
+    while (list.size() < size) {
+      list.add(item.apply(in));
+    }
+    return list;
+  }
+}

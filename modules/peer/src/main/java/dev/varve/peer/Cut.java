@@ -1,0 +1,43 @@
+package dev.varve.peer;
+
+import dev.varve.db.Db;
+import dev.varve.model.Scan;
+import dev.varve.runtime.Host;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A database value that is known, or is still to be cut at a date. Thread-safe. */
+final class Cut {
+  private final Db later;
+  private final long instantMicros;
+  private volatile @Nullable Db known;
+
+  Cut(Db db) {
+    this(db, 0);
+    known = db;
+  }
+
+  /** Takes a value in which the date is settled. */
+  Cut(Db later, long instantMicros) {
+    this.later = later;
+    this.instantMicros = instantMicros;
+  }
+
+  boolean isKnown() {
+    return known != null;
+  }
+
+  /**
+   * Returns the value. The first call may block.
+   *
+   * @param lookups what the caller will resolve next, to be fetched beside the date
+   */
+  Db db(Host host, List<Scan> lookups) {
+    Db db = known;
+    if (db == null) {
+      db = later.asOf(host.await(later.tAt(instantMicros, lookups)));
+      known = db;
+    }
+    return db;
+  }
+}

@@ -1,0 +1,181 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.db.Backend;
+import dev.varve.db.Db;
+import dev.varve.db.History;
+import dev.varve.db.Key;
+import dev.varve.feed.Follower;
+import dev.varve.feed.RelayProtocol.Heard;
+import dev.varve.feed.RelayProtocol.News;
+import dev.varve.feed.RelayProtocol.Status;
+import dev.varve.feed.RelayProtocol.Want;
+import dev.varve.model.Position;
+import dev.varve.model.Schema;
+import dev.varve.runtime.FifoCache;
+import dev.varve.runtime.Metrics;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The histories that a peer has had from relays, and how far it knows the database to have got.
+ * Thread-safe, and reading takes no lock.
+ *
+ * <p>An entry is never invalid, only short: it holds its key's datoms up to its own {@code
+ * coversT}. The peer gets no datoms from the feed, only the hashes of the keys that changed. An
+ * entry that is <em>current</em> has been checked against all of those, and so covers the newest t
+ * too. That rests on three rules, each applied under this object's lock:
+ *
+ * <ol>
+ *   <li>An entry starts as current only if it covers the newest t, and its topic is asked for.
+ *   <li>Entries that the news names stop being current before the newer t is published. A reader
+ *       takes the state first and the entry second.
+ *   <li>News that may lack a change starts a new generation, in which no earlier entry is current.
+ * </ol>
+ */
+final class PeerCache {
+  private static final int NOT_CURRENT = -1;
+
+  /** What the cache's nodes, a key and an entry take, besides a looked-up value. */
+  private static final int ENTRY_BYTES = 272;
+
+  /** The newest value, with all that is published together with it. */
+  record State(Follower.View view, Status status, int generation) {}
+
+  /** A key's history up to {@code coversT}. */
+  record Held(History history, long coversT) {
+    static final Held NOTHING = new Held(History.EMPTY, -1);
+  }
+
+  private static final class Entry {
+    final Key key;
+    final History history;
+    volatile long coversT;
+    volatile int currentIn;
+
+    Entry(Key key, History history, long coversT, int currentIn) {
+      this.key = key;
+      this.history = history;
+      this.coversT = coversT;
+      this.currentIn = currentIn;
+    }
+
+    long coverage(State state) {
+      return currentIn == state.generation ? Math.max(coversT, state.view.db().t()) : coversT;
+    }
+
+    int heapBytes() {
+      return ENTRY_BYTES + history.heapBytes() + key.valueHeapBytes();
+    }
+  }
+
+  private final Backend backend;
+  private final FifoCache<Long, Entry> entries;
+  private volatile State state;
+  private volatile BitSet topics = new BitSet();
+
+  /** Starts at t = 0. Takes the backend that its database values are to read from. */
+  PeerCache(Backend backend, long maxBytes, Metrics metrics) {
+    this.backend = backend;
+    entries = new FifoCache<>(maxBytes, Entry::heapBytes, (_, _) -> {});
+    Position start = Position.start(false);
+    state = stateOf(new Status(start, 0, 0, 0, null, false), start, Schema.BUILT_IN, 0);
+    metrics.gauge(
+        "peer_cache_bytes",
+        "Heap taken by the histories that relays sent",
+        () -> (double) entries.bytes());
+  }
+
+  State state() {
+    return state;
+  }
+
+  /** Returns what is cached of a key, which may be {@link Held#NOTHING}. */
+  Held get(Key key) {
+    State now = state;
+    Entry entry = entries.get(key.hash());
+    return entry == null || !entry.key.equals(key)
+        ? Held.NOTHING
+        : new Held(entry.history, entry.coverage(now));
+  }
+
+  /** Returns what to tell a relay, so that its news covers these keys too from now on. */
+  Heard heard(List<Want> wants) {
+    for (Want want : wants) {
+      if (!topics.get(want.key().topic())) {
+        addTopic(want.key());
+      }
+    }
+    Db newest = state.view.db();
+    return new Heard(newest.t(), newest.schema().t(), topics);
+  }
+
+  /** Takes a relay's news, which was asked for with {@code heard}. */
+  @SuppressWarnings("ReferenceEquality") // A set of topics is replaced, never changed.
+  synchronized void apply(Heard heard, News news) {
+    Schema schema = state.view.db().schema();
+    // An attribute without an index has no changed keys, so entries cannot outlive a schema.
+    boolean complete = heard.topics() == topics && news.schema().isEmpty();
+    advance(
+        news.status(),
+        news.schema().isEmpty() ? schema : schema.with(news.schema()),
+        complete ? news.changed() : null);
+  }
+
+  /**
+   * Moves on to a status, unless it is behind.
+   *
+   * @param changed the keys that may have changed since the newest t, or null for any
+   */
+  synchronized void advance(Status status, Schema schema, long @Nullable [] changed) {
+    State old = state;
+    long oldT = old.view.db().t();
+    long t = status.position().t();
+    if (t < oldT) {
+      return;
+    }
+    for (int i = 0; changed != null && t > oldT && i < changed.length; i++) {
+      Entry entry = entries.peek(changed[i]);
+      if (entry != null && entry.coversT < t) {
+        entry.coversT = entry.coverage(old);
+        entry.currentIn = NOT_CURRENT;
+      }
+    }
+    state =
+        stateOf(
+            status,
+            status.position().max(old.view.position()),
+            schema,
+            changed == null && t > oldT ? old.generation + 1 : old.generation);
+  }
+
+  /** Offers a key's history up to {@code coversT}. */
+  synchronized void put(Key key, History history, long coversT) {
+    State now = state;
+    boolean current = coversT >= now.view.db().t() && key.hasOwnLinks() && topics.get(key.topic());
+    Entry entry =
+        new Entry(
+            key,
+            history,
+            history.isGiant() ? Long.MAX_VALUE : coversT,
+            current ? now.generation : NOT_CURRENT);
+    entries.merge(
+        key.hash(),
+        entry,
+        (old, _) -> old.key.equals(key) && old.coverage(now) > entry.coversT ? old : entry);
+  }
+
+  /** Families are always asked for, since a look-up's reply brings the holder's. */
+  private synchronized void addTopic(Key key) {
+    BitSet more = new BitSet();
+    more.or(topics);
+    more.set(key.topic());
+    more.set(Key.family(0).topic());
+    topics = more;
+  }
+
+  private State stateOf(Status status, Position position, Schema schema, int generation) {
+    Db db = backend.value(position.t(), schema, status.lastFamily());
+    return new State(new Follower.View(db, position), status, generation);
+  }
+}

@@ -1,0 +1,248 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.db.DbConfig;
+import dev.varve.db.ReadMemory;
+import dev.varve.feed.FeedConfig;
+import dev.varve.feed.FeedWriter;
+import dev.varve.feed.Follower;
+import dev.varve.feed.Following;
+import dev.varve.feed.RelayProtocol;
+import dev.varve.feed.RelayProtocol.Read;
+import dev.varve.feed.RelayProtocol.Wait;
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a peer that reads through relays up to date. Reads bring the news with their replies, so it
+ * polls only when there has been none for a moment. Those polls also tell a dead or frozen relay
+ * from a busy one.
+ */
+public final class RelayFollower implements Following {
+  private static final Logger LOG = LoggerFactory.getLogger(RelayFollower.class);
+
+  /** The share of the cache for what relays send. The rest is for reading without them. */
+  private static final int RELAYED_SHARE = 3;
+
+  /** The first poll of a relay has to make a connection too. */
+  private static final Duration FIRST_POLL_PATIENCE = Duration.ofSeconds(3);
+
+  /** How long the position may stand still before the log is asked whether it has moved on. */
+  private static final long SUSPICION_NS = Duration.ofMillis(600).toNanos();
+
+  private final Host host;
+  private final StoredDatabase stored;
+  private final FeedConfig config;
+  private final Relays relays;
+  private final Direct direct;
+  private final RelayedDb db;
+  private final Loop loop;
+  private volatile boolean closed;
+  private volatile @Nullable Position logged;
+
+  // These belong to the loop.
+  private int answeringPlace = -1;
+  private Position lastSeen = Position.start(false);
+  private long quietSinceNs;
+
+  private RelayFollower(
+      Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
+    this.host = host;
+    this.stored = stored;
+    this.config = config;
+    long relayedBytes = dbConfig.cacheBytes() / RELAYED_SHARE;
+    DbConfig directConfig = dbConfig.withCacheBytes(dbConfig.cacheBytes() - relayedBytes);
+    ReadMemory memory = new ReadMemory(dbConfig.readBytes(), host.metrics());
+    relays = new Relays(host, cluster);
+    direct = new Direct(host, cluster, stored, directConfig, config, memory);
+    db = new RelayedDb(host, relays, direct, relayedBytes, memory);
+    loop = host.newLoop("follower");
+    quietSinceNs = host.nowNs();
+  }
+
+  /** Starts following. Its view is at t = 0 until {@link #open} has returned. */
+  public static RelayFollower start(
+      Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
+    RelayFollower follower = new RelayFollower(host, cluster, stored, dbConfig, config);
+    follower.loop.execute(follower::step);
+    return follower;
+  }
+
+  /** Blocks until it has a first position, from a relay or else from storage. */
+  public DatabaseInfo open() {
+    return relays.read(
+        place -> {
+          DatabaseInfo database = relays.call(place, RelayProtocol.OPEN, Unit.UNIT);
+          ask(place, new Wait(Position.start(false), 0, false));
+          return database;
+        },
+        () -> {
+          Direct.Opened opened = direct.open();
+          db.hear(opened.follower());
+          return opened.database();
+        });
+  }
+
+  @Override
+  public Follower.View view() {
+    return db.state().view();
+  }
+
+  @Override
+  public Position position() {
+    return view().position();
+  }
+
+  @Override
+  public @Nullable FeedWriter writer() {
+    return db.state().status().writer();
+  }
+
+  @Override
+  public CompletableFuture<Position> when(Predicate<Position> goal) {
+    return db.progress().when(goal);
+  }
+
+  /** A position that is nearly due is asked for on this thread, which saves two hand-offs. */
+  @Override
+  public void await(Position goal, Duration limit) {
+    long startNs = host.nowNs();
+    int place = relays.current();
+    if (place < relays.size() && limit.compareTo(config.hold()) > 0 && goal.isAfter(position())) {
+      Read poll = db.poll(new Wait(goal, (int) config.pace().toMillis(), true));
+      try {
+        db.hear(
+            poll,
+            host.exchange(
+                relays.at(place),
+                RelayProtocol.READ,
+                poll,
+                limit,
+                () -> relays.current() <= place));
+      } catch (VarveException e) {
+        LOG.debug("No news from {}: {}", relays.at(place).node(), e.getMessage());
+      }
+    }
+    db.progress().await(host, goal, limit.minusNanos(host.nowNs() - startNs));
+  }
+
+  @Override
+  public long indexedT() {
+    return db.state().status().indexedT();
+  }
+
+  @Override
+  public long noveltyDatoms() {
+    return db.state().status().noveltyDatoms();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    direct.close();
+  }
+
+  private void ask(int place, Wait until) {
+    Read poll = db.poll(until);
+    db.hear(poll, relays.call(place, RelayProtocol.READ, poll));
+  }
+
+  private void step() {
+    if (closed) {
+      loop.close();
+      return;
+    }
+    try {
+      int place = relays.current();
+      if (place > 0) {
+        relays.probe(
+            db.poll(new Wait(position(), (int) config.hold().toMillis(), false)), position());
+      }
+      if (place == relays.size()) {
+        followDirectly();
+      } else {
+        followRelay(place);
+      }
+    } catch (RuntimeException e) {
+      LOG.debug("Cannot follow past {}", position(), e);
+      host.await(host.delay(config.hold()));
+    } finally {
+      loop.execute(this::step);
+    }
+  }
+
+  private void followDirectly() {
+    answeringPlace = -1;
+    Follower own = direct.open().follower();
+    own.await(justAfter(position()), config.hold());
+    db.hear(own);
+    host.awaitAtMost(config.pace(), db.progress().wanted());
+  }
+
+  private void followRelay(int place) {
+    CompletableFuture<Unit> wanted = db.progress().wanted();
+    long restNs = config.pace().toNanos() - (host.nowNs() - db.heardNs());
+    if (restNs > 0 && !wanted.isDone()) {
+      host.awaitAtMost(Duration.ofNanos(restNs), wanted);
+    } else {
+      poll(place, wanted.isDone());
+    }
+    checkProgress(place);
+    direct.closeIfIdle();
+  }
+
+  /** Polls on the shared connection, which no read that is stuck can be holding. */
+  private void poll(int place, boolean urgent) {
+    Read poll = db.poll(new Wait(justAfter(position()), (int) config.hold().toMillis(), urgent));
+    Duration patience = place == answeringPlace ? config.patience() : FIRST_POLL_PATIENCE;
+    long heardNs = db.heardNs();
+    try {
+      db.hear(
+          poll,
+          host.await(host.network().call(relays.at(place), RelayProtocol.READ, poll, patience)));
+      answeringPlace = place;
+    } catch (VarveException e) {
+      if (db.heardNs() == heardNs) {
+        relays.leave(place, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  /**
+   * Leaves a relay that answers but is cut off from the writer and the log. The position then
+   * stands still for two periods of suspicion, although the log had moved on after the first.
+   */
+  private void checkProgress(int place) {
+    Position now = position();
+    if (now.isAfter(lastSeen)) {
+      lastSeen = now;
+      logged = null;
+      quietSinceNs = host.nowNs();
+    } else if (host.nowNs() - quietSinceNs > SUSPICION_NS) {
+      quietSinceNs = host.nowNs();
+      Position end = logged;
+      logged = null;
+      if (end != null && end.isAfter(now)) {
+        relays.leave(place, "it stays at " + now.t() + " while the log has moved on");
+      } else {
+        stored.log(now.t(), 1).thenAccept(batch -> logged = batch.end());
+      }
+    }
+  }
+
+  /** Every transaction and watermark settles a later instant. */
+  private static Position justAfter(Position position) {
+    return new Position(position.t(), position.settledMicros() + 1, position.live());
+  }
+}

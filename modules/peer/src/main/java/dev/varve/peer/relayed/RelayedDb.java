@@ -1,0 +1,268 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.db.Backend;
+import dev.varve.db.Field;
+import dev.varve.db.History;
+import dev.varve.db.Key;
+import dev.varve.db.ReadMemory;
+import dev.varve.db.Sieve;
+import dev.varve.db.TieredDb;
+import dev.varve.feed.Follower;
+import dev.varve.feed.Progress;
+import dev.varve.feed.RelayProtocol;
+import dev.varve.feed.RelayProtocol.Date;
+import dev.varve.feed.RelayProtocol.Found;
+import dev.varve.feed.RelayProtocol.Read;
+import dev.varve.feed.RelayProtocol.Reply;
+import dev.varve.feed.RelayProtocol.Status;
+import dev.varve.feed.RelayProtocol.Values;
+import dev.varve.feed.RelayProtocol.Wait;
+import dev.varve.feed.RelayProtocol.Want;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
+import dev.varve.peer.relayed.PeerCache.Held;
+import dev.varve.runtime.FifoCache;
+import dev.varve.runtime.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The backend of a peer that reads through relays. What its cache lacks costs one call, made on the
+ * reading thread, so every future that it returns is complete. Thread-safe.
+ */
+final class RelayedDb implements Backend {
+  /** How long a relay that is a little behind this peer may take to catch up. */
+  private static final int CATCH_UP_MS = 400;
+
+  /** An estimate is used until the database has grown by a sixteenth, or for this long. */
+  private static final long ESTIMATE_LIFE_NS = Duration.ofMinutes(1).toNanos();
+
+  private static final int ESTIMATE_GROWTH = 16;
+  private static final int MOST_ESTIMATES = 1024;
+
+  private record Estimate(long datoms, long t, long madeNs) {}
+
+  private final Host host;
+  private final Relays relays;
+  private final Direct direct;
+  private final ReadMemory readMemory;
+  private final PeerCache cache;
+  private final Progress progress = new Progress(Position.start(false));
+  private final FifoCache<Scan, Estimate> estimates =
+      new FifoCache<>(MOST_ESTIMATES, _ -> 1, (_, _) -> {});
+  private volatile long heardNs;
+
+  RelayedDb(Host host, Relays relays, Direct direct, long cacheBytes, ReadMemory readMemory) {
+    this.host = host;
+    this.relays = relays;
+    this.direct = direct;
+    this.readMemory = readMemory;
+    this.cache = new PeerCache(this, cacheBytes, host.metrics());
+    this.heardNs = host.nowNs();
+  }
+
+  PeerCache.State state() {
+    return cache.state();
+  }
+
+  Progress progress() {
+    return progress;
+  }
+
+  /** Returns when a relay last sent the news. */
+  long heardNs() {
+    return heardNs;
+  }
+
+  /** Returns a request for the news alone. */
+  Read poll(Wait until) {
+    return new Read(cache.heard(List.of()), until, List.of(), null);
+  }
+
+  /** Takes the news from a reply. */
+  void hear(Read request, Reply reply) {
+    cache.apply(request.heard(), reply.news());
+    heardNs = host.nowNs();
+    progress.advance(state().view().position());
+  }
+
+  /** Takes the news from this peer's own feed, which does not say which keys changed. */
+  void hear(Follower follower) {
+    Follower.View view = follower.view();
+    Status status =
+        new Status(
+            view.position(),
+            view.db().nextFamily() - 1,
+            follower.indexedT(),
+            follower.noveltyDatoms(),
+            follower.writer(),
+            false);
+    cache.advance(status, view.db().schema(), null);
+    progress.advance(state().view().position());
+  }
+
+  @Override
+  public Schema schema() {
+    return state().view().db().schema();
+  }
+
+  @Override
+  public boolean hasValueKeys(int a) {
+    return Key.hasValueKeys(schema().attribute(a));
+  }
+
+  @Override
+  public @Nullable History peek(Key key, long t) {
+    Held held = cache.get(key);
+    if (held.coversT() >= t) {
+      return held.history();
+    }
+    TieredDb own = relays.current() < relays.size() ? null : direct.ifReaching(t);
+    return own == null || !own.canLoad(key) ? null : own.peek(key, t);
+  }
+
+  @Override
+  public CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t) {
+    Map<Key, History> found = new HashMap<>();
+    Map<Key, Held> missing = new LinkedHashMap<>();
+    for (Key key : keys) {
+      Held held = cache.get(key);
+      if (held.coversT() >= t) {
+        found.put(key, held.history());
+      } else {
+        missing.put(key, held);
+      }
+    }
+    // A reply is limited in size, so it may take several.
+    while (!missing.isEmpty()) {
+      Map<Key, History> more =
+          relays.read(
+              place -> fetch(place, missing, t, null).histories,
+              () -> await(direct.reaching(t).load(missing.keySet(), t)));
+      more.forEach((key, history) -> {
+        if (missing.remove(key) != null) {
+          found.put(key, history);
+        }
+      });
+    }
+    return CompletableFuture.completedFuture(found);
+  }
+
+  @Override
+  public CompletableFuture<Long> tAt(long instantMicros, long t, Collection<Key> alongside) {
+    Map<Key, Held> missing = new LinkedHashMap<>();
+    alongside.forEach(key -> missing.put(key, cache.get(key)));
+    return CompletableFuture.completedFuture(
+        relays.read(
+            place -> fetch(place, missing, t, new Date(instantMicros, t)).dateT,
+            () -> await(direct.reaching(t).tAt(instantMicros, t, alongside))));
+  }
+
+  @Override
+  public boolean prefersWhole(long family) {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, int[] soon, long t) {
+    Values request = new Values(fields, Arrays.stream(soon).boxed().toList(), t);
+    return CompletableFuture.completedFuture(
+        relays.read(
+            place -> byField(fields, relays.call(place, RelayProtocol.VALUES, request).datoms()),
+            () -> await(direct.reaching(t).values(fields, soon, t))));
+  }
+
+  @Override
+  public Sieve sieve(Key value, long t, int candidates) {
+    return relays.current() < relays.size()
+        ? new RelayedSieve(relays, value, t)
+        : direct.reaching(t).sieve(value, t, candidates);
+  }
+
+  @Override
+  public long estimate(Scan scan, @Nullable Key key, long t) {
+    Held held = key == null || scan.soleValue() == null ? Held.NOTHING : cache.get(key);
+    if (held.coversT() >= 0 && !held.history().isGiant()) {
+      return held.history().datoms();
+    }
+    long newestT = state().view().db().t();
+    Estimate known = estimates.get(scan);
+    if (known == null
+        || newestT - known.t > known.t / ESTIMATE_GROWTH
+        || (newestT > known.t && host.nowNs() - known.madeNs > ESTIMATE_LIFE_NS)) {
+      long datoms =
+          relays.read(
+              place -> relays.call(place, RelayProtocol.ESTIMATE, scan),
+              () -> direct.reaching(newestT).estimate(scan, key, newestT));
+      known = new Estimate(datoms, newestT, host.nowNs());
+      estimates.merge(scan, known, (_, newer) -> newer);
+    }
+    return known.datoms;
+  }
+
+  @Override
+  public TieredDb tiered(long t) {
+    return direct.reaching(t);
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    return host.await(future);
+  }
+
+  @Override
+  public ReadMemory readMemory() {
+    return readMemory;
+  }
+
+  private record Fetched(Map<Key, History> histories, long dateT) {}
+
+  /** Asks a relay for what follows the held histories, and joins and caches what it sends. */
+  private Fetched fetch(int place, Map<Key, Held> missing, long t, @Nullable Date date) {
+    List<Want> wants = new ArrayList<>(missing.size());
+    missing.forEach((key, held) -> wants.add(new Want(key, held.coversT())));
+    Wait until = new Wait(new Position(t, Position.NEVER, false), CATCH_UP_MS, true);
+    Read request = new Read(cache.heard(wants), until, wants, date);
+    Reply reply = relays.call(place, RelayProtocol.READ, request);
+    hear(request, reply);
+    long reachedT = reply.news().status().position().t();
+    if (reachedT < t) {
+      throw new VarveException(
+          ErrorCode.NOT_READY,
+          relays.at(place).node() + " is at transaction " + reachedT + ", and lacks " + t);
+    }
+    Map<Key, History> histories = new HashMap<>();
+    for (Found found : reply.found()) {
+      History history =
+          found.afterT() < 0
+              ? found.history()
+              : Objects.requireNonNull(missing.get(found.key()))
+                  .history()
+                  .upTo(found.afterT())
+                  .plus(found.history());
+      cache.put(found.key(), history, found.coversT());
+      histories.put(found.key(), history);
+    }
+    return new Fetched(histories, reply.dateT());
+  }
+
+  private static Map<Field, List<Datom>> byField(List<Field> fields, List<Datom> datoms) {
+    Map<Field, List<Datom>> values = HashMap.newHashMap(fields.size());
+    fields.forEach(field -> values.put(field, List.of()));
+    datoms.forEach(datom -> values.put(new Field(datom.e(), datom.a()), List.of(datom)));
+    return values;
+  }
+}

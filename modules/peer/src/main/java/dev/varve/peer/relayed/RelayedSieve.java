@@ -1,0 +1,62 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.db.Key;
+import dev.varve.db.Sieve;
+import dev.varve.feed.RelayProtocol;
+import dev.varve.feed.RelayProtocol.Holders;
+import dev.varve.feed.RelayProtocol.Verdicts;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * A relay's sieve for one value at one t. It knows the entities that it was last {@link #prepare
+ * prepared} for, and lets all others through. For one thread.
+ */
+final class RelayedSieve implements Sieve {
+  /** Fewer entities are as quickly read as asked about. */
+  private static final int FEWEST_ASKED = 8;
+
+  private final Relays relays;
+  private final Key value;
+  private final long t;
+  private long[] entities = {};
+  private Verdicts verdicts = new Verdicts(new BitSet(), new BitSet());
+
+  RelayedSieve(Relays relays, Key value, long t) {
+    this.relays = relays;
+    this.value = value;
+    this.t = t;
+  }
+
+  @Override
+  public void prepare(Supplier<long[]> next) {
+    long[] asked = next.get();
+    if (asked.length < FEWEST_ASKED) {
+      return;
+    }
+    Arrays.sort(asked);
+    Holders request = new Holders(value, t, asked);
+    Optional<Verdicts> answer =
+        relays.read(
+            place -> Optional.of(relays.call(place, RelayProtocol.HOLDERS, request)),
+            Optional::empty);
+    if (answer.isPresent()) {
+      entities = asked;
+      verdicts = answer.get();
+    }
+  }
+
+  @Override
+  public boolean admits(long e) {
+    int place = Arrays.binarySearch(entities, e);
+    return place < 0 || verdicts.possible().get(place);
+  }
+
+  @Override
+  public boolean vouchesFor(long e) {
+    int place = Arrays.binarySearch(entities, e);
+    return place >= 0 && verdicts.certain().get(place);
+  }
+}

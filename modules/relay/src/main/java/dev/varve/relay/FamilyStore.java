@@ -1,0 +1,223 @@
+package dev.varve.relay;
+
+import dev.varve.db.History;
+import dev.varve.db.Layer;
+import dev.varve.model.Ids;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The histories of families, outside the heap. When it is full, the family that was written longest
+ * ago makes room. One thread at a time changes it, and any may read, without a lock.
+ *
+ * <p>A history lies in {@link Pages} as its {@link Layer}s, one after another. Adding a transaction
+ * rewrites only the last few layers, into new pages. The writer publishes the new {@link Placement}
+ * before it frees the old pages, and a reader checks after each copy that its placement is still
+ * the published one. So a reader never decodes a page that was reused, and starts again instead.
+ */
+final class FamilyStore {
+  /** About the heap that a family takes here, besides four bytes for each page. */
+  private static final int FAMILY_HEAP_BYTES = 256;
+
+  /**
+   * Where one history lies. Immutable.
+   *
+   * @param bounds 0, and then for each layer where its head ends and where its body does
+   */
+  private record Placement(int[] pages, int[] bounds) {
+    static final Placement EMPTY = new Placement(new int[0], new int[1]);
+
+    int layers() {
+      return bounds.length / 2;
+    }
+
+    int start(int layer) {
+      return bounds[2 * layer];
+    }
+
+    int bodyStart(int layer) {
+      return bounds[2 * layer + 1];
+    }
+  }
+
+  /** Unwinds a read whose placement was replaced under it. */
+  private static final class Replaced extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Replaced() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Pages pages;
+  private final long maxFamilies;
+  private final int maxFamilyBytes;
+  private final Map<Long, Placement> placements = new ConcurrentHashMap<>();
+
+  /** The families, from the one that was written longest ago. */
+  private final SequencedSet<Long> byLastWrite = new LinkedHashSet<>();
+
+  private volatile long usedBytes;
+
+  /**
+   * @param heapBytes the most heap that its index may take, which limits how many families it holds
+   */
+  FamilyStore(long maxBytes, long heapBytes, int maxFamilyBytes) {
+    this.pages = new Pages(maxBytes);
+    this.maxFamilies = Math.max(1, heapBytes / FAMILY_HEAP_BYTES);
+    this.maxFamilyBytes =
+        (int) Math.min(maxFamilyBytes, pages.capacity() / 4 * (long) Pages.PAGE_BYTES);
+  }
+
+  boolean holds(long family) {
+    return placements.containsKey(family);
+  }
+
+  int size() {
+    return placements.size();
+  }
+
+  long usedBytes() {
+    return usedBytes;
+  }
+
+  /** Returns a copy of a family's history, or null if it is not held. */
+  @Nullable History read(long family) {
+    return read(family, Ids.NONE);
+  }
+
+  /** As {@link #read(long)}, for one member alone, or for all if it is {@link Ids#NONE}. */
+  @Nullable History read(long family, long e) {
+    for (Placement placement; (placement = placements.get(family)) != null; ) {
+      try {
+        List<Layer> layers = new ArrayList<>(placement.layers());
+        for (int i = 0; i < placement.layers(); i++) {
+          Layer layer = layer(family, placement, i, e);
+          if (layer != null) {
+            layers.add(layer);
+          }
+        }
+        return History.of(layers);
+      } catch (Replaced _) {
+        // The next placement holds at least as much.
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Adds a later layer to a family, which starts empty if it is not held.
+   *
+   * @return false if the family has become too large, and is no longer held
+   */
+  boolean append(long family, Layer later) {
+    Placement old = placements.getOrDefault(family, Placement.EMPTY);
+    Layer top = later;
+    int kept = old.layers();
+    while (kept > 0 && top.absorbs(old.start(kept) - old.start(kept - 1))) {
+      top = Objects.requireNonNull(layer(family, old, --kept, Ids.NONE)).merge(top);
+    }
+    return write(family, old, kept, List.of(top));
+  }
+
+  /**
+   * Puts in a family that is not held, as the one written last.
+   *
+   * @return false if it is too large
+   */
+  boolean put(long family, History history) {
+    return write(family, Placement.EMPTY, 0, history.layers());
+  }
+
+  /** Makes a family that is held the next to make room. */
+  void demote(long family) {
+    byLastWrite.addFirst(family);
+  }
+
+  /** Tells whether a further family would soon push out another. */
+  boolean isNearlyFull() {
+    return pages.available() <= pages.capacity() / 64 || placements.size() >= maxFamilies;
+  }
+
+  void clear() {
+    while (!byLastWrite.isEmpty()) {
+      remove(byLastWrite.getFirst());
+    }
+  }
+
+  /** Replaces the layers of a placement after the first {@code kept}. */
+  private boolean write(long family, Placement old, int kept, List<Layer> layers) {
+    int keptPages = old.start(kept) / Pages.PAGE_BYTES;
+    int start = keptPages * Pages.PAGE_BYTES;
+    ByteWriter tail = new ByteWriter(Pages.PAGE_BYTES + History.of(layers).heapBytes());
+    tail.writeRaw(pages.copy(old.pages, start, old.start(kept) - start));
+    int[] bounds = Arrays.copyOf(old.bounds, 2 * (kept + layers.size()) + 1);
+    for (int i = 0; i < layers.size(); i++) {
+      layers.get(i).writeHead(tail);
+      bounds[2 * (kept + i) + 1] = start + tail.size();
+      layers.get(i).writeBody(tail);
+      bounds[2 * (kept + i) + 2] = start + tail.size();
+    }
+    if (start + tail.size() > maxFamilyBytes) {
+      remove(family);
+      return false;
+    }
+    byLastWrite.addLast(family);
+    int added = Pages.needed(tail.size());
+    while (pages.available() < added || byLastWrite.size() > maxFamilies) {
+      remove(byLastWrite.getFirst());
+    }
+    int[] next = Arrays.copyOf(old.pages, keptPages + added);
+    for (int i = keptPages; i < next.length; i++) {
+      next[i] = pages.allocate();
+    }
+    pages.write(next, keptPages, tail.buffer(), tail.size());
+    placements.put(family, new Placement(next, bounds));
+    free(old, keptPages);
+    return true;
+  }
+
+  private void remove(long family) {
+    byLastWrite.remove(family);
+    Placement old = placements.remove(family);
+    if (old != null) {
+      free(old, 0);
+    }
+  }
+
+  private void free(Placement unpublished, int fromPage) {
+    // A reader that sees a page's next contents must also see that its placement has gone.
+    VarHandle.storeStoreFence();
+    pages.free(unpublished.pages, fromPage);
+    usedBytes = (long) (pages.capacity() - pages.available()) * Pages.PAGE_BYTES;
+  }
+
+  private @Nullable Layer layer(long family, Placement placement, int layer, long e) {
+    int bodyStart = placement.bodyStart(layer);
+    ByteReader head =
+        new ByteReader(
+            copy(family, placement, placement.start(layer), bodyStart - placement.start(layer)));
+    Layer.Body body = (from, length) -> copy(family, placement, bodyStart + from, length);
+    return e == Ids.NONE ? Layer.read(head, body) : Layer.readEntity(head, body, e);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // No placement is published twice.
+  private byte[] copy(long family, Placement placement, int start, int length) {
+    byte[] bytes = pages.copy(placement.pages, start, length);
+    VarHandle.acquireFence();
+    if (placements.get(family) != placement) {
+      throw new Replaced();
+    }
+    return bytes;
+  }
+}

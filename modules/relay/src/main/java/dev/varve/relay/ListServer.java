@@ -1,0 +1,106 @@
+package dev.varve.relay;
+
+import dev.varve.db.Db;
+import dev.varve.db.Field;
+import dev.varve.db.History;
+import dev.varve.db.Sieve;
+import dev.varve.feed.Follower;
+import dev.varve.feed.RelayProtocol.Datoms;
+import dev.varve.feed.RelayProtocol.Holders;
+import dev.varve.feed.RelayProtocol.Values;
+import dev.varve.feed.RelayProtocol.Verdicts;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Position;
+import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Answers what a query asks about a list of entities: which hold a common value, and single values
+ * of each. Neither needs their families to be sent, or a closed one to be fetched. Thread-safe.
+ */
+final class ListServer {
+  /** How long a relay that is a little behind its peer may take to catch up. */
+  private static final Duration CATCH_UP = Duration.ofMillis(400);
+
+  private final Host host;
+  private final RelayDb db;
+  private final Follower follower;
+  private final Admission batches;
+
+  ListServer(Host host, RelayDb db, Follower follower, Admission batches) {
+    this.host = host;
+    this.db = db;
+    this.follower = follower;
+    this.batches = batches;
+  }
+
+  CompletableFuture<Datoms> values(Values request) {
+    return at(request.t(), newest -> values(request, newest.schema().asOf(request.t())));
+  }
+
+  CompletableFuture<Verdicts> holders(Holders request) {
+    return at(request.t(), _ -> verdicts(request));
+  }
+
+  private Datoms values(Values request, Schema schema) {
+    List<Datom> datoms = new ArrayList<>();
+    List<Field> absent = new ArrayList<>();
+    History entity = null;
+    long lastE = Ids.NONE;
+    for (Field field : request.fields()) {
+      if (field.e() != lastE) {
+        lastE = field.e();
+        entity = db.families.read(Ids.family(lastE), lastE);
+      }
+      if (entity == null) {
+        absent.add(field);
+      } else {
+        datoms.addAll(entity.facts(field.e(), field.a(), request.t(), schema));
+      }
+    }
+    if (!absent.isEmpty()) {
+      int[] soon = request.soon().stream().mapToInt(a -> a).toArray();
+      Map<Field, List<Datom>> searched = host.await(db.tiered.values(absent, soon, request.t()));
+      absent.forEach(field -> datoms.addAll(searched.getOrDefault(field, List.of())));
+    }
+    return new Datoms(datoms);
+  }
+
+  private Verdicts verdicts(Holders request) {
+    long[] entities = request.entities();
+    Sieve sieve = db.tiered.sieve(request.value(), request.t(), entities.length);
+    Verdicts verdicts = new Verdicts(new BitSet(entities.length), new BitSet(entities.length));
+    for (int place = 0; place < entities.length; place++) {
+      if (sieve.admits(entities[place])) {
+        verdicts.possible().set(place);
+        verdicts.certain().set(place, sieve.vouchesFor(entities[place]));
+      }
+    }
+    return verdicts;
+  }
+
+  /** Does work that may block, once the relay has reached t. */
+  private <T> CompletableFuture<T> at(long t, Function<Db, T> work) {
+    return follower
+        .within(new Position(t, Position.NEVER, false), CATCH_UP, true)
+        .thenCompose(_ -> {
+          Db newest = follower.view().db();
+          if (newest.t() < t) {
+            throw new VarveException(
+                ErrorCode.NOT_READY,
+                host.name() + " is at transaction " + newest.t() + ", and lacks " + t);
+          }
+          return batches.spawn(() -> work.apply(newest));
+        });
+  }
+}

@@ -1,0 +1,165 @@
+package dev.varve.relay;
+
+import dev.varve.db.TieredDb;
+import dev.varve.feed.FeedConfig;
+import dev.varve.feed.FeedServer;
+import dev.varve.feed.FeedWriter;
+import dev.varve.feed.Follower;
+import dev.varve.feed.RelayProtocol;
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.Batch;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers peers' reads from one large cache, and passes the feed on to those that want all of it.
+ * It keeps nothing durable, so it starts at the newest root.
+ */
+public final class Relay implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
+
+  /** Batches a few transactions together without a wait that anyone would notice. */
+  private static final Duration PACE = Duration.ofMillis(1);
+
+  /** A family that takes more is read by slice, through the heap's cache. */
+  private static final int FAMILY_BYTES_PER_DATOM = 16;
+
+  private static final int BATCHES_PER_CORE = 32;
+
+  private final Host host;
+  private final Cluster cluster;
+  private final StoredDatabase stored;
+  private final RelayConfig config;
+  private final FeedConfig feedConfig;
+  private final FeedServer feed;
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+  private volatile LongSupplier t = () -> 0;
+  private boolean closed;
+
+  private Relay(
+      Host host,
+      Cluster cluster,
+      StoredDatabase stored,
+      RelayConfig config,
+      FeedConfig feedConfig) {
+    this.host = host;
+    this.cluster = cluster;
+    this.stored = stored;
+    this.config = config;
+    this.feedConfig = feedConfig;
+    this.feed = new FeedServer(host, feedConfig);
+  }
+
+  /** Starts a relay, which answers once it has opened the database. */
+  public static Relay start(
+      Host host, Cluster cluster, StoredDatabase stored, RelayConfig config, FeedConfig feed) {
+    Relay relay = new Relay(host, cluster, stored, config, feed);
+    host.metrics()
+        .gauge(
+            "t", "The last transaction that this node holds", () -> (double) relay.t.getAsLong());
+    relay.open();
+    return relay;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    closers.forEach(Runnable::run);
+    closers.clear();
+  }
+
+  private void open() {
+    stored
+        .newest()
+        .whenComplete((root, failure) -> {
+          if (failure == null) {
+            serve(root);
+          } else if (!isClosed()) {
+            LOG.debug(
+                "Cannot open the database yet: {}", VarveException.from(failure).getMessage());
+            host.schedule(feedConfig.hold(), this::open);
+          }
+        });
+  }
+
+  private synchronized boolean isClosed() {
+    return closed;
+  }
+
+  private synchronized void serve(StoredDatabase.Opened root) {
+    if (closed) {
+      return;
+    }
+    int maxDatoms = config.db().maxFamilyDatoms();
+    RelayDb db =
+        new RelayDb(
+            new TieredDb(host, root.runs(), stored::newestRuns, config.db()),
+            new FamilyStore(
+                config.cacheBytes(), config.indexBytes(), maxDatoms * FAMILY_BYTES_PER_DATOM),
+            host.metrics());
+    feed.open(root.root().indexed(), null);
+    Follower follower =
+        Follower.start(
+            host,
+            stored,
+            root,
+            db,
+            feedConfig.forRelay(PACE, config.noveltyBytes()),
+            new Downstream());
+    FamilyLoader loader = new FamilyLoader(host, db, () -> follower.position().live(), maxDatoms);
+    closers.addAll(List.of(loader::close, follower::close));
+    t = () -> follower.position().t();
+
+    Admission batches = new Admission(host, "lists", BATCHES_PER_CORE * host.cores());
+    ReadServer reads = new ReadServer(host, db, follower, loader, batches);
+    ListServer lists = new ListServer(host, db, follower, batches);
+    DatabaseInfo database = root.root().database();
+    Network network = host.network();
+    network.serve(RelayProtocol.READ, (_, request) -> reads.read(request));
+    network.serve(RelayProtocol.VALUES, (_, request) -> lists.values(request));
+    network.serve(RelayProtocol.HOLDERS, (_, request) -> lists.holders(request));
+    network.serve(
+        RelayProtocol.ESTIMATE,
+        (_, scan) -> CompletableFuture.completedFuture(db.latest().estimate(scan)));
+    network.serve(RelayProtocol.OPEN, (_, _) -> CompletableFuture.completedFuture(database));
+  }
+
+  /** Passes on what the relay's follower takes in. */
+  private final class Downstream implements Follower.Route {
+    private final RelayTree tree = new RelayTree(host, cluster);
+    private List<Address> servers = tree.servers();
+
+    @Override
+    public List<Address> servers() {
+      return servers;
+    }
+
+    @Override
+    public void applied(Batch batch, @Nullable FeedWriter writer) {
+      feed.announce(writer);
+      feed.publish(batch);
+      if (tree.took(batch.size())) {
+        servers = tree.servers();
+      }
+    }
+
+    @Override
+    public void jumped(Position to, @Nullable FeedWriter writer) {
+      feed.open(to, writer);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.varve.relay;
+
+import dev.varve.db.DbConfig;
+import dev.varve.index.run.RunConfig;
+
+/**
+ * A relay's memory. None of it changes an answer.
+ *
+ * @param cacheBytes the memory outside the heap for recently written families
+ * @param indexBytes the heap for finding them
+ * @param noveltyBytes the most heap for unindexed transactions
+ * @param db the heap for other histories, single values and the holders of common values
+ * @param runs the heap for blocks and filters
+ */
+public record RelayConfig(
+    long cacheBytes, long indexBytes, long noveltyBytes, DbConfig db, RunConfig runs) {
+  /**
+   * Divides up a heap, of which about a third is left for garbage, and takes twice as much outside
+   * it.
+   */
+  public static RelayConfig forHeap(long heapBytes) {
+    return new RelayConfig(
+        2 * heapBytes,
+        heapBytes / 12,
+        heapBytes / 8,
+        DbConfig.defaults().withCacheBytes(heapBytes / 8),
+        RunConfig.forRelay(heapBytes));
+  }
+
+  public RelayConfig withCacheBytes(long bytes) {
+    return new RelayConfig(bytes, indexBytes, noveltyBytes, db, runs);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.varve.relay;
+
+import dev.varve.db.Db;
+import dev.varve.db.History;
+import dev.varve.db.Key;
+import dev.varve.db.Layer;
+import dev.varve.db.LiveDb;
+import dev.varve.db.TieredDb;
+import dev.varve.index.run.PackedDatoms;
+import dev.varve.index.run.Runs;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.runtime.Metrics;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * A relay's database: runs and novelty as any follower has them, and the recently written families
+ * in a {@link FamilyStore}. Thread-safe.
+ *
+ * <p>Every family in the store is complete up to the newest t, at all times. These rules, applied
+ * under this object's lock, keep it so:
+ *
+ * <ol>
+ *   <li>A transaction is added to the families that it touches before its t is published.
+ *   <li>A family enters at its birth, or with a fetched history that is first brought up to date.
+ *   <li>The store is emptied before a jump, since the frames that are jumped over never reach it.
+ * </ol>
+ */
+final class RelayDb implements LiveDb {
+  /** Families that were written once while absent are forgotten when there are this many. */
+  private static final int MOST_WRITTEN_ONCE = 1 << 20;
+
+  final TieredDb tiered;
+  final FamilyStore families;
+
+  /** One write is most likely a late change to a closed record, which is no reason to load it. */
+  private final RoaringBitmap writtenOnce = new RoaringBitmap();
+
+  private final RoaringBitmap tooLarge = new RoaringBitmap();
+  private RoaringBitmap wanted = new RoaringBitmap();
+  private volatile int jumps;
+
+  RelayDb(TieredDb tiered, FamilyStore families, Metrics metrics) {
+    this.tiered = tiered;
+    this.families = families;
+    metrics.gauge(
+        "relay_families", "Families held outside the heap", () -> (double) families.size());
+    metrics.gauge(
+        "relay_family_bytes", "Memory that they take", () -> (double) families.usedBytes());
+  }
+
+  @Override
+  public Db latest() {
+    return tiered.latest();
+  }
+
+  @Override
+  public synchronized void append(Frame frame) {
+    try {
+      addToFamilies(PackedDatoms.of(frame), tiered.latest().nextFamily());
+      tiered.append(frame);
+    } catch (RuntimeException | Error e) {
+      // The frame will come again, and some families have it already.
+      forgetFamilies();
+      throw e;
+    }
+  }
+
+  @Override
+  public synchronized void adopt(Runs runs) {
+    if (runs.indexedT() > tiered.latest().t()) {
+      forgetFamilies();
+    }
+    tiered.adopt(runs);
+  }
+
+  @Override
+  public long indexedT() {
+    return tiered.indexedT();
+  }
+
+  @Override
+  public long noveltyDatoms() {
+    return tiered.noveltyDatoms();
+  }
+
+  @Override
+  public long noveltyBytes() {
+    return tiered.noveltyBytes();
+  }
+
+  /** Counts the times that the store has been emptied. */
+  int jumps() {
+    return jumps;
+  }
+
+  /** Returns a key's history up to t at least, or null if that takes a fetch. */
+  @Nullable History peek(Key key, long t) {
+    History held = key.kind() == Key.Kind.FAMILY ? families.read(key.id()) : null;
+    return held != null ? held : tiered.canLoad(key) ? tiered.peek(key, t) : History.GIANT;
+  }
+
+  /** Returns, and forgets, the families that are being written while they are absent. */
+  synchronized RoaringBitmap takeWanted() {
+    RoaringBitmap taken = wanted;
+    wanted = new RoaringBitmap();
+    return taken;
+  }
+
+  synchronized boolean isFull() {
+    return families.isNearlyFull();
+  }
+
+  synchronized void markTooLarge(long family) {
+    tooLarge.add((int) family);
+  }
+
+  /**
+   * Offers a family's history up to {@code coversT}, which must not be past the newest t.
+   *
+   * @param written whether it has just been written. If not, it is the first to make room again
+   */
+  synchronized void offer(long family, History fetched, long coversT, boolean written) {
+    if (families.holds(family) || (!written && families.isNearlyFull())) {
+      return;
+    }
+    History history = tiered.caughtUp(Key.family(family), fetched, coversT);
+    if (history == null) {
+      wanted.add((int) family);
+    } else if (history.isGiant() || !families.put(family, history)) {
+      markTooLarge(family);
+    } else if (!written) {
+      families.demote(family);
+    }
+  }
+
+  private void addToFamilies(PackedDatoms datoms, long firstNew) {
+    for (int first = 0, end; first < datoms.size(); first = end) {
+      end = datoms.endOfFamily(first);
+      if (!Ids.isOrdinary(datoms.e(first))) {
+        continue;
+      }
+      long family = Ids.family(datoms.e(first));
+      if (family >= firstNew || families.holds(family)) {
+        if (!families.append(family, Layer.of(datoms, first, end))) {
+          markTooLarge(family);
+        }
+      } else if (!tooLarge.contains((int) family) && !writtenOnce.checkedAdd((int) family)) {
+        writtenOnce.remove((int) family);
+        wanted.add((int) family);
+      }
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only under the lock.
+  private void forgetFamilies() {
+    families.clear();
+    jumps++;
+  }
+
+  /** Bounds the memory of single writes. */
+  synchronized void forgetOldWrites() {
+    if (writtenOnce.getLongCardinality() > MOST_WRITTEN_ONCE) {
+      writtenOnce.clear();
+    }
+  }
+}
