@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,9 @@ final class Budget implements AutoCloseable {
   private static final long MOST_PLANNED_BYTES = 64 << 20;
   private static final int BUFFERS = 16;
 
+  /** Small enough to be admitted while other large reads hold most of a peer's memory. */
+  private static final long FRUGAL_BYTES = 8 << 20;
+
   /** What all of a peer's queries share. */
   record Shared(Host host, Lanes lanes, PauseDebt debt, Supplier<Allowance> memory) {}
 
@@ -57,7 +62,14 @@ final class Budget implements AutoCloseable {
   private final long bufferBytes;
   private final long batchBytes;
   private final Allowance allowance;
-  private List<SpillFile> files = List.of();
+  private @Nullable ScratchFiles files;
+
+  /** The threads that work for the same query, if this is one of them. */
+  private @Nullable Team team;
+
+  private long teamBytes;
+  private boolean teamAtWork;
+  private boolean frugal;
   private final long startNs;
   private long spentNs;
   private long usedBytes;
@@ -73,8 +85,12 @@ final class Budget implements AutoCloseable {
   private @Nullable Pauses pausesSeen;
   private long readsBefore = Long.MAX_VALUE;
 
+  Budget(Shared shared, Duration timeout, long maxBytes) {
+    this(shared, timeout, maxBytes, maxBytes);
+  }
+
   /** Takes the memory by which to size buffers, which may be less than the limit. */
-  Budget(Shared shared, Duration timeout, long maxBytes, long plannedBytes) {
+  private Budget(Shared shared, Duration timeout, long maxBytes, long plannedBytes) {
     this.shared = shared;
     this.host = shared.host();
     this.timeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
@@ -121,7 +137,15 @@ final class Budget implements AutoCloseable {
 
   /** Accounts for memory that is kept, or given back if the number is negative. */
   void hold(long bytes) {
-    allowance.take(bytes);
+    if (team == null) {
+      allowance.take(bytes);
+      return;
+    }
+    count(bytes);
+    if (usedBytes > teamBytes + batchBytes) {
+      team.take(usedBytes - teamBytes);
+      teamBytes = usedBytes;
+    }
   }
 
   /** Returns the share of memory to give a read, which then counts against this budget. */
@@ -134,7 +158,7 @@ final class Budget implements AutoCloseable {
     return batchBytes;
   }
 
-  /** Returns how much memory a sort, or a rule's old answers, may take. */
+  /** Returns how much memory a sort may take. */
   long bufferBytes() {
     return bufferBytes;
   }
@@ -144,17 +168,47 @@ final class Budget implements AutoCloseable {
     return Math.min(2 * bufferBytes, 5 * bufferBytes - usedBytes);
   }
 
-  /** Opens a file that is closed with this budget. */
-  SpillFile newFile() {
-    Hurry.beforeSlowWork();
-    files = new ArrayList<>(files);
-    files.add(new SpillFile());
-    return files.getLast();
+  /** Returns the query's files, which are closed with this budget. */
+  ScratchFiles files() {
+    if (files == null) {
+      Hurry.beforeSlowWork();
+      files = new ScratchFiles();
+    }
+    return files;
   }
 
-  /** Leaves the closing of a file to the caller. */
-  void forget(SpillFile file) {
-    files.remove(file);
+  /** Returns how many threads could now work for this query without waiting for a lane. */
+  int freeLanes() {
+    return frugal ? 1 : shared.lanes().free() + (inLane ? 1 : 0);
+  }
+
+  Team team() {
+    files();
+    return new Team();
+  }
+
+  /**
+   * Opens a budget for running a query again that has failed for want of memory, on one thread and
+   * with small buffers. Returns null if that would not help.
+   */
+  @Nullable Budget frugalAfter(VarveException failure) {
+    boolean helps =
+        failure.code() == ErrorCode.OVERLOADED
+            ? files != null || usedBytes > bufferBytes
+            : failure.code() == ErrorCode.TOO_LARGE && teamAtWork;
+    if (frugal || !helps) {
+      return null;
+    }
+    Budget again =
+        new Budget(shared, Duration.ofNanos(timeoutNs), maxBytes, Math.min(maxBytes, FRUGAL_BYTES));
+    again.spentNs = spentNs;
+    again.frugal = true;
+    return again;
+  }
+
+  static VarveException tooDeep(StackOverflowError cause) {
+    return new VarveException(
+        ErrorCode.TOO_LARGE, "the query's rules or values are nested too deeply", cause);
   }
 
   /** Fetches together what some short scans need, and returns the value to read them from. */
@@ -176,24 +230,34 @@ final class Budget implements AutoCloseable {
       allowance.markLong();
     }
     allowance.close();
-    files.forEach(SpillFile::close);
+    if (files != null && team == null) {
+      files.close();
+    }
   }
 
   private void count(long bytes) {
     usedBytes += bytes;
-    if (usedBytes > maxBytes) {
-      throw new VarveException(
-          ErrorCode.TOO_LARGE,
-          "the query needs more than its "
-              + maxBytes
-              + " bytes of memory: stream its answer if that is large, or else narrow its arguments and recursive rules");
-    }
+    checkMemory(usedBytes);
     if (bytes >= 0) {
       read(bytes);
     }
   }
 
+  private void checkMemory(long bytes) {
+    if (bytes > maxBytes) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the query needs more than its "
+              + maxBytes
+              + " bytes of memory: stream its answer if that is large, or else narrow its"
+              + " arguments and recursive rules");
+    }
+  }
+
   private void check() {
+    if (files != null) {
+      files.checkOpen();
+    }
     checkAt = steps + STEPS_PER_CHECK;
     if (elapsedNs() >= timeoutNs || Thread.currentThread().isInterrupted()) {
       throw late();
@@ -269,5 +333,82 @@ final class Budget implements AutoCloseable {
             + (rested
                 ? ", having rested for other reads: give it longer, or use a quieter peer"
                 : ": give it longer, or narrow it"));
+  }
+
+  /**
+   * Threads that work for this query while its own waits. Each has a budget with the time that is
+   * left, and needs a lane. Together they have the query's memory.
+   */
+  final class Team implements AutoCloseable {
+    private final Allowance memory = shared.memory().get();
+    private final List<Budget> members = new ArrayList<>();
+    private long heldBytes = usedBytes;
+    private CompletableFuture<?> running = Unit.done();
+
+    Budget member() {
+      Budget member =
+          new Budget(shared, Duration.ofNanos(timeoutNs), maxBytes, bufferBytes * BUFFERS / 2);
+      member.spentNs = elapsedNs();
+      member.steps = Math.max(steps, STEPS_PER_TURN);
+      member.files = files;
+      member.team = this;
+      members.add(member);
+      return member;
+    }
+
+    /**
+     * Runs a task for the number of each member. The first to fail stops the others, and is
+     * reported.
+     */
+    void run(IntConsumer task) {
+      leaveLane();
+      steps = Math.max(steps, STEPS_PER_TURN);
+      CompletableFuture<Unit> done = new CompletableFuture<>();
+      running =
+          CompletableFuture.allOf(
+              IntStream.range(0, members.size())
+                  .mapToObj(i -> start(i, task, done))
+                  .toArray(CompletableFuture[]::new));
+      running.thenRun(() -> done.complete(Unit.UNIT));
+      teamAtWork = true;
+      host.await(done);
+      teamAtWork = false;
+    }
+
+    /** Gives back the members' memory, once none of them is at work. */
+    @Override
+    public void close() {
+      running.whenComplete((_, _) -> {
+        members.forEach(Budget::close);
+        memory.markLong();
+        memory.close();
+      });
+    }
+
+    private CompletableFuture<Unit> start(
+        int member, IntConsumer task, CompletableFuture<Unit> done) {
+      return host.spawn(
+              () -> {
+                try {
+                  task.accept(member);
+                  return Unit.UNIT;
+                } catch (StackOverflowError e) {
+                  throw tooDeep(e);
+                } finally {
+                  members.get(member).leaveLane();
+                }
+              })
+          .whenComplete((_, failure) -> {
+            if (failure != null) {
+              done.completeExceptionally(failure);
+            }
+          });
+    }
+
+    private synchronized void take(long bytes) {
+      heldBytes += bytes;
+      checkMemory(heldBytes);
+      memory.take(bytes);
+    }
   }
 }

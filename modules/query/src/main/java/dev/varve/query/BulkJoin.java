@@ -26,13 +26,10 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class BulkJoin {
-  /** Walking past so many datoms for a row is still cheaper than sorting the row. */
-  private static final int SORT_COST = 16;
-
-  /** What a seek costs among so many that few are cached, in datoms walked. */
-  private static final int COLD_SEEK_COST = 10 * PatternJoin.SEEK_COST;
-
   private static final int ENTRY_BYTES = 80;
+
+  /** So many rows that a sweep leaves, and a sixteenth of the batch, are simply sought. */
+  private static final int STRAY_ROWS = 20;
 
   private final PatternJoin join;
   private final Budget budget;
@@ -75,9 +72,10 @@ final class BulkJoin {
   void join(List<Probe> batch, Rows.Out out) {
     List<Probe> probes = batch;
     if (table == null && held == null && key == JoinKey.ENTITY) {
-      if (!(sweep.hasPassed(probes) && makeTable())) {
-        probes = sweep(probes, live == null ? COLD_SEEK_COST : SORT_COST, out);
-        if (probes.size() <= batch.size() / SORT_COST + PatternJoin.SEEK_COST) {
+      if (!sweep.hasPassed(probes)
+          || (!makeTable() && (live == null || sweep.wastesAtMost(Step.SORT_COST)))) {
+        probes = sweep(probes, out);
+        if (probes.size() <= batch.size() / 16 + STRAY_ROWS) {
           join.joinBatch(probes, out);
           return;
         }
@@ -103,9 +101,9 @@ final class BulkJoin {
     if (key == JoinKey.ENTITY) {
       join.ran("sort");
       while (rows.hasNext()) {
-        join.joinBatch(sweep(nextBatch(rows), COLD_SEEK_COST, out), out);
+        join.joinBatch(sweep(nextBatch(rows), out), out);
       }
-    } else if (narrow ? heldRows * COLD_SEEK_COST < datoms * SORT_COST : isOneBatch()) {
+    } else if (narrow ? heldRows * Step.COLD_SEEK_COST < datoms * Step.SORT_COST : isOneBatch()) {
       while (rows.hasNext()) {
         join.joinBatch(nextBatch(rows), out);
       }
@@ -115,8 +113,8 @@ final class BulkJoin {
     held.close();
   }
 
-  private List<Probe> sweep(List<Probe> probes, int datomsPerRow, Rows.Out out) {
-    List<Probe> others = sweep.join(probes, datomsPerRow, out);
+  private List<Probe> sweep(List<Probe> probes, Rows.Out out) {
+    List<Probe> others = sweep.join(probes, out);
     if (others.size() < probes.size()) {
       join.ran("merge join with AEVT");
     }

@@ -23,12 +23,16 @@ final class CallStep implements Step {
   private static final long MAX_ARGUMENT_BYTES = 8 << 20;
   private static final Set<String> READ_ONE_ATTRIBUTE = Set.of("get-else", "missing?");
 
+  private final Stage.Plan plan;
   private final Context context;
   private final Clause.Call call;
   private final Failures failures;
+  private long rowsSeen;
+  private @Nullable SingleValues bulk;
 
-  CallStep(Context context, Clause.Call call, Failures failures) {
-    this.context = context;
+  CallStep(Stage.Plan plan, Clause.Call call, Failures failures) {
+    this.plan = plan;
+    this.context = plan.context();
     this.call = call;
     this.failures = failures;
   }
@@ -47,6 +51,9 @@ final class CallStep implements Step {
   @Override
   public void run(List<@Nullable Object[]> rows, Rows.Out out) {
     Db db = context.database(call);
+    if (call.function().readsDatabase() && ranInBulk(rows, out)) {
+      return;
+    }
     for (int from = 0; from < rows.size(); from += PatternJoin.FETCH_TOGETHER) {
       List<@Nullable Object[]> some =
           rows.subList(from, Math.min(rows.size(), from + PatternJoin.FETCH_TOGETHER));
@@ -61,6 +68,20 @@ final class CallStep implements Step {
   @Override
   public List<String> describe() {
     return List.of(call.binding() == null ? "filter" : "call");
+  }
+
+  private boolean ranInBulk(List<@Nullable Object[]> rows, Rows.Out out) {
+    rowsSeen += rows.size();
+    if (!context.steering().uses(Steering.Method.BULK, rowsSeen >= Rows.BATCH)
+        || !(call.binding() == null || call.binding() instanceof Binding.Scalar)) {
+      return false;
+    }
+    bulk = bulk == null ? SingleValues.of(plan, call) : bulk;
+    @Nullable Object[] results = bulk == null ? null : bulk.results(rows);
+    for (int i = 0; results != null && i < results.length; i++) {
+      pass(rows.get(i), results[i], out);
+    }
+    return results != null;
   }
 
   private Db fetch(Db db, List<@Nullable Object[]> rows) {
@@ -109,11 +130,16 @@ final class CallStep implements Step {
       failures.accept(row, new VarveException(ErrorCode.INVALID, call.text() + ": " + cause, e));
       return;
     }
+    pass(row, result, out);
+  }
+
+  private void pass(@Nullable Object[] row, @Nullable Object result, Rows.Out out) {
+    Binding binding = call.binding();
     if (binding == null && Builtins.isTrue(result)) {
-      out.add(row);
+      out.add(row, null);
     } else if (binding instanceof Binding.Scalar(Term term) && result != null) {
       if (Rows.unify(row, term, result)) {
-        out.add(row);
+        out.add(row, result);
       }
     } else if (binding != null && result != null) {
       long bytes = Rows.bytes(result);

@@ -26,9 +26,6 @@ public final class Datalog {
   /** More than any stream can reach, and yet a few such numbers add up without overflow. */
   private static final long MOST_ROWS = 1L << 60;
 
-  /** Small enough to be admitted while other large reads hold most of a peer's memory. */
-  private static final long CROWDED_BYTES = 8 << 20;
-
   /**
    * How much of an answer is wanted, and what it may cost.
    *
@@ -87,7 +84,7 @@ public final class Datalog {
    * @param arguments one for each of {@link #inputs}. A database is a {@link Source}
    */
   public Answer run(Object query, List<@Nullable Object> arguments, Limits limits) {
-    return run(query, arguments, limits, false, limits.maxBytes());
+    return run(query, arguments, limits, false);
   }
 
   /**
@@ -95,36 +92,33 @@ public final class Datalog {
    * is large.
    */
   public Answer stream(Object query, List<@Nullable Object> arguments, Limits limits) {
-    try {
-      return run(query, arguments, limits, true, limits.maxBytes());
-    } catch (VarveException e) {
-      if (e.code() != ErrorCode.OVERLOADED || limits.maxBytes() <= CROWDED_BYTES) {
-        throw e;
-      }
-      return run(query, arguments, limits, true, CROWDED_BYTES);
-    }
+    return run(query, arguments, limits, true);
   }
 
   private Answer run(
-      Object query,
-      List<@Nullable Object> arguments,
-      Limits limits,
-      boolean streamed,
-      long plannedBytes) {
+      Object query, List<@Nullable Object> arguments, Limits limits, boolean streamed) {
     List<String> names = inputs(query);
     if (names.size() != arguments.size()) {
       throw new IllegalArgumentException(arguments.size() + " arguments for " + names);
     }
-    try (Budget budget = new Budget(shared, limits.timeout(), limits.maxBytes(), plannedBytes)) {
-      Object rules = names.contains("%") ? arguments.get(names.indexOf("%")) : null;
-      Program ready =
-          query instanceof String text && (rules == null || rules instanceof String)
-              ? parsed.get(new Text(text, (String) rules), _ -> parse(query, rules))
-              : parse(query, rules);
-      return run(ready, new Arguments(ready, arguments, budget), limits, streamed, budget);
-    } catch (StackOverflowError e) {
-      throw new VarveException(
-          ErrorCode.TOO_LARGE, "the query's rules or values are nested too deeply", e);
+    Object rules = names.contains("%") ? arguments.get(names.indexOf("%")) : null;
+    Budget next = new Budget(shared, limits.timeout(), limits.maxBytes());
+    while (true) {
+      try (Budget budget = next) {
+        Program ready =
+            query instanceof String text && (rules == null || rules instanceof String)
+                ? parsed.get(new Text(text, (String) rules), _ -> parse(query, rules))
+                : parse(query, rules);
+        return run(ready, new Arguments(ready, arguments, budget), limits, streamed, budget);
+      } catch (StackOverflowError e) {
+        throw Budget.tooDeep(e);
+      } catch (VarveException e) {
+        Budget frugal = next.frugalAfter(e);
+        if (frugal == null) {
+          throw e;
+        }
+        next = frugal;
+      }
     }
   }
 
@@ -165,10 +159,12 @@ public final class Datalog {
         start
             + Math.min(
                 Math.min(limits.rows(), find.limit()), find.shape().isSingle() ? 1 : MOST_ROWS);
+    boolean oneFirstRow =
+        (streamed || find.aggregates())
+            && arguments.bound(binding -> !binding.isSingle()).isEmpty();
     boolean mayRepeat =
         find.aggregates()
-            && !(arguments.bound(binding -> !binding.isSingle()).isEmpty()
-                && Distinctness.isCertain(context, query, arguments.bound(_ -> true)));
+            && !(oneFirstRow && Distinctness.isCertain(context, query, arguments.bound(_ -> true)));
     Results results =
         new Results(
             find,
@@ -181,7 +177,7 @@ public final class Datalog {
     Stage.Plan plan =
         new Stage.Plan(
             context,
-            new Fixpoint(context),
+            null,
             Term.slots(find.variables()),
             results,
             false,
@@ -195,6 +191,9 @@ public final class Datalog {
                         puller -> IntStream.of(Pull.selected(puller.db(), puller.pattern()))),
             0);
     Stage first = new Stage(plan, query.flat().clauses(), arguments.bound(_ -> true));
+    if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
+      first.allow(new Split(plan, results));
+    }
     arguments.rows(slots, new Rows.Out(budget, first));
     first.finish();
 

@@ -205,7 +205,7 @@ final class Fixpoint {
     waitedOn.forEach(goal -> goal.waiters.clear());
     waitedOn.clear();
     long mostBytes = heldBytes;
-    if (heldBytes > context.budget().bufferBytes()) {
+    if (heldBytes > context.budget().tableBytes() / 2) {
       tables.values().forEach(table -> table.goals.clear());
       hold(-heldBytes);
     }

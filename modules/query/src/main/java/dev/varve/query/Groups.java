@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,6 +99,18 @@ final class Groups {
     if (heldBytes > budget.bufferBytes() / 2) {
       moveToSorter();
     }
+  }
+
+  /** Returns the sorters that hold everything that has been added. */
+  List<Sorter> sorters() {
+    moveToSorter();
+    List<Sorter> sorters = new ArrayList<>(List.of(parts));
+    for (Ranking ranking : rankings) {
+      if (ranking != null) {
+        sorters.add(ranking.sorter());
+      }
+    }
+    return sorters;
   }
 
   /** Passes on a finished row for each group. */

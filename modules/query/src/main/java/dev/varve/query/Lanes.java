@@ -48,6 +48,10 @@ final class Lanes {
     return free == 0;
   }
 
+  synchronized int free() {
+    return free;
+  }
+
   synchronized int waiting() {
     return waiting.size();
   }

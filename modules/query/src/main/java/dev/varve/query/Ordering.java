@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import dev.varve.db.Db;
+import dev.varve.model.Keyword;
 import dev.varve.model.Values;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -33,6 +34,9 @@ final class Ordering {
     }
     if (left instanceof BigDecimal a && right instanceof BigDecimal b) {
       return a.compareTo(b);
+    }
+    if (left instanceof Keyword a && right instanceof Keyword b) {
+      return a.equals(b) ? 0 : a.compareTo(b);
     }
     return compareAny(left, right);
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Planner {
   private static final int SAMPLE = 3;
+  private static final int MANY_ROWS = 256;
 
   /** A scan that nothing can join with yet only multiplies the rows, so it waits. */
   private static final double DEAD_END = 1e9;
@@ -67,7 +68,8 @@ final class Planner {
       }
     }
     Priced best = selective;
-    for (Priced scan : whole) {
+    for (Priced plain : whole) {
+      Priced scan = withBackwardJoins(plain, whole, left);
       boolean unrelated =
           selective != null
               && !narrowing(selective.option().clause()).intersects(scan.option().clause().slots());
@@ -82,6 +84,33 @@ final class Planner {
                   : scan);
     }
     return Objects.requireNonNull(best).option();
+  }
+
+  /**
+   * A long scan that nothing filters, and whose entities other patterns refer to, leads to a seek
+   * for each entity or a sort. Starting from the referrers needs neither.
+   */
+  private static Priced withBackwardJoins(Priced scan, List<Priced> whole, List<Clause> left) {
+    Clause own = scan.option().clause();
+    if (scan.estimate().rows() < MANY_ROWS
+        || !(own instanceof Clause.Pattern pattern
+            && pattern.at(Probe.E) instanceof Term.Variable entity)
+        || left.stream()
+            .anyMatch(other ->
+                !(other instanceof Clause.Pattern) && other.slots().intersects(own.slots()))) {
+      return scan;
+    }
+    double work = 0;
+    for (Priced other : whole) {
+      if (other.option().clause() instanceof Clause.Pattern referring
+          && referring.at(Probe.V).equals(entity)) {
+        work +=
+            Math.min(
+                scan.estimate().rows() * Step.COLD_SEEK_COST,
+                other.estimate().rows() * Step.SORT_COST);
+      }
+    }
+    return new Priced(scan.option(), scan.estimate(), scan.cost() + work * PatternJoin.SEEK_COST);
   }
 
   /**

@@ -67,6 +67,10 @@ final class Ranking implements AutoCloseable {
     sorter.add(entry);
   }
 
+  Sorter sorter() {
+    return sorter;
+  }
+
   /** Returns the result for the next group in the order of keys, which had so many values. */
   @Nullable Object result(long count) {
     if (entries == null) {

@@ -1,13 +1,17 @@
 package dev.varve.query;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows that satisfy a query into its distinct, grouped and ordered tuples. */
 final class Results implements Rows.Sink {
   private final Find find;
   private final List<Term.Variable> variables;
+  private final Function<Find.Aggregated, @Nullable Long> count;
   private final long wanted;
   private final Sorter answer;
   private final @Nullable Groups groups;
@@ -32,6 +36,7 @@ final class Results implements Rows.Sink {
       boolean spills) {
     this.find = find;
     this.variables = find.variables();
+    this.count = count;
     this.wanted = wanted;
     this.answer = new Sorter(budget, this::compare, Ordering::keepFinest, wanted, spills);
     this.groups = find.aggregates() ? new Groups(budget, find.columns(), count) : null;
@@ -71,13 +76,54 @@ final class Results implements Rows.Sink {
    */
   Sorter finish() {
     if (groups != null) {
-      if (distinct != null) {
-        distinct.finish().forEach(groups::add);
-        distinct.close();
-      }
+      group(groups);
       groups.finish(answer::add);
     }
     return answer;
+  }
+
+  /** Starts the results of one part of a {@link Split} query. */
+  Results sibling(Budget budget) {
+    return new Results(find, budget, count, distinct != null, wanted, true);
+  }
+
+  /** Does a part's share of the sorting. */
+  void seal() {
+    sorters().forEach(Sorter::seal);
+  }
+
+  /** Tells whether sealed parts can each make their own groups, with no tuple counted twice. */
+  static boolean haveNoTupleInCommon(List<Results> parts) {
+    List<Sorter> tuples = parts.stream().flatMap(part -> Stream.ofNullable(part.distinct)).toList();
+    return !tuples.isEmpty() && Sorter.followOneAnother(tuples);
+  }
+
+  void groupAndSeal() {
+    group(Objects.requireNonNull(groups));
+    seal();
+  }
+
+  void absorb(Results part) {
+    List<Sorter> own = sorters();
+    List<Sorter> theirs = part.sorters();
+    for (int i = 0; i < own.size(); i++) {
+      own.get(i).absorb(theirs.get(i));
+    }
+  }
+
+  private List<Sorter> sorters() {
+    List<Sorter> sorters = new ArrayList<>(groups == null ? List.of(answer) : groups.sorters());
+    if (distinct != null) {
+      sorters.add(distinct);
+    }
+    return sorters;
+  }
+
+  private void group(Groups into) {
+    if (distinct != null) {
+      distinct.finish().forEach(into::add);
+      distinct.close();
+    }
   }
 
   private int compare(@Nullable Object[] a, @Nullable Object[] b) {

@@ -36,7 +36,15 @@ final class Rows {
     }
 
     void add(@Nullable Object[] row) {
-      long size = rowBytes(row);
+      keep(row, rowBytes(row));
+    }
+
+    /** Adds a row whose values, but for one, are already counted in the batch that it came from. */
+    void add(@Nullable Object[] row, @Nullable Object newValue) {
+      keep(row, 40 + 4L * row.length + Rows.bytes(newValue));
+    }
+
+    private void keep(@Nullable Object[] row, long size) {
       budget.read(size);
       rows.add(row);
       bytes += size;

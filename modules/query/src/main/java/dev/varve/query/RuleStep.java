@@ -31,8 +31,9 @@ final class RuleStep implements Step {
   RuleStep(Stage.Plan plan, Clause.Use use, BitSet knownParameters, boolean last) {
     this.plan = plan;
     this.budget = plan.context().budget();
-    // A negation needs finished answers, so it takes a fixpoint that nothing else uses.
-    this.rules = use.negated() ? new Fixpoint(plan.context()) : plan.rules();
+    // Only inside a table must rows wait for answers. A negation needs finished ones even there.
+    Fixpoint around = use.negated() ? null : plan.rules();
+    this.rules = around != null ? around : new Fixpoint(plan.context());
     this.table = rules.table(use.rule(), knownParameters);
     this.use = use;
     this.knownParameters = knownParameters;

@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import dev.varve.runtime.ScratchFile;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -19,17 +20,17 @@ sealed interface Slice extends Iterable<@Nullable Object[]> {
     }
   }
 
-  /** Tuples that can be read once. Their file, if they have one, is closed after the last. */
+  /** Tuples that can be read once. Their files are closed after the last. */
   final class Streamed implements Slice {
     private final Iterator<@Nullable Object[]> tuples;
-    private final @Nullable SpillFile file;
+    private final List<ScratchFile> files;
     private long left;
     private boolean started;
 
-    private Streamed(Iterator<@Nullable Object[]> tuples, long count, @Nullable SpillFile file) {
+    private Streamed(Iterator<@Nullable Object[]> tuples, long count, List<ScratchFile> files) {
       this.tuples = tuples;
       this.left = count;
-      this.file = file;
+      this.files = files;
     }
 
     @Override
@@ -52,9 +53,7 @@ sealed interface Slice extends Iterable<@Nullable Object[]> {
 
     @Override
     public void close() {
-      if (file != null) {
-        file.close();
-      }
+      files.forEach(ScratchFile::close);
     }
   }
 

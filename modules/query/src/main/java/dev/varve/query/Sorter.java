@@ -1,11 +1,15 @@
 package dev.varve.query;
 
+import static java.util.stream.Collectors.toCollection;
+
+import dev.varve.runtime.ScratchFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +33,11 @@ final class Sorter implements AutoCloseable {
   private final boolean spills;
   private final ArrayList<@Nullable Object[]> rows = new ArrayList<>();
   private List<SpilledRun> runs = List.of();
-  private @Nullable SpillFile file;
+  private List<ScratchFile> files = List.of();
+  private @Nullable ScratchFile file;
+  private int width;
+  private @Nullable Object @Nullable [] lowest;
+  private @Nullable Object @Nullable [] highest;
   private @Nullable Object @Nullable [] lastSpilled;
   private @Nullable Object @Nullable [] ceiling;
   private int sortedRows;
@@ -93,36 +101,65 @@ final class Sorter implements AutoCloseable {
   /** Returns the rows in order, at least the wanted ones. Reading them uses no budget. */
   Iterable<@Nullable Object[]> finish() {
     compact();
-    if (file == null) {
+    if (runs.isEmpty()) {
       return rows;
     }
-    spill(rows.size());
-    rows.trimToSize();
-    long runBytes = blockBytes() + 2 * largestBytes;
-    int together = (int) Math.max(2, budget.bufferBytes() / runBytes);
-    while (runs.size() > together) {
-      mergeRuns(together);
-    }
-    hold(runs.size() * runBytes);
+    mergeRunsDownTo(runsAtOnce());
+    hold(runs.size() * runBytes());
     return () -> merged(runs);
   }
 
-  /** Takes its file out of the budget's care, so that the rows can be read after the query. */
-  @Nullable SpillFile detach() {
-    if (file != null) {
-      budget.forget(file);
+  /** Does all the work that it can before another sorter absorbs it. */
+  void seal() {
+    compact();
+    if (!runs.isEmpty()) {
+      mergeRunsDownTo(1);
     }
-    return file;
+  }
+
+  /** Takes over the rows of a sealed sorter with the same order, which is not used again. */
+  void absorb(Sorter other) {
+    if (!other.runs.isEmpty()) {
+      runs =
+          Stream.concat(runs.stream(), other.runs.stream()).collect(toCollection(ArrayList::new));
+      files = Stream.concat(files.stream(), other.files.stream()).toList();
+      width = other.width;
+      largestBytes = Math.max(largestBytes, other.largestBytes);
+      lastSpilled = null;
+    }
+    other.rows.forEach(this::add);
+  }
+
+  /** Tells whether some sealed sorters are in order, each with its rows before the next one's. */
+  static boolean followOneAnother(List<Sorter> sorters) {
+    @Nullable Object[] before = null;
+    for (Sorter sorter : sorters) {
+      if (before != null
+          && sorter.lowest != null
+          && sorter.order.compare(before, sorter.lowest) >= 0) {
+        return false;
+      }
+      before = sorter.highest == null ? before : sorter.highest;
+    }
+    return true;
+  }
+
+  /** Leaves its files to the caller to close, so that the rows can be read after the query. */
+  List<ScratchFile> detach() {
+    if (!files.isEmpty()) {
+      budget.files().forget(files);
+    }
+    return files;
   }
 
   @Override
   public void close() {
     hold(-heldBytes);
     rows.clear();
-    if (file != null) {
-      budget.forget(file);
-      file.close();
-    }
+    sortedRows = 0;
+    detach().forEach(ScratchFile::close);
+    files = List.of();
+    runs = List.of();
   }
 
   private int compare(@Nullable Object[] a, @Nullable Object[] b) {
@@ -155,6 +192,8 @@ final class Sorter implements AutoCloseable {
       hold(-Math.min(freed, heldBytes));
     }
     sortedRows = kept;
+    lowest = lowest == null || compare(rows.getFirst(), lowest) < 0 ? rows.getFirst() : lowest;
+    highest = highest == null || compare(rows.getLast(), highest) > 0 ? rows.getLast() : highest;
     ceiling = kept >= wanted ? rows.getLast() : ceiling;
   }
 
@@ -164,11 +203,13 @@ final class Sorter implements AutoCloseable {
       return;
     }
     if (file == null) {
-      file = budget.newFile();
-      runs = new ArrayList<>();
+      file = budget.files().open();
+      files = Stream.concat(files.stream(), Stream.of(file)).toList();
+      runs = new ArrayList<>(runs);
+      width = rows.getFirst().length;
     }
     if (lastSpilled == null || compare(lastSpilled, rows.getFirst()) >= (absorb == null ? 1 : 0)) {
-      runs.add(new SpilledRun(file, rows.getFirst().length, blockBytes()));
+      runs.add(new SpilledRun(file, width, blockBytes()));
     }
     List<@Nullable Object[]> first = rows.subList(0, count);
     write(first.iterator(), runs.getLast());
@@ -182,17 +223,31 @@ final class Sorter implements AutoCloseable {
     hold(keptBytes - heldBytes);
   }
 
-  /** Merges the runs in sets of so many, into a new file. */
-  private void mergeRuns(int together) {
-    SpillFile next = budget.newFile();
-    List<SpilledRun> longer = new ArrayList<>();
-    for (int from = 0; from < runs.size(); from += together) {
-      longer.add(new SpilledRun(next, Objects.requireNonNull(lastSpilled).length, blockBytes()));
-      write(merged(runs.subList(from, Math.min(runs.size(), from + together))), longer.getLast());
+  /** Moves every row to disk, and merges sets of runs into new files until few enough are left. */
+  private void mergeRunsDownTo(int most) {
+    spill(rows.size());
+    rows.trimToSize();
+    int together = runsAtOnce();
+    while (runs.size() > most) {
+      hold(Math.min(together, runs.size()) * runBytes());
+      ScratchFile next = budget.files().open();
+      List<SpilledRun> longer = new ArrayList<>();
+      for (int from = 0; from < runs.size(); from += together) {
+        longer.add(new SpilledRun(next, width, blockBytes()));
+        write(merged(runs.subList(from, Math.min(runs.size(), from + together))), longer.getLast());
+      }
+      close();
+      files = List.of(next);
+      runs = longer;
     }
-    close();
-    file = next;
-    runs = longer;
+  }
+
+  private int runsAtOnce() {
+    return (int) Math.max(2, budget.bufferBytes() / runBytes());
+  }
+
+  private long runBytes() {
+    return blockBytes() + 2 * largestBytes;
   }
 
   private void write(Iterator<@Nullable Object[]> sorted, SpilledRun run) {

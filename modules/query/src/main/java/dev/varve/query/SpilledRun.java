@@ -2,17 +2,18 @@ package dev.varve.query;
 
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
+import dev.varve.runtime.ScratchFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows in one stretch of a {@link SpillFile}. It is written first, while nothing else is added to
+ * Rows in one stretch of a {@link ScratchFile}. It is written first, while nothing else is added to
  * that file, and then read any number of times. Each block starts with its length.
  */
 final class SpilledRun implements Iterable<@Nullable Object[]> {
-  private final SpillFile file;
+  private final ScratchFile file;
   private final long start;
   private final int width;
   private final int blockBytes;
@@ -20,7 +21,7 @@ final class SpilledRun implements Iterable<@Nullable Object[]> {
   private ByteWriter block = new ByteWriter();
   private long end;
 
-  SpilledRun(SpillFile file, int width, int blockBytes) {
+  SpilledRun(ScratchFile file, int width, int blockBytes) {
     this.blockBytes = blockBytes;
     this.file = file;
     this.start = file.size();

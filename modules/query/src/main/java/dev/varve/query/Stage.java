@@ -27,13 +27,14 @@ final class Stage implements Rows.Sink {
   /**
    * What every stage of a body shares.
    *
+   * @param rules the fixpoint whose table the body belongs to, if any
    * @param wanted the variables that the end of the body reads
    * @param lenient whether rows reach the end even though some clauses cannot run
    * @param depth 0 for the query's own body, and one more for each {@link Union} around it
    */
   record Plan(
       Context context,
-      Fixpoint rules,
+      @Nullable Fixpoint rules,
       BitSet wanted,
       Rows.Sink end,
       boolean lenient,
@@ -42,8 +43,13 @@ final class Stage implements Rows.Sink {
       int depth) {
     private static final int TABLED = Integer.MAX_VALUE;
 
-    Plan(Context context, Fixpoint rules, BitSet wanted, Rows.Sink end, boolean lenient) {
+    Plan(Context context, @Nullable Fixpoint rules, BitSet wanted, Rows.Sink end, boolean lenient) {
       this(context, rules, wanted, end, lenient, null, Pulled.NOTHING, TABLED);
+    }
+
+    Plan forPart(Budget budget, Rows.Sink partEnd) {
+      Context own = new Context(context.named(), budget, context.steering());
+      return new Plan(own, null, wanted, partEnd, false, null, Pulled.NOTHING, 0);
     }
 
     Plan inside(BitSet innerWanted, Rows.Sink innerEnd) {
@@ -76,6 +82,7 @@ final class Stage implements Rows.Sink {
 
   private final Map<String, Stage> doubts = new HashMap<>();
   private @Nullable Choice choice;
+  private @Nullable Split split;
   private long rowsIn;
   private boolean paged;
 
@@ -91,6 +98,17 @@ final class Stage implements Rows.Sink {
     this.left = left;
     this.bound = bound;
     this.before = before;
+  }
+
+  /**
+   * Lets the first stage of a query that has just one first row hand its work to several threads.
+   */
+  void allow(Split parts) {
+    split = parts;
+  }
+
+  long rowsIn() {
+    return rowsIn;
   }
 
   @Override
@@ -111,6 +129,13 @@ final class Stage implements Rows.Sink {
     }
     if (choice == null) {
       plan.end().accept(rows);
+      return;
+    }
+    if (split != null
+        && rowsIn == 1
+        && choice.clause() instanceof Clause.Pattern pattern
+        && choice.step() instanceof PatternJoin join
+        && split.ran(pattern, join, choice.next().left, bound, rows.getFirst())) {
       return;
     }
     choice
@@ -145,6 +170,9 @@ final class Stage implements Rows.Sink {
 
   /** Returns a line for each step that has run from here on. */
   List<String> describe() {
+    if (split != null && !split.describe().isEmpty()) {
+      return split.describe();
+    }
     List<String> lines = new ArrayList<>();
     Stage stage = this;
     for (; stage.choice != null; stage = stage.choice.next()) {
@@ -236,7 +264,7 @@ final class Stage implements Rows.Sink {
             case Source.Tuples tuples -> new TupleJoin(context.budget(), tuples, pattern);
           };
       case Clause.Call call ->
-          new CallStep(context, call, (row, failure) -> doubt(call, row, failure));
+          new CallStep(plan, call, (row, failure) -> doubt(call, row, failure));
       case Clause.Use use -> new RuleStep(plan, use, use.known(bound), left.size() == 1);
     };
   }

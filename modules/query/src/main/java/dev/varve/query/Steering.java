@@ -20,7 +20,9 @@ public interface Steering {
     /** Sort rows as soon as a limited answer's order is known, and stop when it is full. */
     PAGE,
     /** Treat a join as one of very many rows: merge, make a table, or hold the rows back. */
-    BULK
+    BULK,
+    /** Run ranges of a long first scan on several threads. */
+    SPLIT
   }
 
   /** Returns which of the clauses that can run goes next, or -1 to leave it to the planner. */

@@ -5,6 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One clause, ready to run at one place in a plan. */
 interface Step {
+  /** What a seek costs among so many that few are cached, in datoms walked. */
+  int COLD_SEEK_COST = 10 * PatternJoin.SEEK_COST;
+
+  /** What sorting a row or a datom costs, in datoms walked. */
+  int SORT_COST = 16;
+
   /**
    * What a step is expected to do for each row that it is given.
    *

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A merge join with one attribute, by entity, whose scan stays open from one batch to the next.
  * Components share their parent's family, so the rows of a report mostly arrive in that order.
  *
- * <p>Each row earns the right to walk past some datoms. When that credit is spent, the rows prove
- * to be too sparse or too scattered, and are handed back.
+ * <p>Each row earns the right to walk past as many datoms as its seek would cost. When that credit
+ * is spent, the rows prove to be too sparse or too scattered, and are handed back.
  */
 final class Sweep {
   /** What starting a scan costs, in datoms walked. */
@@ -46,6 +46,10 @@ final class Sweep {
   private long tailFrom = Ids.LIMIT;
   private long tailBytes;
   private long credit = FIRST_CREDIT;
+  private long rows;
+
+  /** The datoms walked past, with the cost of each start. */
+  private long wasted;
 
   Sweep(PatternJoin join, Attribute attribute) {
     this.join = join;
@@ -57,15 +61,17 @@ final class Sweep {
     return position != Ids.LIMIT && probes.get(probes.size() / 2).e() < tailFrom;
   }
 
-  /**
-   * Joins what it can of a batch.
-   *
-   * @param datomsPerRow the credit that each row earns
-   * @return the other probes
-   */
-  List<Probe> join(List<Probe> probes, int datomsPerRow, Rows.Out out) {
+  /** Tells whether it has walked past at most so many datoms for each row. */
+  boolean wastesAtMost(int datomsPerRow) {
+    return wasted <= rows * datomsPerRow;
+  }
+
+  /** Joins what it can of a batch, and returns the other probes. */
+  List<Probe> join(List<Probe> probes, Rows.Out out) {
     probes.sort(Comparator.comparingLong(Probe::e));
-    credit = Math.min(MOST_CREDIT, credit + (long) datomsPerRow * probes.size());
+    rows += probes.size();
+    credit = Math.min(MOST_CREDIT, credit + (long) Step.COLD_SEEK_COST * probes.size());
+    long creditBefore = credit;
     int first = probes.size() / OUTLIERS;
     int last = probes.size() - 1 - first;
     long reach = family(probes, last) - family(probes, first) + NEAR_FAMILIES;
@@ -89,6 +95,7 @@ final class Sweep {
       joinWithTail(probes.get(next), out);
     }
     next = walk(probes, next, last + 1, out);
+    wasted += creditBefore - credit;
     List<Probe> others = new ArrayList<>(probes.subList(0, first));
     others.addAll(probes.subList(next, probes.size()));
     return others;

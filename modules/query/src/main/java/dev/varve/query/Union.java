@@ -71,6 +71,5 @@ final class Union {
         askers.rows.forEach(asker -> step.join(asker, answer, out));
       }
     }
-    out.flush();
   }
 }

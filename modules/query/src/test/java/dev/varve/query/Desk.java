@@ -93,7 +93,7 @@ final class Desk {
   }
 
   Datalog datalog(Steering steering) {
-    return new Datalog(host, () -> live.latest().allowance(), 1, steering);
+    return new Datalog(host, () -> live.latest().allowance(), 3, steering);
   }
 
   static Answer ask(Datalog datalog, Db db, String query, Object... args) {

@@ -1,4 +1,4 @@
-package dev.varve.query;
+package dev.varve.runtime;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -13,10 +13,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * A temporary file of blocks, for one thread. It loses its name as it is opened, so no other user
- * can read it, and its space is freed when it is closed or its process ends.
+ * A temporary file for a query's rows, used by one thread at a time. It loses its name as it is
+ * opened, so no other user can read it, and its space is freed when it is closed or its process
+ * ends.
  */
-final class SpillFile implements AutoCloseable {
+public final class ScratchFile implements AutoCloseable {
   /** A runaway query must not fill a disk that a storage node may share. */
   private static final long SPARED_BYTES = 1L << 30;
 
@@ -28,7 +29,7 @@ final class SpillFile implements AutoCloseable {
   private long size;
   private long checkAt;
 
-  SpillFile() {
+  public ScratchFile() {
     try {
       disk = Files.getFileStore(folder);
       channel =
@@ -42,11 +43,11 @@ final class SpillFile implements AutoCloseable {
     }
   }
 
-  long size() {
+  public long size() {
     return size;
   }
 
-  void append(byte[] bytes, int length) {
+  public void append(byte[] bytes, int length) {
     try {
       if (size >= checkAt) {
         checkAt = size + CHECKED_EVERY_BYTES;
@@ -61,7 +62,7 @@ final class SpillFile implements AutoCloseable {
   }
 
   /** Fills the start of an array. */
-  void read(long position, byte[] bytes, int length) {
+  public void read(long position, byte[] bytes, int length) {
     try {
       for (ByteBuffer rest = ByteBuffer.wrap(bytes, 0, length); rest.hasRemaining(); ) {
         if (channel.read(rest, position + rest.position()) < 0) {

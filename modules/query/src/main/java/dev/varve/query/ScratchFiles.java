@@ -1,0 +1,37 @@
+package dev.varve.query;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.ScratchFile;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The open files of one query, which are closed however it ends. Thread-safe. */
+final class ScratchFiles implements AutoCloseable {
+  private final List<ScratchFile> open = new ArrayList<>();
+  private volatile boolean closed;
+
+  synchronized ScratchFile open() {
+    checkOpen();
+    open.add(new ScratchFile());
+    return open.getLast();
+  }
+
+  /** Leaves the closing of some files to the caller. */
+  synchronized void forget(List<ScratchFile> files) {
+    open.removeAll(files);
+  }
+
+  /** Stops a thread that is still working for a query that has ended. */
+  void checkOpen() {
+    if (closed) {
+      throw new VarveException(ErrorCode.TIMEOUT, "the query was stopped");
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    open.forEach(ScratchFile::close);
+  }
+}
