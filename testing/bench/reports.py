@@ -227,7 +227,8 @@ def run(folder: str, names: list[str]) -> None:
         for _ in range(ROUNDS):
             answer = timed(ask, REPORTS[name][0], ours)
             expected = timed(psql, REPORTS[name][1], theirs)
-        rows = islice(csv.reader(io.StringIO(answer)), 1, None)
+        guarded = islice(csv.reader(io.StringIO(answer)), 1, None)
+        rows = ([cell.removeprefix("'") for cell in row] for row in guarded)
         if any(a != b for a, b in zip_longest(rows, csv.reader(io.StringIO(expected)))):
             sys.exit(f"{name}: the answers differ:\n{answer[:300]}\n{expected[:300]}")
         print(

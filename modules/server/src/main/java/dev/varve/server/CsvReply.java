@@ -5,29 +5,23 @@ import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A query's answer as RFC 4180 text with a header. Numbers, booleans and instants are bare, text is
- * quoted, and null is an empty field. A pull or a collection is JSON text.
+ * quoted, and null is an empty field. A pull or a collection is JSON text. What {@link
+ * Spreadsheets} would run or alter is text with a leading apostrophe.
  */
 final class CsvReply implements StreamedReply {
   /** Tells a spreadsheet that the text is UTF-8. */
   private static final char BYTE_ORDER_MARK = '\uFEFF';
-
-  /**
-   * Text that a spreadsheet would run gets an apostrophe. So does text that starts with one, so
-   * that a leading apostrophe can always be taken off again.
-   */
-  private static final Pattern FORMULA =
-      Pattern.compile("['\\t\\r\\n]|[\\p{Z}\\p{C}]*+[=+\\-@＝＋－＠]");
 
   private final QueryResult result;
   private final Iterator<@Nullable Object> rows;
@@ -94,25 +88,34 @@ final class CsvReply implements StreamedReply {
     switch (value) {
       case null -> {}
       case String string -> quote(string);
-      case Long number -> text.append(number.longValue());
-      case BigDecimal number -> text.append(number.toPlainString());
+      case Long number -> exact(BigDecimal.valueOf(number));
+      case BigInteger number -> exact(new BigDecimal(number));
+      case BigDecimal number -> exact(number);
       case Keyword keyword -> quote(keyword.text());
       case Instant instant -> text.append(Instants.format(instant));
       case Number _, Boolean _ -> text.append(value);
       case Map<?, ?> _, Collection<?> _ -> {
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         Format.JSON.write(value, json);
-        quote(json.toString(StandardCharsets.UTF_8).stripTrailing());
+        quote(json.toString(StandardCharsets.UTF_8).stripTrailing(), false);
       }
       default -> quote(value.toString());
     }
   }
 
+  private void exact(BigDecimal number) {
+    if (Spreadsheets.wouldRound(number)) {
+      quote(number.toPlainString(), true);
+    } else {
+      text.append(number.toPlainString());
+    }
+  }
+
   private void quote(String string) {
-    boolean guarded =
-        !string.isEmpty()
-            && !Character.isLetterOrDigit(string.charAt(0))
-            && FORMULA.matcher(string).lookingAt();
+    quote(string, Spreadsheets.wouldAlter(string));
+  }
+
+  private void quote(String string, boolean guarded) {
     text.append(guarded ? "\"'" : "\"").append(string.replace("\"", "\"\"")).append('"');
   }
 }

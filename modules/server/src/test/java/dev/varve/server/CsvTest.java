@@ -69,6 +69,21 @@ class CsvTest {
   }
 
   @Test
+  void aSpreadsheetAltersNothing() {
+    String query = "[:find ?t . :in ?t]";
+    for (String text :
+        "0012345|1.50|12E3|1-2|3/4|(5)|50%|$5|1,000|9:30 pm|MAR1|2 June|true|#N/A"
+            .split("\\|", -1)) {
+      assertThat(csv(query, "'" + text + "'")).endsWith("\"'" + text + "\"");
+    }
+    for (String text : List.of("C-1001", "2 Main Street", "May", "trues", "2024-05-28T15:30:00Z")) {
+      assertThat(csv(query, "'" + text + "'")).endsWith("\"" + text + "\"");
+    }
+    assertThat(csv("[:find ?n :in [?n ...]]", "[123456789012345, 1234567890123456]"))
+        .endsWith("123456789012345", "\"'1234567890123456\"");
+  }
+
+  @Test
   void anAnswerOfManyPartsIsWholeAndNamesItsBasis() throws IOException {
     String query = "[:find ?a ?b :where [(range 300) [?a ...]] [(range 300) [?b ...]]]";
     assertThat(csv(query, "")).hasSize(90_001).endsWith("299,299");
