@@ -26,6 +26,9 @@ final class Compactor<T> {
   /** Stands for the tier of a piece that is written again alone, to add an index to it. */
   private static final int REWRITE = -1;
 
+  /** The tiers of large runs count from here, and have one place each. */
+  private static final int LARGE = 100;
+
   private final Host host;
   private final Term term;
   private final Pacer pacer;
@@ -61,11 +64,8 @@ final class Compactor<T> {
     running.removeIf(merge -> merge.done().isDone());
     Catalog catalog = term.catalog();
     List<T> listed = pieces.listed(catalog);
-    Set<T> busy = new HashSet<>();
-    running.forEach(merge -> busy.addAll(merge.neighbours()));
-    long[] sizes =
-        listed.stream().mapToLong(p -> busy.contains(p) ? Tiering.BUSY : pieces.size(p)).toArray();
-    behind = tiering.isBehind(sizes);
+    long[] sizes = sizes(listed);
+    behind = tiering.isBehind(listed.stream().mapToLong(pieces::size).toArray());
     int imported = Search.first(listed.size(), i -> pieces.lastT(listed.get(i)) > catalog.liveT());
     List<Tiering.Merge> ofImport =
         tiering.dueInImport(Arrays.copyOf(sizes, imported), catalog.root().indexed().live());
@@ -75,12 +75,32 @@ final class Compactor<T> {
         Arrays.fill(sizes, 0, imported, Tiering.BUSY);
       }
       start(tiering.due(sizes), listed, false);
+      if (pieces.kind() == Term.Kind.RUN) {
+        startLarge(listed);
+      }
     }
     if (running.stream().noneMatch(merge -> merge.tier() == REWRITE)) {
       pieces
           .outdated(catalog)
           .filter(piece -> running.stream().noneMatch(m -> m.neighbours().contains(piece)))
           .ifPresent(piece -> start(List.of(piece), REWRITE, !catalog.root().indexed().live()));
+    }
+  }
+
+  private long[] sizes(List<T> listed) {
+    Set<T> busy = new HashSet<>();
+    running.forEach(merge -> busy.addAll(merge.neighbours()));
+    return listed.stream()
+        .mapToLong(piece -> busy.contains(piece) ? Tiering.BUSY : pieces.size(piece))
+        .toArray();
+  }
+
+  private void startLarge(List<T> listed) {
+    for (Tiering.Merge due : tiering.dueAmongLarge(sizes(listed))) {
+      int tier = LARGE + due.tier();
+      if (running.stream().noneMatch(merge -> merge.tier() == tier)) {
+        start(List.copyOf(listed.subList(due.from(), due.to())), tier, false);
+      }
     }
   }
 
@@ -95,13 +115,17 @@ final class Compactor<T> {
 
   private void start(List<T> neighbours, int tier, boolean imported) {
     CompletableFuture<Unit> done =
-        host.spawnHeavy("merge", () -> term.retry("a merge", () -> merge(neighbours, imported)));
+        host.spawnHeavy(
+            "merge", () -> term.retry("a merge", () -> merge(neighbours, imported, tier >= LARGE)));
     term.watch(done);
     running.add(new Running<>(neighbours, tier, done));
   }
 
-  /** A merge of imported pieces, or one that is behind, is not paced, and a standby may do it. */
-  private Unit merge(List<T> neighbours, boolean imported) {
+  /**
+   * A merge of imported pieces, or one that is behind, is not paced, and a standby may do it. One
+   * of large runs takes hours, and is never in a hurry.
+   */
+  private Unit merge(List<T> neighbours, boolean imported, boolean large) {
     if (!new HashSet<>(pieces.listed(term.catalog())).containsAll(neighbours)) {
       // One of them was lost, and has been made again.
       return Unit.UNIT;
@@ -112,12 +136,16 @@ final class Compactor<T> {
       RunWriter.Throttle throttle =
           bytes -> {
             term.checkNotEnded();
-            pacer.pass(bytes, imported || behind);
+            if (large) {
+              pacer.passLarge(bytes);
+            } else {
+              pacer.pass(bytes, imported || behind);
+            }
           };
       Task.Made made =
           crew.perform(
               task,
-              imported || behind,
+              imported || (behind && !large),
               () -> workshop.make(task, imported ? Workshop.hurried(throttle) : throttle));
       term.update(catalog -> pieces.replaced(catalog, neighbours, made));
       merges.increment();

@@ -11,11 +11,14 @@ import java.util.List;
  * <p>Tier 0 holds everything below {@code smallSize}, and each tier above it is {@code fanIn} times
  * larger. A piece counts in the highest tier of itself and all newer pieces, so one that a burst
  * has left behind is swept up with its larger successors. The oldest pieces of a tier are merged
- * once there are {@code fanIn} of them, or enough to make a final piece.
+ * once there are {@code fanIn} of them, or enough to make a large piece.
  *
- * @param finalSize a piece this large is never merged again, so none reaches twice this size
+ * <p>Large runs go through {@link #LARGE_TIERS} more tiers, at a pace of their own, so the number
+ * of runs follows the logarithm of the store.
+ *
+ * @param largeSize {@link #due} leaves a piece this large alone, so it makes none of twice the size
  */
-public record Tiering(int fanIn, long smallSize, long finalSize) {
+public record Tiering(int fanIn, long smallSize, long largeSize) {
   /** Pieces from one index, included, to another, excluded. */
   record Merge(int from, int to, int tier) {}
 
@@ -24,21 +27,24 @@ public record Tiering(int fanIn, long smallSize, long finalSize) {
 
   private static final int IMPORT_FAN_IN = 64;
 
+  /** By default this ends at 12.8 billion facts. One more, and a manifest could pass its limit. */
+  private static final int LARGE_TIERS = 3;
+
   public Tiering {
     if (fanIn < 2 || smallSize < 1) {
       throw VarveException.invalid("tiers need a fan-in of 2 or more and a positive size");
     }
   }
 
-  /** Returns the policy for a bulk import, which takes large flushes to final size in one merge. */
+  /** Returns the policy for a bulk import, which takes large flushes to large size in one merge. */
   Tiering forImport() {
-    return new Tiering(Math.min(IMPORT_FAN_IN, fanIn * fanIn * fanIn), smallSize, finalSize);
+    return new Tiering(Math.min(IMPORT_FAN_IN, fanIn * fanIn * fanIn), smallSize, largeSize);
   }
 
   /** As {@link #due}, for imported pieces. Once the import has ended, the last ones become one. */
   List<Merge> dueInImport(long[] sizes, boolean ended) {
     long[] walled = Arrays.copyOf(sizes, sizes.length + 1);
-    walled[sizes.length] = finalSize;
+    walled[sizes.length] = largeSize;
     return forImport().due(ended ? walled : sizes);
   }
 
@@ -59,11 +65,11 @@ public record Tiering(int fanIn, long smallSize, long finalSize) {
           && isOpen(sizes[to])
           && tiers[to] == tiers[from]
           && to - from < fanIn
-          && total < finalSize) {
+          && total < largeSize) {
         total += sizes[to++];
       }
-      boolean walledIn = to < sizes.length && sizes[to] >= finalSize;
-      if (to - from > 1 && (to - from == fanIn || total >= finalSize || walledIn)) {
+      boolean walledIn = to < sizes.length && sizes[to] >= largeSize;
+      if (to - from > 1 && (to - from == fanIn || total >= largeSize || walledIn)) {
         merges.add(new Merge(from, to, tier(total)));
       }
       from = Math.max(to, from + 1);
@@ -71,19 +77,30 @@ public record Tiering(int fanIn, long smallSize, long finalSize) {
     return merges;
   }
 
+  /** Returns the merges that are due among the large pieces, and any left between them. */
+  List<Merge> dueAmongLarge(long[] sizes) {
+    int end = sizes.length;
+    while (end > 0 && sizes[end - 1] < largeSize) {
+      end--;
+    }
+    Tiering large =
+        new Tiering(fanIn, largeSize * fanIn, largeSize * Math.powExact(fanIn, LARGE_TIERS));
+    return large.due(Arrays.copyOf(sizes, end));
+  }
+
   /** Tells whether more pieces wait than there would be if every merge kept up. */
   boolean isBehind(long[] sizes) {
-    return Arrays.stream(sizes).filter(size -> size < finalSize).count()
-        > 2L * fanIn * tier(finalSize);
+    return Arrays.stream(sizes).filter(size -> size < largeSize).count()
+        > 2L * fanIn * tier(largeSize);
   }
 
   private boolean isOpen(long size) {
-    return size != BUSY && size < finalSize;
+    return size != BUSY && size < largeSize;
   }
 
   private int tier(long size) {
-    int tier = size >= finalSize ? 1 : 0;
-    for (long limit = smallSize; limit <= Math.min(size, finalSize); limit *= fanIn) {
+    int tier = size >= largeSize ? 1 : 0;
+    for (long limit = smallSize; limit <= Math.min(size, largeSize); limit *= fanIn) {
       tier++;
     }
     return tier;

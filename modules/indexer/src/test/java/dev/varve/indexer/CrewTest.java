@@ -23,7 +23,7 @@ class CrewTest {
     assertThat(hosts.subList(1, 3))
         .allMatch(host -> host.metrics().values().get("indexer_helped") > 10);
     assertThat(rig.catalog().root().runs())
-        .filteredOn(run -> run.datoms() < rig.config.runTiers().finalSize())
+        .filteredOn(run -> run.datoms() < rig.config.runTiers().largeSize())
         .hasSizeLessThanOrEqualTo(1);
   }
 

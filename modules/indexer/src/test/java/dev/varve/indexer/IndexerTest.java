@@ -53,12 +53,21 @@ class IndexerTest {
   }
 
   @Test
-  void aFinalRunIsWrittenAgainForANewIndex() {
+  void largeRunsAreMergedToo() {
+    rig.start("a");
+    trickle(200);
+    rig.settleAndCheck();
+    assertThat(rig.catalog().root().runs().getFirst().datoms())
+        .isGreaterThan(2 * rig.config.runTiers().largeSize());
+  }
+
+  @Test
+  void aLargeRunIsWrittenAgainForANewIndex() {
     SimHost host = rig.start("a").host();
     trickle((Rig.INDEX_T - 1) / 8);
     rig.settleAndCheck();
     RunRef before = rig.catalog().root().runs().getFirst();
-    assertThat(before.datoms()).isGreaterThan(rig.config.runTiers().finalSize());
+    assertThat(before.datoms()).isGreaterThan(rig.config.runTiers().largeSize());
     trickle(1);
     rig.settleAndCheck();
     Schema schema = world.await(rig.reader.newest()).runs().schema();

@@ -17,6 +17,8 @@ final class TieringModel {
   private long flushes;
   private long openSum;
   private long mostOpen;
+  private long mostRuns;
+  private boolean mergesLarge;
 
   TieringModel(Tiering policy) {
     this.policy = policy;
@@ -30,7 +32,8 @@ final class TieringModel {
       while (mergeOnce()) {
         // One merge may fill the tier above.
       }
-      long open = sizes.stream().filter(size -> size < policy.finalSize()).count();
+      long open = sizes.stream().filter(size -> size < policy.largeSize()).count();
+      mostRuns = Math.max(mostRuns, sizes.size());
       flushes++;
       openSum += open;
       mostOpen = Math.max(mostOpen, open);
@@ -38,7 +41,9 @@ final class TieringModel {
   }
 
   private boolean mergeOnce() {
-    List<Tiering.Merge> due = policy.due(sizes.stream().mapToLong(size -> size).toArray());
+    long[] now = sizes.stream().mapToLong(size -> size).toArray();
+    List<Tiering.Merge> due = policy.due(now);
+    due = due.isEmpty() && mergesLarge ? policy.dueAmongLarge(now) : due;
     for (Tiering.Merge merge : due.reversed()) {
       List<Long> neighbours = sizes.subList(merge.from(), merge.to());
       long merged = neighbours.stream().mapToLong(size -> size).sum();
@@ -47,6 +52,15 @@ final class TieringModel {
       written += merged;
     }
     return !due.isEmpty();
+  }
+
+  TieringModel mergingLarge() {
+    mergesLarge = true;
+    return this;
+  }
+
+  long mostRuns() {
+    return mostRuns;
   }
 
   double writes() {
@@ -71,7 +85,7 @@ final class TieringModel {
         model.writes(),
         (double) model.openSum / (double) model.flushes,
         model.mostOpen,
-        model.sizes.stream().filter(size -> size >= policy.finalSize()).count(),
+        model.sizes.stream().filter(size -> size >= policy.largeSize()).count(),
         model.largest());
   }
 
@@ -79,7 +93,7 @@ final class TieringModel {
     long facts = 5_000_000_000L;
     Tiering runs = IndexerConfig.defaults().runTiers();
     for (int fanIn : new int[] {2, 3, 4, 6, 8, 12, 16, 32}) {
-      Tiering policy = new Tiering(fanIn, runs.smallSize(), runs.finalSize());
+      Tiering policy = new Tiering(fanIn, runs.smallSize(), runs.largeSize());
       print("200,000 facts", policy, facts, () -> 200_000);
     }
     Random random = new Random(1);

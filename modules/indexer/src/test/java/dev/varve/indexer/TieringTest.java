@@ -28,9 +28,29 @@ class TieringTest {
   }
 
   @Test
-  void finalAndBusyPiecesAreLeftAlone() {
+  void largeAndBusyPiecesAreLeftAlone() {
     assertThat(due(1000, 1500, 1000, 1, BUSY, 1, 1)).isEmpty();
     assertThat(due(5, 100, 1000, 900, 900)).isEqualTo("0-2 3-5");
+  }
+
+  @Test
+  void largeRunsAreMergedAmongThemselves() {
+    assertThat(SMALL.dueAmongLarge(new long[] {9000, 1000, 5, 1500, 1000, 900, 900}))
+        .containsExactly(new Tiering.Merge(1, 4, 0));
+    assertThat(SMALL.dueAmongLarge(new long[] {27_000, 27_000, 27_000, 1000, BUSY, 1000, 1000}))
+        .isEmpty();
+  }
+
+  @Test
+  void tenTimesTheFactsAddOnlyAFewRuns() {
+    TieringModel model = new TieringModel(IndexerConfig.defaults().runTiers()).mergingLarge();
+    Random random = new Random(1);
+    model.grow(5_000_000_000L, () -> random.nextLong(100_000, 2_000_000));
+    long atFive = model.mostRuns();
+    model.grow(50_000_000_000L, () -> random.nextLong(100_000, 2_000_000));
+    assertThat(model.mostRuns()).isLessThanOrEqualTo(atFive + 8).isLessThan(30);
+    assertThat(model.largest()).isBetween(12_800_000_000L, 25_600_000_000L);
+    assertThat(model.writes()).isLessThan(10);
   }
 
   @Test
@@ -41,7 +61,7 @@ class TieringTest {
       TieringModel model = new TieringModel(policy);
       model.grow(5_000_000_000L, () -> (long) Math.pow(4e6, random.nextDouble()));
       assertThat(model.mostOpen()).isLessThanOrEqualTo(25);
-      assertThat(model.largest()).isLessThan(2 * policy.finalSize());
+      assertThat(model.largest()).isLessThan(2 * policy.largeSize());
       assertThat(model.writes()).isLessThan(7);
     }
   }

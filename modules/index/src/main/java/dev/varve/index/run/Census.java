@@ -98,11 +98,10 @@ final class Census {
     return out.array();
   }
 
-  List<AttributeStats> stats(Layout layout, Map<Integer, ValueFilter> filters) {
+  List<AttributeStats> stats(Layout layout, Map<Integer, Integer> filterWords) {
     List<AttributeStats> all = new ArrayList<>();
     for (int a : ids()) {
       Counts counts = counts(a);
-      ValueFilter filter = filters.get(a);
       long distinct =
           Math.clamp(
               Math.round(counts.distinct.getDistinctCountEstimate()),
@@ -113,7 +112,7 @@ final class Census {
               a,
               layout.holds(Order.VAET, a),
               layout.holds(Order.AVET, a),
-              filter == null ? 0 : filter.words().length,
+              filterWords.getOrDefault(a, 0),
               counts.datoms,
               counts.pointers,
               counts.retired,

@@ -3,16 +3,22 @@ package dev.varve.index.run;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** The filters that a reader keeps, as {@link Residents}. Thread-safe. */
+/**
+ * The filters that a reader keeps: those in demand, as {@link Residents}, or for a writer all, as
+ * {@link PreloadedFilters}. Thread-safe.
+ */
 final class FilterCache {
   /** A read without a filter is taken to waste this much: a block, a message and a wait. */
   private static final long BYTES_PER_MISS = 32 << 10;
 
   /** The place of one attribute's filter in one run. */
   static final class Slot extends Residents.Slot<ValueFilter> {
-    private final AttributeStats stats;
+    final AttributeStats stats;
+    volatile @Nullable ValueFilter preloaded;
 
     Slot(OpenRun run, AttributeStats stats) {
       super(run, (long) stats.filterWords() * Long.BYTES);
@@ -21,8 +27,13 @@ final class FilterCache {
 
     /** Tells whether the filter is loaded and lacks a hash. */
     boolean rulesOut(long hash, long nowNs) {
-      ValueFilter loaded = use(nowNs);
+      ValueFilter loaded = held(nowNs);
       return loaded != null && !loaded.mayHold(hash);
+    }
+
+    private @Nullable ValueFilter held(long nowNs) {
+      ValueFilter filter = preloaded;
+      return filter != null ? filter : use(nowNs);
     }
 
     @Override
@@ -32,7 +43,7 @@ final class FilterCache {
 
     @Override
     long bytes(ValueFilter filter) {
-      return (long) filter.words().length * Long.BYTES;
+      return filter.bytes();
     }
 
     @Override
@@ -43,15 +54,18 @@ final class FilterCache {
 
   private final Host host;
   private final Residents residents;
+  private final @Nullable PreloadedFilters preloaded;
 
-  FilterCache(Host host, long limitBytes) {
+  FilterCache(Host host, long limitBytes, boolean preloads) {
     this.host = host;
     this.residents = new Residents(host, limitBytes, BYTES_PER_MISS, _ -> {});
-    HeapBudget.of(host).cache("filters", limitBytes, residents::resize);
+    this.preloaded = preloads ? new PreloadedFilters(host, limitBytes) : null;
+    HeapBudget.of(host)
+        .cache("filters", limitBytes, preloaded == null ? residents::resize : preloaded::resize);
   }
 
   long bytes() {
-    return residents.bytes();
+    return preloaded == null ? residents.bytes() : preloaded.bytes();
   }
 
   long nowNs() {
@@ -59,24 +73,22 @@ final class FilterCache {
   }
 
   boolean mayHold(Slot slot, long hash, long nowNs) {
-    ValueFilter loaded = slot.use(nowNs);
-    if (loaded == null) {
+    ValueFilter loaded = slot.held(nowNs);
+    if (loaded == null && preloaded == null) {
       residents.missed(slot);
     }
     return loaded == null || loaded.mayHold(hash);
   }
 
-  /** Loads as many of a run's filters as there is room for. Never fails. */
-  CompletableFuture<Unit> preload(OpenRun run) {
-    CompletableFuture<Unit> all = Unit.done();
-    for (AttributeStats stats : run.attributes()) {
-      Slot slot = run.filter(stats.a());
-      all = slot == null ? all : all.thenCombine(residents.load(slot), (_, done) -> done);
-    }
-    return all;
+  /** As {@link PreloadedFilters#follow}, if filters are preloaded. */
+  CompletableFuture<Unit> follow(List<OpenRun> runs) {
+    return preloaded == null ? Unit.done() : preloaded.follow(runs);
   }
 
   void release(OpenRun run) {
     residents.release(run);
+    if (preloaded != null) {
+      preloaded.release(run);
+    }
   }
 }

@@ -2,7 +2,6 @@ package dev.varve.index.run;
 
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +9,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -98,18 +96,17 @@ final class Residents {
     }
   }
 
-  /** Loads a part if there is room. Never fails. */
-  <T> CompletableFuture<Unit> load(Slot<T> slot) {
+  /** Loads a part if there is room. */
+  private <T> void load(Slot<T> slot) {
     if (!admit(slot)) {
-      return Unit.done();
+      return;
     }
-    return host.spawn(slot::read)
-        .handle((part, failure) -> {
+    host.spawn(slot::read)
+        .whenComplete((part, failure) -> {
           if (failure != null) {
             LOG.info("Reading on without {}: {}", slot, VarveException.from(failure).getMessage());
           }
           loaded(slot, part);
-          return Unit.UNIT;
         });
   }
 

@@ -8,16 +8,21 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** Merges sources into a run's sections, in parallel by order and range of keys. */
 final class RunBuilder {
+  /** A run of billions has thousands of tasks, whose counts are not all held at once. */
+  private static final int TASKS_AT_ONCE = 256;
+
+  /** The filters being filled may take this many times what a read sorts. */
+  private static final int FILTER_SORTS = 16;
+
   private final RunOutput output;
   private final Layout layout;
   private final List<? extends Source> sources;
-  private final Map<Integer, ValueFilter> filters = new TreeMap<>();
+  private final FilterWriter filters;
   private final Audit audit;
   private final CommonValues commonValues;
   private final Census census = new Census();
@@ -41,11 +46,8 @@ final class RunBuilder {
     this.sources = sources;
     this.audit = new Audit(layout);
     this.commonValues = new CommonValues(layout);
-    counts.forEach((a, count) -> {
-      if (schema.attributeOf(a).isUnique()) {
-        filters.put(a, ValueFilter.sizedFor(count));
-      }
-    });
+    this.filters =
+        new FilterWriter(schema, counts, (long) FILTER_SORTS * output.config.sortBytes());
   }
 
   RunRef build(SegmentId.Job job, Span span, int workers) {
@@ -60,13 +62,17 @@ final class RunBuilder {
         start = end;
       }
     }
-    for (Part part : Workers.run(output.host, workers, tasks)) {
-      audit.add(part.audit());
-      census.add(part.census());
+    for (int first = 0; first < tasks.size(); first += TASKS_AT_ONCE) {
+      List<Supplier<Part>> next =
+          tasks.subList(first, Math.min(tasks.size(), first + TASKS_AT_ONCE));
+      for (Part part : Workers.run(output.host, workers, next)) {
+        audit.add(part.audit());
+        census.add(part.census());
+      }
     }
     audit.check(job, span.datoms(), span.digest());
     List<CommonValue> common = commonValues.write(sources, span, output, workers);
-    filters.forEach((a, filter) -> filter.write(a, output));
+    filters.write(sources, output);
     return output.finish(
         new Manifest(
             span.afterT(),
@@ -76,7 +82,7 @@ final class RunBuilder {
             span.firstInstantMicros(),
             span.lastInstantMicros(),
             census.schemaDatoms(),
-            census.stats(layout, filters),
+            census.stats(layout, filters.words()),
             output.directory(),
             census.familyBytes(),
             census.zones(),
@@ -148,19 +154,9 @@ final class RunBuilder {
           part.census().see(order, section, block);
           commonValues.see(order, block);
           if (order == Order.AVET) {
-            addToFilters(block);
+            filters.see(block);
           }
         });
-  }
-
-  private void addToFilters(Rows block) {
-    ValueFilter filter = null;
-    for (int i = 0; i < block.size; i++) {
-      filter = i > 0 && block.a[i] == block.a[i - 1] ? filter : filters.get(block.a[i]);
-      if (filter != null) {
-        filter.add(Key.hash(block, i));
-      }
-    }
   }
 
   /** Retires each assertion that is followed directly by its retraction. */

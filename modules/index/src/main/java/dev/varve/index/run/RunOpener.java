@@ -4,7 +4,6 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Unit;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
@@ -33,14 +32,13 @@ public final class RunOpener {
   private final Map<RunRef, Kept> kept = new LinkedHashMap<>();
   private long lists;
   private Schema newestSchema = Schema.BUILT_IN;
-  private volatile boolean serving;
 
   public RunOpener(Host host, SegmentReader reader, RunConfig config) {
     Compression.load();
     this.host = host;
     this.config = config;
     this.fetcher = new BlockFetcher(host, reader, config.blockCacheBytes());
-    this.filters = new FilterCache(host, config.filterCacheBytes());
+    this.filters = new FilterCache(host, config.filterCacheBytes(), config.preloadFilters());
     host.metrics()
         .gauge("run_block_cache_bytes", "Memory that cached blocks take", fetcher.cache::bytes);
     host.metrics()
@@ -51,17 +49,17 @@ public final class RunOpener {
 
   /**
    * Opens runs that tile (0, t], oldest first. Runs that are still open cost no fetch. Where
-   * filters are preloaded, all but the first call wait for those of the new runs, so that moving to
-   * a new root never slows look-ups.
+   * filters are preloaded, all but the first call wait for those of small new runs, so that moving
+   * to a new root seldom slows look-ups.
    */
   public CompletableFuture<Runs> open(List<RunRef> runs) {
     RunRef.checkTiling(0, runs);
     List<CompletableFuture<OpenRun>> opening = keep(runs);
     return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> {
+        .thenCompose(_ -> {
           List<OpenRun> open = opening.stream().map(CompletableFuture::resultNow).toList();
-          serving = true;
-          return new TiledRuns(host, open, schemaOf(open), filters, config);
+          Runs tiled = new TiledRuns(host, open, schemaOf(open), filters, config);
+          return filters.follow(open).thenApply(_ -> tiled);
         });
   }
 
@@ -132,7 +130,9 @@ public final class RunOpener {
     for (RunRef run : runs) {
       Kept known = kept.get(run);
       opening.add(
-          known == null || known.run().isCompletedExceptionally() ? load(run) : known.run());
+          known == null || known.run().isCompletedExceptionally()
+              ? OpenRun.open(fetcher, run)
+              : known.run());
       kept.put(run, new Kept(opening.getLast(), lists));
     }
     for (Iterator<Kept> all = kept.values().iterator(); all.hasNext(); ) {
@@ -144,19 +144,6 @@ public final class RunOpener {
       }
     }
     return opening;
-  }
-
-  private CompletableFuture<OpenRun> load(RunRef ref) {
-    boolean waitForFilters = serving;
-    return OpenRun.open(fetcher, ref)
-        .thenCompose(run -> {
-          CompletableFuture<OpenRun> opened = CompletableFuture.completedFuture(run);
-          if (!config.preloadFilters()) {
-            return opened;
-          }
-          CompletableFuture<Unit> loaded = filters.preload(run);
-          return waitForFilters ? loaded.thenApply(_ -> run) : opened;
-        });
   }
 
   /** Extends the newest schema, so that a new root costs only its own changes. */

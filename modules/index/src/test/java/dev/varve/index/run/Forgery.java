@@ -93,11 +93,11 @@ final class Forgery {
         out.finish();
       });
     }
-    Map<Integer, ValueFilter> filters = new TreeMap<>();
+    Map<Integer, Integer> filters = new TreeMap<>();
     for (AttributeStats own : run.attributes()) {
       if (own.filterWords() > 0) {
-        filters.put(own.a(), ValueFilter.read(run, own));
-        filters.get(own.a()).write(own.a(), output);
+        filters.put(own.a(), own.filterWords());
+        ValueFilter.read(run, own).write(own.a(), output);
       }
     }
     extras.forEach(Runnable::run);

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -213,6 +214,65 @@ final class ReadCostTest {
     assertThat(cost(() -> shelf.fetch(runs, all(Scan.value(number, "C-55x")))))
         .isEqualTo(new Cost(0, 0));
     assertThat(cost(() -> opener.open(shelf.runs))).isEqualTo(new Cost(0, 0));
+  }
+
+  @Test
+  void aTransactorShortOfMemoryKeepsNarrowerFiltersOfEveryRun() {
+    for (int size : new int[] {8000, 2000, 500, 125}) {
+      addClaims(size);
+      shelf.flush(history);
+    }
+    // Each claim has a number, and its transaction a key.
+    long wholeBytes = 4L * claims;
+    RunOpener opener = shelf.opener(SMALL.withCaches(0, wholeBytes / 2).withPreloadedFilters());
+    shelf.host.await(opener.open(List.of()));
+    Runs runs = shelf.host.await(opener.open(shelf.runs));
+
+    assertThat(shelf.host.metrics().values().get("run_filter_bytes"))
+        .isBetween(wholeBytes / 3.0, wholeBytes / 2.0);
+    assertThat(IntStream.rangeClosed(1, claims))
+        .allMatch(i -> runs.mayHoldValue(number, "C-" + i, 0, Long.MAX_VALUE));
+    assertThat(
+            IntStream.range(0, 10_000)
+                .filter(i -> runs.mayHoldValue(number, "D-" + i, 0, Long.MAX_VALUE))
+                .count())
+        .isLessThan(1000);
+  }
+
+  @Test
+  void aNarrowerFilterHoldsEveryValueAndLetsThroughWhatItsWidthSays() {
+    ValueFilter whole = ValueFilter.sizedFor(100_000);
+    new Random(1).longs(100_000).forEach(whole::add);
+    for (int width = 1; width <= ValueFilter.GROUP_WORDS; width++) {
+      ValueFilter filter = whole.narrowedTo(width);
+      assertThat(new Random(1).longs(100_000).allMatch(filter::mayHold)).isTrue();
+      assertThat(new Random(2).longs(200_000).filter(filter::mayHold).count() / 200_000.0)
+          .isBetween(ValueFilter.passes(width) * 0.75, ValueFilter.passes(width) * 1.25);
+    }
+  }
+
+  @Test
+  void aFilterThatIsMadeInPartsHoldsEveryValue() {
+    Shelf cramped = new Shelf(1, new RunConfig(2000, 64_000, 1024, 1024, 0, 1 << 20, true));
+    for (int half = 0; half < 2; half++) {
+      for (int i = 0; i < 20_000; i++) {
+        history.add(claim(1) + i + 20_000L * half, number, "C-" + half + "-" + i);
+      }
+      history.commit();
+      cramped.flush(history);
+    }
+    cramped.merge(0, 2, history.schema);
+    RunOpener opener = cramped.opener(SMALL.withPreloadedFilters());
+    cramped.host.await(opener.open(List.of()));
+    Runs runs = cramped.host.await(opener.open(cramped.runs));
+
+    assertThat(IntStream.range(0, 40_000))
+        .allMatch(i -> runs.mayHoldValue(number, "C-" + i % 2 + "-" + i / 2, 0, Long.MAX_VALUE));
+    assertThat(
+            IntStream.range(0, 10_000)
+                .filter(i -> runs.mayHoldValue(number, "D-" + i, 0, Long.MAX_VALUE))
+                .count())
+        .isLessThan(50);
   }
 
   @Test
