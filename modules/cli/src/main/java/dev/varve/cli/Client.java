@@ -49,10 +49,19 @@ final class Client {
   /**
    * What a node said of itself.
    *
-   * @param answered whether any reply came
+   * @param refusal the error that it answered with: not-ready while it starts
    * @param report empty unless it is up
    */
-  record Health(Cluster.Node node, boolean answered, Map<?, ?> report, String problem) {
+  record Health(Cluster.Node node, @Nullable ErrorCode refusal, Map<?, ?> report, String problem) {
+    boolean answered() {
+      return isUp() || refusal != null;
+    }
+
+    /** Tells whether it has started, and says that something is wrong. */
+    boolean isFailing() {
+      return refusal == ErrorCode.UNAVAILABLE;
+    }
+
     boolean isUp() {
       return !report.isEmpty();
     }
@@ -128,12 +137,13 @@ final class Client {
           (Map<?, ?>) Format.JSON.read(get(node, "/health", HEALTH_PATIENCE).body()).getFirst();
       return node.name().equals(report.get("name"))
               && cluster.database().toString().equals(report.get("db"))
-          ? new Health(node, true, report, node.name() + " is up")
-          : new Health(node, false, Map.of(), "another program has the port of " + node.name());
+          ? new Health(node, null, report, node.name() + " is up")
+          : new Health(node, null, Map.of(), "another program has the port of " + node.name());
     } catch (VarveException e) {
-      return new Health(node, e.code() == ErrorCode.NOT_READY, Map.of(), e.getMessage());
+      boolean own = e.code() == ErrorCode.NOT_READY || e.code() == ErrorCode.UNAVAILABLE;
+      return new Health(node, own ? e.code() : null, Map.of(), e.getMessage());
     } catch (IOException | ClassCastException | NoSuchElementException e) {
-      return new Health(node, false, Map.of(), silence(node, e));
+      return new Health(node, null, Map.of(), silence(node, e));
     }
   }
 
@@ -220,9 +230,16 @@ final class Client {
     if (peer != null) {
       Collections.rotate(peers, -peers.indexOf(peer));
     }
-    for (Cluster.Node node : peers) {
-      if (!node.equals(peer)) {
+    int listed = peers.size();
+    for (int i = 0; i < peers.size(); i++) {
+      Cluster.Node node = peers.get(i);
+      if (i >= listed) {
+        Console.note(node.name() + " may answer from old data, but no peer is current.");
+      } else if (!node.equals(peer)) {
         Health health = health(node);
+        if (health.isFailing()) {
+          peers.add(node); // It is tried last, as reads go on while the log has no majority.
+        }
         if (!health.isUp()) {
           problems.add(health.problem());
           continue;

@@ -13,7 +13,6 @@ import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SmallFiles;
 import dev.varve.runtime.SystemHost;
-import dev.varve.server.Access;
 import dev.varve.server.TokenFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,6 +27,7 @@ import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +81,10 @@ record ClusterDir(Path root) {
 
   TokenFile tokens() {
     return new TokenFile(root.resolve("token-hashes"));
+  }
+
+  TokenFile revokedTokens() {
+    return new TokenFile(root.resolve("revoked-tokens"));
   }
 
   Path data(String name) {
@@ -191,7 +195,7 @@ record ClusterDir(Path root) {
       }
     }
     newAuthority(nodes);
-    ensureAdminToken();
+    new AccessFiles(this).ensureAdminToken();
     set(CREATE_IMPORTING, importing);
     UUID database = UUID.randomUUID();
     KeyFiles.create(credentials(), database);
@@ -204,13 +208,31 @@ record ClusterDir(Path root) {
     authority.save(credentials("authority"));
     authority.issue(ADMIN, Role.ADMIN, credentials(ADMIN));
     authority.issue("peer", Role.PEER, credentials("peer"));
+    publishAuthority();
+    nodes.forEach(node -> issue(authority, node));
+  }
+
+  /** Signs every certificate here again, with the same keys, and returns how many there are. */
+  int resignCertificates() throws IOException {
+    Path own = credentials("authority");
+    CertificateAuthority authority = CertificateAuthority.load(own).resigned();
+    List<Path> others;
+    try (Stream<Path> files = Files.list(credentials())) {
+      others = files.filter(pem -> pem.toString().endsWith(".pem") && !pem.equals(own)).toList();
+    }
+    authority.save(own);
+    publishAuthority();
+    others.forEach(pem -> authority.resign(Credentials.load(pem), pem));
+    return others.size() + 1;
+  }
+
+  private void publishAuthority() throws IOException {
     try {
       String pem = Credentials.load(credentials("authority")).toPem();
-      Files.writeString(authorityCertificate(), pem.substring(0, pem.indexOf("-----BEGIN", 1)));
+      SmallFiles.publish(authorityCertificate(), pem.substring(0, pem.indexOf("-----BEGIN", 1)));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
-    nodes.forEach(node -> issue(authority, node));
   }
 
   /** Writes the cluster file anew, with credentials for the nodes that it adds. */
@@ -226,22 +248,6 @@ record ClusterDir(Path root) {
       ClusterFile.write(clusterFile(), after);
     }
     return after;
-  }
-
-  /** Makes a new admin token unless the file holds one that is still accepted. */
-  void ensureAdminToken() throws IOException {
-    if (!Files.exists(adminToken())
-        || TokenFile.find(tokens().read(), Files.readString(adminToken()).strip()) == null) {
-      SmallFiles.replace(adminToken(), renewToken(ADMIN, Access.ADMIN) + "\n");
-    }
-  }
-
-  /** Makes a token in place of any that has its name, and returns the secret. */
-  String renewToken(String name, Access access) {
-    if (tokens().read().stream().anyMatch(token -> token.name().equals(name))) {
-      tokens().revoke(name);
-    }
-    return tokens().add(name, access);
   }
 
   /** Starts a host that makes calls as the operator. */

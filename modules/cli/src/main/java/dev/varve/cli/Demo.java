@@ -52,7 +52,7 @@ final class Demo implements Callable<Integer> {
     dir.checkNotEmbedded();
     Files.createDirectories(dir.root());
     dir.set("demo", true);
-    String token = dir.renewToken("demo-console", Access.READ);
+    String token = new AccessFiles(dir).renewToken("demo-console", Access.READ);
     Up up = new Up();
     up.port = port;
     up.importing = true;

@@ -35,6 +35,7 @@ final class Deploy {
     }
     try (Host host = dir.admin()) {
       Nodes.create(host, cluster, Boolean.parseBoolean(importing));
+      AccessSync.merge(dir, host);
     }
     dir.set(ClusterDir.CREATE_IMPORTING, null);
   }
@@ -106,7 +107,7 @@ final class Deploy {
           host -> nodes.add(Layout.next(nodes, Role.STORAGE, on(host, free), false, true)));
       dir.initialise(Layout.sorted(nodes), importing);
       Console.note(
-          "Copy cluster.json, token-hashes and each node's own credentials to its host, with"
+          "Copy cluster.json and each node's own credentials to its host, with"
               + " checkpoint.key for an indexer, and run there:");
       Console.table(
           Layout.sorted(nodes).stream()

@@ -168,7 +168,7 @@ final class Evidence {
                       : ", and starts with the one that you kept at t = " + earlier.size()));
       if (export.entity() != null && export.attestation() != null) {
         Console.note(
-            "The signer states that they are the entity's whole history. %d are proved by hashes too, and %d, of which only the entity's part is shown, by that signature alone."
+            "The signer states that they are the entity's whole history. Shown whole, and proved by hashes too: %d. Shown in part, on that signature alone: %d."
                 .formatted(export.transactions().size(), export.attestation().excerpts().size()));
       } else if (export.entity() != null) {
         Console.note(

@@ -202,7 +202,7 @@ final class Members {
       } else if (!new Client(dir).health(node).isUp()) {
         throw new VarveException(
             ErrorCode.NOT_READY,
-            ("%1$s is listed but not running. Copy cluster.json, token-hashes and %2$s to %3$s, run \"varve storage --dir D"
+            ("%1$s is listed but not running. Copy cluster.json and %2$s to %3$s, run \"varve storage --dir D"
                     + " --name %1$s\" there, then run this again with --name %1$s")
                 .formatted(node.name(), dir.credentials(node.name()), node.address().host()));
       }

@@ -96,6 +96,7 @@ final class RestoreCommand implements Callable<Integer> {
     try (Host admin = dir.admin()) {
       Up.check(dir, local.start(own, Up.PATIENCE, () -> client.firstUnhealthy(own)));
       DatabaseInfo database = restore.into(admin, dir.cluster(), Console::note);
+      AccessSync.merge(dir, admin);
       dir.set(ClusterDir.CREATE_IMPORTING, null);
       dir.set(ClusterDir.RESTORING, null);
       return database;

@@ -17,9 +17,11 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SystemHost;
+import dev.varve.server.AcceptedTokens;
 import dev.varve.server.Server;
 import dev.varve.server.ServerConfig;
 import dev.varve.server.TokenFile;
+import dev.varve.storage.access.AccessWatch;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.Closeable;
@@ -129,7 +131,8 @@ class RunNode implements Callable<Integer> {
   @Option(
       names = "--tokens",
       paramLabel = "FILE",
-      description = "Default: token-hashes, beside the cluster file.")
+      description =
+          "Used until the cluster has tokens. Default: token-hashes, beside the cluster file.")
   private @Nullable Path tokens;
 
   @Option(
@@ -217,10 +220,9 @@ class RunNode implements Callable<Integer> {
     ClusterDir beside = new ClusterDir(file.resolveSibling("."));
     TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
 
-    Host host =
-        keep(
-            SystemHost.start(
-                self, cluster, listen, dataDir, credentials, Revocations.beside(file)));
+    Revocations revoked = Revocations.awaitingCluster(file);
+    Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials, revoked));
+    AccessWatch access = AccessWatch.start(host, cluster, revoked);
     if (role != Role.PEER) {
       NodeConfig config = configure(NodeConfig.defaults());
       keep(
@@ -242,13 +244,17 @@ class RunNode implements Callable<Integer> {
         log().warn("{} signs no checkpoints: there is no {}", self, key);
       }
     }
+    if (role == Role.PEER) {
+      // Calls that come at once would otherwise be refused for want of the tokens.
+      host.awaitAtMost(AccessWatch.PACE, access.answered());
+    }
     Server server =
         keep(
             Server.start(
                 new Server.Node(self, role, cluster.database(), host.metrics(), survey::take),
                 httpAddress,
                 () -> tls(credentials),
-                tokenFile,
+                new AcceptedTokens(access, tokenFile, beside.revokedTokens()),
                 ServerConfig.defaults()));
     if (role == Role.PEER) {
       Connection peer = connect(host, cluster);

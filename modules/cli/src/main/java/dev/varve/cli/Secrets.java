@@ -5,9 +5,7 @@ import dev.varve.node.CertificateAuthority;
 import dev.varve.node.KeyFiles;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
-import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
-import dev.varve.runtime.SmallFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,7 +27,10 @@ final class Secrets {
   static final class Certificates implements Callable<Integer> {
     @Mixin private final DirOption dirOption = new DirOption();
 
-    @Parameters(paramLabel = "NAME", description = "Recorded in the author of its transactions.")
+    @Parameters(
+        arity = "0..1",
+        paramLabel = "NAME",
+        description = "Recorded in the author of its transactions.")
     private String name = "";
 
     @Option(names = "--role", paramLabel = "ROLE", description = "Default: peer.")
@@ -50,9 +51,24 @@ final class Secrets {
         description = "Revoke them, and issue new ones with the same role and hosts.")
     private boolean replace;
 
+    @Option(
+        names = "--reissue",
+        description = "With no NAME: sign every certificate again, with the same keys.")
+    private boolean reissue;
+
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException {
       ClusterDir dir = dirOption.get();
+      if (reissue != name.isEmpty() || (reissue && (revoke || replace))) {
+        throw VarveException.invalid("give a NAME, or else only --reissue");
+      }
+      if (reissue) {
+        Console.print("Reissued " + Console.count(dir.resignCertificates(), "certificate"));
+        Console.note(
+            "Give HTTPS clients %s, and restart each node with its new file, in any order."
+                .formatted(dir.authorityCertificate()));
+        return 0;
+      }
       Path pem = dir.credentials(name);
       CertificateAuthority authority = CertificateAuthority.load(dir.credentials("authority"));
       if (!revoke && !replace) {
@@ -66,17 +82,15 @@ final class Secrets {
         throw VarveException.invalid(
             "the authority cannot be revoked: restore a backup into a new cluster");
       }
-      Path list = dir.clusterFile().resolveSibling(Revocations.FILE);
-      List<String> entries = new ArrayList<>(Revocations.beside(dir.clusterFile()).read());
-      entries.add(Revocations.entry(old));
-      SmallFiles.publish(list, Revocations.text(entries));
+      if (name.equals("admin") && !replace) {
+        throw VarveException.invalid("the commands need admin's credentials: use --replace");
+      }
+      new AccessFiles(dir).revoke(old);
       if (replace) {
         authority.reissue(old, pem);
       }
-      Thread.sleep(Revocations.RELOAD);
+      new AccessSync(dir).enforce(name);
       Console.print(replace ? pem.toString() : "Revoked " + name);
-      Console.note(
-          "Nodes on other machines follow once " + list + " is copied beside their cluster file.");
       if (replace) {
         Console.note("Restart " + name + " with the new credentials.");
       }

@@ -79,7 +79,7 @@ final class Status implements Callable<Integer> {
       return "indexing";
     }
     if (health.answered()) {
-      return health.isUp() ? "up" : "starting";
+      return health.isUp() ? "up" : health.isFailing() ? "failing" : "starting";
     }
     return running ? "not answering" : "down";
   }

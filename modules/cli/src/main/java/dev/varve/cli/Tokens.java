@@ -1,7 +1,7 @@
 package dev.varve.cli;
 
+import dev.varve.model.VarveException;
 import dev.varve.server.Access;
-import dev.varve.server.TokenFile;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "token",
-    description = "Add, list and revoke HTTP tokens. Running nodes follow at once.")
+    description = "Add, list and revoke HTTP tokens. Every node follows within seconds.")
 final class Tokens {
   @Command(description = "Make a token and print its secret, which is shown only this once.")
   void add(
@@ -22,31 +22,44 @@ final class Tokens {
               required = true,
               paramLabel = "ROLE",
               description = "read, write or admin.")
-          Access role)
-      throws InterruptedException {
-    String secret = file(dir).add(name, role);
-    Thread.sleep(TokenFile.RELOAD);
-    Console.print(secret);
+          Access role) {
+    AccessSync cluster = new AccessSync(dir.get());
+    var _ = cluster.tryMerge();
+    Console.print(new AccessFiles(dir.get()).addToken(name, role));
+    String problem = cluster.spread(null);
+    if (problem != null) {
+      Console.note("Not every node accepts it yet: " + problem);
+    }
   }
 
   @Command(description = "List the tokens' names and roles.")
   void list(@Mixin DirOption dir) {
+    String problem = new AccessSync(dir.get()).tryMerge();
+    if (problem != null) {
+      Console.note("These are the directory's tokens. The cluster was not asked: " + problem);
+    }
     Console.table(
-        file(dir).read().stream()
-            .map(token -> List.of(token.name(), token.access().label()))
-            .toList());
+        new AccessFiles(dir.get())
+            .tokens().stream()
+                .map(token -> List.of(token.name(), token.access().label()))
+                .toList());
   }
 
   @Command(description = "Stop accepting a token.")
-  void revoke(@Mixin DirOption dir, @Parameters(paramLabel = "NAME") String name)
-      throws InterruptedException {
-    file(dir).revoke(name);
-    Thread.sleep(TokenFile.RELOAD);
+  void revoke(@Mixin DirOption dir, @Parameters(paramLabel = "NAME") String name) {
+    AccessSync cluster = new AccessSync(dir.get());
+    var _ = cluster.tryMerge();
+    AccessFiles files = new AccessFiles(dir.get());
+    if (!files.knowsToken(name)) {
+      throw VarveException.invalid("there is no token named " + name);
+    }
+    files.revokeToken(name);
+    cluster.enforce(null);
     Console.print("Revoked " + name);
   }
 
-  private static TokenFile file(DirOption option) {
-    option.get().cluster();
-    return option.get().tokens();
+  @Command(description = "Send the cluster any tokens and revocations that only the directory has.")
+  void sync(@Mixin DirOption dir) {
+    new AccessSync(dir.get()).enforce(null);
   }
 }

@@ -81,7 +81,7 @@ final class Up implements Callable<Integer> {
       }
       boolean cold = dir.cluster().nodes().stream().noneMatch(local::isRunning);
       Cluster cluster = dir.update(reopened(dir, cold));
-      dir.ensureAdminToken();
+      new AccessFiles(dir).ensureAdminToken();
       if (indexAfter != null) {
         dir.set(ClusterDir.INDEX_AFTER, indexAfter);
       }
@@ -114,6 +114,8 @@ final class Up implements Callable<Integer> {
       Deploy.create(dir);
     }
     check(dir, local.start(all, PATIENCE, () -> client.firstUnhealthy(all)));
+    AccessSync access = new AccessSync(dir);
+    check(dir, local.start(all, PATIENCE, () -> access.spread(null)));
     check(dir, local.start(all, PATIENCE, client::whyNoWrites));
   }
 

@@ -9,12 +9,15 @@ import dev.varve.peer.Varve;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Revocations;
+import dev.varve.runtime.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
@@ -130,19 +133,32 @@ class CommandsTest {
   void anUnlistedPeerServesHttpsOffLoopbackAndStopsGracefully() throws Exception {
     varve.ok("credentials", "edge", "--host", "127.0.0.1");
     String token = varve.ok("token add", "auditor", "--role", "read").out().strip();
+    ClusterDir apart = new ClusterDir(Files.createDirectory(home.resolve("apart")));
+    Files.copy(dir.clusterFile(), apart.clusterFile());
+    Files.copy(dir.tokens().path(), apart.tokens().path());
     int port = new Ports(0, List.of()).take().port();
-    Process peer =
-        varve
-            .builder("peer", "--name", "edge", "--http", "0.0.0.0:" + port)
-            .redirectErrorStream(true)
-            .start();
+    Process peer = startEdge(apart, port);
     try {
-      assertThat(
-              peer.inputReader().lines().anyMatch(line -> line.contains("edge is up at https://")))
-          .isTrue();
       assertThat(https(port, "/v1/log?to=1", token)).isEqualTo(200);
       assertThat(https(port, "/metrics", "none")).isEqualTo(401);
+      String later = varve.ok("token add", "later", "--role", "read").out().strip();
       varve.ok("token revoke", "auditor");
+      while (https(port, "/v1/log?to=1", token) != 401) {
+        Thread.sleep(50);
+      }
+      assertThat(https(port, "/v1/log?to=1", later)).isEqualTo(200);
+    } finally {
+      peer.toHandle().destroy();
+    }
+    assertThat(peer.waitFor()).isZero();
+
+    // Its own file still lists the token, and so does an old copy of the operator's folder.
+    Files.copy(apart.tokens().path(), dir.tokens().path(), StandardCopyOption.REPLACE_EXISTING);
+    Files.delete(dir.revokedTokens().path());
+    assertThat(varve.ok("token list").out()).contains("later").doesNotContain("auditor");
+    assertThat(Files.readString(dir.tokens().path())).doesNotContain(token);
+    peer = startEdge(apart, port);
+    try {
       assertThat(https(port, "/v1/log?to=1", token)).isEqualTo(401);
     } finally {
       peer.toHandle().destroy();
@@ -157,6 +173,11 @@ class CommandsTest {
     Path clusterFile = Files.copy(dir.clusterFile(), elsewhere.resolve("cluster.json"));
     Path leaked = Files.copy(dir.credentials("peer-2"), elsewhere.resolve("leaked.pem"));
     varve.ok("credentials", "peer-2", "--replace");
+    Files.delete(dir.clusterFile().resolveSibling(Revocations.FILE));
+    for (Cluster.Node node : dir.nodes(Role.STORAGE)) {
+      varve.ok("down", node.name());
+      varve.ok("start", node.name());
+    }
     PeerConfig brief = PeerConfig.defaults().withConnectTimeout(Duration.ofSeconds(5));
     varve.ok("down", "peer-2");
     varve.ok("start", "peer-2");
@@ -248,6 +269,18 @@ class CommandsTest {
         .extracting(Cluster.Node::name)
         .contains("peer-2");
     assertThat(varve.ok("pull", CLAIM, "--sync").at("result", "claim/reserve")).isEqualTo("1.10");
+  }
+
+  private static Process startEdge(ClusterDir files, int port) throws IOException {
+    String cluster = files.clusterFile().toString();
+    Process peer =
+        varve
+            .builder("peer", "--name", "edge", "--cluster", cluster, "--http", "0.0.0.0:" + port)
+            .redirectErrorStream(true)
+            .start();
+    assertThat(peer.inputReader().lines().anyMatch(line -> line.contains("edge is up at https://")))
+        .isTrue();
+    return peer;
   }
 
   private static int https(int port, String path, String token) throws IOException {

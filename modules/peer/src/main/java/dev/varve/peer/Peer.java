@@ -63,6 +63,7 @@ public final class Peer implements Connection {
   private final Exports exports;
 
   private final Following follower;
+  private final Freshness freshness;
   private final WriterClient writer;
   private final Bases bases;
   private final PeerDatabase.Shared shared;
@@ -92,6 +93,7 @@ public final class Peer implements Connection {
         throw e;
       }
     }
+    this.freshness = Freshness.start(host, tail, follower::position);
     this.writer = new WriterClient(host, cluster, this::acknowledged);
     this.exports = new Exports(host, cluster, stored);
     this.bases = new Bases(host, info, tail, follower, writer);
@@ -235,13 +237,16 @@ public final class Peer implements Connection {
         follower.position(),
         follower.indexedT(),
         follower.noveltyDatoms(),
-        heard == null ? null : heard.name());
+        heard == null ? null : heard.name(),
+        freshness.age(),
+        freshness.staleBecause());
   }
 
   @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {
       writer.close();
+      freshness.close();
       follower.close();
       onClose.run();
     }

@@ -7,6 +7,7 @@ import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.SystemHost;
+import dev.varve.storage.access.AccessWatch;
 import java.nio.file.Path;
 
 /** Connects an application to a cluster. */
@@ -36,10 +37,10 @@ public final class Varve {
   public static Connection connect(Path clusterFile, Path credentials, PeerConfig config) {
     Cluster cluster = ClusterFile.read(clusterFile);
     Credentials own = Credentials.load(credentials);
-    Host host =
-        SystemHost.start(
-            own.holder().name(), cluster, null, null, own, Revocations.beside(clusterFile));
+    Revocations revoked = Revocations.beside(clusterFile);
+    Host host = SystemHost.start(own.holder().name(), cluster, null, null, own, revoked);
     try {
+      AccessWatch.start(host, cluster, revoked);
       return Peer.start(host, cluster, config, host::close);
     } catch (RuntimeException e) {
       host.close();

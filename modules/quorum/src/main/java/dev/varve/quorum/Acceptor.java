@@ -253,6 +253,15 @@ final class Acceptor {
         set && standing.isVoting() && register.isSettled() && gossip.isCurrent(name));
   }
 
+  TailProtocol.Glanced glance(TailProtocol.Glance asked) {
+    Value chosen = store.refs().value(store.refs().get(asked.name()).chosenId());
+    return new TailProtocol.Glanced(
+        store.group(),
+        store.chain().committed().t(),
+        chosen.version() > asked.knownVersion() ? chosen.toRef() : null,
+        standing.isVoting() && gossip.isCurrent(asked.name()));
+  }
+
   RefCopy copyRef(String name) {
     Registers refs = store.refs();
     Register register = refs.get(name);

@@ -8,6 +8,7 @@ import dev.varve.runtime.Loop;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
 import java.io.IOException;
@@ -85,6 +86,7 @@ public final class LogNode implements AutoCloseable {
     serveNow(Protocol.COPY_REF, Acceptor::copyRef);
     serveNow(Protocol.PROBE, (a, _) -> a.report());
     serveNow(TailProtocol.PEEK, (a, peek) -> a.peek(peek.name()));
+    serveNow(TailProtocol.GLANCE, Acceptor::glance);
     serveAction(Protocol.RELEASE, Acceptor::release);
     serveAction(Protocol.SUSPECT, Acceptor::suspect);
     serveAction(Protocol.WAIVE, (a, node) -> a.standing().waive(node));
@@ -110,10 +112,11 @@ public final class LogNode implements AutoCloseable {
             rpc,
             (caller, request) -> {
               if (request instanceof Protocol.RefCall call
-                  && call.name().equals(Protocol.GROUP_REF)
+                  && (call.name().equals(Protocol.GROUP_REF) || call.name().equals(AccessList.REF))
                   && caller.role() != Role.ADMIN) {
                 throw new VarveException(
-                    ErrorCode.FORBIDDEN, "only an operator may change the log group");
+                    ErrorCode.FORBIDDEN,
+                    "only an operator may change the log group or the access list");
               }
               current();
               return Unit.done().thenComposeAsync(_ -> handler.apply(current(), request), loop);

@@ -6,6 +6,8 @@ import java.util.Map;
 /** A gauge that says how a node is doing, and its field in a reply. Each role has only some. */
 enum Figure {
   T("t", "t", false),
+  BASIS_AGE("basisAgeSeconds", "basis_age_seconds", false),
+  ACCESS_VERSION("accessVersion", "access_version", false),
   INDEXED_T("indexedT", "indexed_t", false),
   UNINDEXED_FACTS("unindexedFacts", "unindexed_facts", false),
   ACTIVE("active", "active", true),

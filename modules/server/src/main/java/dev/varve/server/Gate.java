@@ -5,39 +5,33 @@ import dev.varve.model.VarveException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Checks bearer tokens against a copy of the token file that is never older than its promise. */
+/** Checks bearer tokens against those that the node accepts at the moment. */
 final class Gate {
-  private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
   private static final String SCHEME = "Bearer ";
-
-  private record Copy(long readNs, List<TokenFile.Token> tokens) {}
 
   private record Known(byte[] header, List<TokenFile.Token> among, TokenFile.Token token) {}
 
-  private final TokenFile file;
-  private volatile Copy copy;
+  private final Supplier<List<TokenFile.Token>> accepted;
 
-  Gate(TokenFile file) {
-    this.file = file;
-    this.copy = new Copy(System.nanoTime(), file.read());
+  Gate(Supplier<List<TokenFile.Token>> accepted) {
+    this.accepted = accepted;
   }
 
   Visitor visitor() {
     return new Visitor();
   }
 
-  /** One connection. It remembers its last token until the file is next read, to save a hash. */
+  /** One connection. It remembers its last token until the tokens change, to save a hash. */
   final class Visitor {
     private @Nullable Known known;
 
     /** Returns the name of the caller's token, or throws unauthorized or forbidden. */
     @SuppressWarnings("ReferenceEquality")
     String admit(@Nullable String authorization, Access needed) {
-      List<TokenFile.Token> tokens = tokens();
+      List<TokenFile.Token> tokens = accepted.get();
       byte[] given = String.valueOf(authorization).getBytes(StandardCharsets.ISO_8859_1);
       // A proxy may put many callers on one connection, so this comparison too must leak nothing.
       if (known == null
@@ -72,21 +66,5 @@ final class Gate {
               .formatted(token.name(), token.access().label(), needed.label()));
     }
     return token.name();
-  }
-
-  private List<TokenFile.Token> tokens() {
-    Copy current = copy;
-    long nowNs = System.nanoTime();
-    if (nowNs - current.readNs() >= TokenFile.RELOAD.toNanos()) {
-      try {
-        current = new Copy(nowNs, file.read());
-      } catch (RuntimeException e) {
-        // The unreadable version may be the one that revokes a token.
-        LOG.error("Refusing every token: {}", e.getMessage());
-        current = new Copy(nowNs, List.of());
-      }
-      copy = current;
-    }
-    return current.tokens();
   }
 }

@@ -1,6 +1,9 @@
 package dev.varve.server;
 
 import dev.varve.api.Connection;
+import dev.varve.api.PeerStatus;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -36,9 +39,22 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
             .with("db", node.database())
             .with("pid", ProcessHandle.current().pid());
     if (node.role() == Role.PEER) {
-      var _ = peer.get(); // Refuses until the peer can read.
+      requireCurrent(peer.get().status());
     }
     return Figure.read(node.metrics(), reply).build();
+  }
+
+  private void requireCurrent(PeerStatus status) {
+    if (status.isStale()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "%s may be serving old data: it was last known to be current %d s ago, at t = %d. %s"
+              .formatted(
+                  node.name(),
+                  status.basisAge().toSeconds(),
+                  status.position().t(),
+                  status.staleBecause()));
+    }
   }
 
   private static Object describe(Server.Sighting sighting) {

@@ -70,7 +70,11 @@ public final class Server implements AutoCloseable {
    * @param tls used only off loopback, where it is required
    */
   public static Server start(
-      Node node, Address listen, Supplier<SslContext> tls, TokenFile tokens, ServerConfig config) {
+      Node node,
+      Address listen,
+      Supplier<SslContext> tls,
+      Supplier<List<TokenFile.Token>> tokens,
+      ServerConfig config) {
     return new Server(node, listen, tls, tokens, config);
   }
 
@@ -86,7 +90,11 @@ public final class Server implements AutoCloseable {
   }
 
   private Server(
-      Node node, Address listen, Supplier<SslContext> tls, TokenFile tokens, ServerConfig config) {
+      Node node,
+      Address listen,
+      Supplier<SslContext> tls,
+      Supplier<List<TokenFile.Token>> tokens,
+      ServerConfig config) {
     this.calls = new Calls(config, node.metrics());
     boolean loopback = isLoopback(listen);
     this.startup = new Startup(node.name());

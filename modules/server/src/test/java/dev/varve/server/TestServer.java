@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** A peer's server on a free port, and a client for it. */
 final class TestServer implements AutoCloseable {
@@ -56,26 +57,34 @@ final class TestServer implements AutoCloseable {
     }
   }
 
-  final TokenFile tokens;
+  volatile List<TokenFile.Token> tokens = List.of();
   final Server server;
   final String token;
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   TestServer(Path dir, Connection connection, ServerConfig config) {
-    tokens = new TokenFile(dir.resolve("tokens"));
-    token = tokens.add("tester", Access.WRITE);
+    token = addToken("tester", Access.WRITE);
     server =
         Server.start(
             new Server.Node(
                 "peer-1", Role.PEER, UUID.randomUUID(), new Metrics(), TestServer::survey),
             new Address("127.0.0.1", 0),
             () -> null,
-            tokens,
+            () -> tokens,
             config);
     if (connection != null) {
       server.serve(connection);
     }
+  }
+
+  /** Returns the new token's secret. */
+  String addToken(String name, Access access) {
+    String secret = TokenFile.newSecret();
+    tokens =
+        Stream.concat(tokens.stream(), Stream.of(TokenFile.Token.of(name, access, secret)))
+            .toList();
+    return secret;
   }
 
   private static List<Server.Sighting> survey() {

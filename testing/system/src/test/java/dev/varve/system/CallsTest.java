@@ -39,6 +39,7 @@ class CallsTest {
     assertThat(CALLS.stream().filter(rpc -> rpc.callers().contains(Role.PEER)).map(Rpc::name))
         .containsExactlyInAnyOrder(
             "feed.poll",
+            "log.glance",
             "log.probe",
             "log.read",
             "notary.export",

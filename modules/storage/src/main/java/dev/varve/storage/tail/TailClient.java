@@ -61,6 +61,13 @@ public final class TailClient implements LogTail, RefReader {
     return Batch.watermark(furthest);
   }
 
+  /** Returns the members' answers, of which there is at least one. Usually only one is asked. */
+  public CompletableFuture<List<TailProtocol.Glanced>> glance(String name, long knownVersion) {
+    return new Search<>(
+            host, view, favourite, TailProtocol.GLANCE, new TailProtocol.Glance(name, knownVersion))
+        .run(0);
+  }
+
   @Override
   public CompletableFuture<Ref> peek(String name) {
     CompletableFuture<Ref> found = search(name);

@@ -10,6 +10,9 @@ public final class TailProtocol {
   public static final Rpc<Read, Frames> READ = Rpc.open("log.read", Read.class, Frames.class);
   public static final Rpc<Peek, Peeked> PEEK = Rpc.open("ref.peek", Peek.class, Peeked.class);
 
+  public static final Rpc<Glance, Glanced> GLANCE =
+      Rpc.open("log.glance", Glance.class, Glanced.class);
+
   /** The most that one read returns, unless a single transaction is larger. */
   public static final int MAX_READ_BYTES = 8 << 20;
 
@@ -37,6 +40,19 @@ public final class TailProtocol {
       return batch != null && !batch.frames().isEmpty();
     }
   }
+
+  /** Asks how far the log has got, and for a ref if it has passed the version that is known. */
+  public record Glance(String name, long knownVersion) {}
+
+  /**
+   * What a member knows to be committed.
+   *
+   * @param newer null if the member has no later version of the ref
+   * @param suffices whether the member votes, is in touch with a quorum and knows of nothing newer
+   */
+  public record Glanced(
+      Group group, long committedT, RefReader.@Nullable Ref newer, boolean suffices)
+      implements Answer {}
 
   /** See {@link RefReader#peek}. */
   public record Peek(String name) {}

@@ -1,0 +1,130 @@
+package dev.varve.cli;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.server.Server;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.Refs;
+import dev.varve.storage.access.AccessList;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Brings a directory's access list and the cluster's to the same content. */
+final class AccessSync {
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final ClusterDir dir;
+  private final Client client;
+
+  AccessSync(ClusterDir dir) {
+    this.dir = dir;
+    this.client = new Client(dir);
+  }
+
+  /** Merges the two lists, which needs a majority of the log group, and returns the version. */
+  static long merge(ClusterDir dir, Host admin) {
+    Refs refs = new QuorumClient(admin, dir.cluster(), LogConfig.defaults()).refs();
+    while (true) {
+      RefReader.Ref ref = admin.await(refs.read(AccessList.REF));
+      AccessList shared = AccessList.of(ref);
+      AccessList merged = shared.merge(new AccessFiles(dir).extend(_ -> shared));
+      if (ref.version() > 0 && merged.equals(shared)) {
+        return ref.version();
+      }
+      if (admin.await(refs.compareAndSet(AccessList.REF, ref.version(), merged.encode()))) {
+        return ref.version() + 1;
+      }
+    }
+  }
+
+  /** Merges the lists if storage is there to ask. Returns why not, or null. */
+  @Nullable String tryMerge() {
+    if (isDormant()) {
+      return "its storage is not running";
+    }
+    try (Host admin = dir.admin()) {
+      merge(dir, admin);
+      return null;
+    } catch (VarveException e) {
+      return e.getMessage();
+    }
+  }
+
+  /**
+   * Sends the directory's changes, and waits until each listed node that answers has them.
+   *
+   * @param shutOut a node that can no longer ask for them, or null
+   * @return what keeps the changes from holding everywhere, or null
+   */
+  @Nullable String spread(@Nullable String shutOut) {
+    if (isDormant()) {
+      Console.note(
+          "Storage is not running. \"varve up\", \"varve create\" or \"varve token sync\" sends it this change.");
+      return null;
+    }
+    long version;
+    try (Host admin = dir.admin()) {
+      version = merge(dir, admin);
+    } catch (VarveException e) {
+      return "the change is saved in %s, but has not reached the cluster: %s. Once storage is back, run \"varve token sync\""
+          .formatted(dir.root(), e.getMessage());
+    }
+    return await(
+        version, dir.nodes().stream().filter(node -> !node.name().equals(shutOut)).toList());
+  }
+
+  /** As {@link #spread}, and fails unless the changes hold everywhere. */
+  void enforce(@Nullable String shutOut) {
+    String problem = spread(shutOut);
+    if (problem != null) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, problem);
+    }
+  }
+
+  private @Nullable String await(long version, List<Cluster.Node> nodes) {
+    long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      List<Client.Health> lacking =
+          client.health(nodes).stream()
+              .filter(
+                  node -> Objects.requireNonNullElse(node.number("accessVersion"), 0L) < version)
+              .toList();
+      List<Client.Health> running = lacking.stream().filter(Client.Health::answered).toList();
+      if (running.isEmpty()) {
+        if (!lacking.isEmpty()) {
+          Console.note(
+              "No answer from "
+                  + names(lacking)
+                  + ". A node learns of this when it next reaches storage.");
+        }
+        return null;
+      }
+      if (System.nanoTime() - deadlineNs > 0) {
+        return "the cluster has the change, but these running nodes have not confirmed it: "
+            + names(running)
+            + ". Stop them, or let them reach storage. A node of release 0.2.0 needs copies of the files";
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  /** Tells whether the database is yet to be created, or is on this machine and stopped. */
+  private boolean isDormant() {
+    return dir.setting(ClusterDir.CREATE_IMPORTING) != null
+        || (dir.nodes().stream().allMatch(node -> Server.isLoopback(node.address()))
+            && client.health(dir.nodes()).stream().noneMatch(Client.Health::answered));
+  }
+
+  private static String names(List<Client.Health> nodes) {
+    return nodes.stream().map(node -> node.node().name()).collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,103 @@
+package dev.varve.peer;
+
+import dev.varve.api.PeerStatus;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.storage.access.AccessList;
+import dev.varve.storage.tail.TailClient;
+import dev.varve.storage.tail.TailProtocol.Glanced;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures how long ago a peer last held everything committed. Thread-safe.
+ *
+ * <p>The feed cannot tell: it is as silent when the writer is away as when the peer is cut off. So
+ * the peer asks the log group how far the log has got, and believes only a member that is in touch
+ * with a quorum. Once it holds that much, it is as current as the moment when it asked.
+ */
+final class Freshness implements AutoCloseable {
+  private static final Duration PACE = Duration.ofSeconds(1);
+  private static final int MAX_GOALS = 3600;
+
+  private record Goal(long askedNs, long committedT) {}
+
+  private final Host host;
+  private final TailClient tail;
+  private final Supplier<Position> position;
+  private final Deque<Goal> goals = new ArrayDeque<>();
+  private long currentNs;
+  private String trouble = "The log group has not answered";
+  private volatile boolean closed;
+
+  private Freshness(Host host, TailClient tail, Supplier<Position> position) {
+    this.host = host;
+    this.tail = tail;
+    this.position = position;
+    this.currentNs = host.nowNs();
+  }
+
+  static Freshness start(Host host, TailClient tail, Supplier<Position> position) {
+    Freshness freshness = new Freshness(host, tail, position);
+    host.metrics()
+        .gauge(
+            "basis_age_seconds",
+            "How long ago this peer was last known to hold everything committed",
+            () -> freshness.age().toMillis() / 1e3);
+    host.schedule(PACE, freshness::ask);
+    return freshness;
+  }
+
+  /** During an import, peers trail the log on purpose, so being in touch with it is enough. */
+  synchronized Duration age() {
+    Position held = position.get();
+    while (!goals.isEmpty() && (goals.getFirst().committedT() <= held.t() || !held.live())) {
+      currentNs = goals.removeFirst().askedNs();
+    }
+    return Duration.ofNanos(host.nowNs() - currentNs);
+  }
+
+  synchronized @Nullable String staleBecause() {
+    if (age().compareTo(PeerStatus.MAX_BASIS_AGE) <= 0) {
+      return null;
+    }
+    return goals.isEmpty() ? trouble : "The log has reached t = " + goals.getLast().committedT();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void ask() {
+    if (!closed) {
+      long askedNs = host.nowNs();
+      tail.glance(AccessList.REF, Long.MAX_VALUE)
+          .whenComplete((answers, failure) -> {
+            hear(askedNs, answers, failure);
+            host.schedule(PACE, this::ask);
+          });
+    }
+  }
+
+  private synchronized void hear(long askedNs, List<Glanced> answers, @Nullable Throwable failure) {
+    if (failure != null) {
+      trouble = "It is cut off: " + VarveException.from(failure).getMessage();
+      return;
+    }
+    trouble = "It reaches no member of the log group that is in touch with a majority";
+    if (answers.stream().anyMatch(Glanced::suffices)) {
+      if (goals.size() == MAX_GOALS) {
+        goals.removeLast();
+      }
+      goals.add(
+          new Goal(askedNs, answers.stream().mapToLong(Glanced::committedT).max().orElseThrow()));
+      var _ = age();
+    }
+  }
+}

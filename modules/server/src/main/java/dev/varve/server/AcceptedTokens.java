@@ -1,0 +1,68 @@
+package dev.varve.server;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.AccessWatch;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tokens that a node accepts: the cluster's, less any that its own files revoke. Its file of
+ * tokens counts only while the cluster has no list, as after an upgrade. Thread-safe.
+ */
+public final class AcceptedTokens implements Supplier<List<TokenFile.Token>> {
+  /** A node acts on a change to its files within this time. */
+  public static final Duration RELOAD = Duration.ofMillis(250);
+
+  private static final Logger LOG = LoggerFactory.getLogger(AcceptedTokens.class);
+
+  private record Copy(long readNs, @Nullable AccessList shared, List<TokenFile.Token> tokens) {}
+
+  private final AccessWatch cluster;
+  private final TokenFile initial;
+  private final TokenFile revoked;
+  private volatile Copy copy;
+
+  public AcceptedTokens(AccessWatch cluster, TokenFile initial, TokenFile revoked) {
+    this.cluster = cluster;
+    this.initial = initial;
+    this.revoked = revoked;
+    this.copy = new Copy(System.nanoTime(), null, read(null));
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public List<TokenFile.Token> get() {
+    if (!cluster.answered().isDone()) {
+      throw new VarveException(
+          ErrorCode.NOT_READY,
+          "this node is starting, and has not yet read the tokens from storage");
+    }
+    Copy current = copy;
+    AccessList shared = cluster.list();
+    long nowNs = System.nanoTime();
+    if (shared != current.shared() || nowNs - current.readNs() >= RELOAD.toNanos()) {
+      try {
+        current = new Copy(nowNs, shared, read(shared));
+      } catch (RuntimeException e) {
+        // The unreadable version may be the one that revokes a token.
+        LOG.error("Refusing every token: {}", e.getMessage());
+        current = new Copy(nowNs, shared, List.of());
+      }
+      copy = current;
+    }
+    return current.tokens();
+  }
+
+  private List<TokenFile.Token> read(@Nullable AccessList shared) {
+    AccessList own =
+        new AccessList(shared == null ? initial.read() : List.of(), revoked.read(), List.of());
+    return (shared == null ? AccessList.EMPTY : shared)
+        .merge(own).tokens().stream().map(TokenFile.Token::parse).toList();
+  }
+}

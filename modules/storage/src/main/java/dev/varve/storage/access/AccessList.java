@@ -1,0 +1,69 @@
+package dev.varve.storage.access;
+
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.Codec;
+import dev.varve.storage.RefReader;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A cluster's HTTP tokens and what it has revoked, as lines of the operator's files. It is stored
+ * in a ref, as a format byte and then this record.
+ *
+ * <p>Revocations are only ever added, and outweigh tokens. So copies merge in any order, and an old
+ * copy of the operator's folder cannot bring a token back.
+ *
+ * @param tokens a name, a role and a hash for each token that has not been revoked
+ * @param revokedCertificates a serial number and a name for each
+ */
+public record AccessList(
+    List<String> tokens, List<String> revokedTokens, List<String> revokedCertificates) {
+  public static final String REF = "access";
+  public static final AccessList EMPTY = new AccessList(List.of(), List.of(), List.of());
+
+  private static final int FORMAT = 1;
+  private static final Codec<AccessList> CODEC = Codec.of(AccessList.class);
+
+  public static AccessList of(RefReader.Ref ref) {
+    if (ref.version() == 0) {
+      return EMPTY;
+    }
+    ByteReader in = new ByteReader(ref.bytes());
+    int format = in.readByte();
+    if (format != FORMAT) {
+      throw VarveException.invalid(
+          "the access list has format " + format + ", which needs a later release");
+    }
+    return CODEC.read(in);
+  }
+
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter().writeByte(FORMAT);
+    CODEC.write(out, this);
+    return out.toArray();
+  }
+
+  /** Returns what both lists say together. It equals this one if the other adds nothing. */
+  public AccessList merge(AccessList other) {
+    List<String> revoked = union(revokedTokens, other.revokedTokens);
+    Set<String> hashes = revoked.stream().map(AccessList::hash).collect(Collectors.toSet());
+    return new AccessList(
+        union(tokens, other.tokens).stream()
+            .filter(token -> !hashes.contains(hash(token)))
+            .toList(),
+        revoked,
+        union(revokedCertificates, other.revokedCertificates));
+  }
+
+  private static String hash(String token) {
+    return token.substring(token.lastIndexOf(' ') + 1);
+  }
+
+  private static List<String> union(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.varve.storage.access;
+
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Revocations;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.tail.TailClient;
+import dev.varve.storage.tail.TailProtocol.Glanced;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one node's copy of the {@link AccessList} current, for as long as it runs. Thread-safe. */
+public final class AccessWatch {
+  /** How often a node asks the log group. */
+  public static final Duration PACE = Duration.ofSeconds(1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(AccessWatch.class);
+  private static final Duration FIRST_PACE = Duration.ofMillis(50);
+
+  private final Host host;
+  private final TailClient tail;
+  private final Revocations revoked;
+  private final CompletableFuture<Unit> answered = new CompletableFuture<>();
+  private volatile @Nullable AccessList list;
+  private volatile long version;
+
+  private AccessWatch(Host host, Cluster cluster, Revocations revoked) {
+    this.host = host;
+    this.tail = new TailClient(host, cluster);
+    this.revoked = revoked;
+  }
+
+  /** Starts following, and adds each revoked certificate to those that the host refuses. */
+  public static AccessWatch start(Host host, Cluster cluster, Revocations revoked) {
+    AccessWatch watch = new AccessWatch(host, cluster, revoked);
+    host.metrics()
+        .gauge(
+            "access_version",
+            "The version of the tokens and revocations that this node has",
+            () -> (double) watch.version);
+    watch.ask();
+    return watch;
+  }
+
+  /** Completes once a member of the log group has answered. */
+  public CompletableFuture<Unit> answered() {
+    return answered;
+  }
+
+  /** Returns the newest list heard of, or null if there has been none. */
+  public @Nullable AccessList list() {
+    return list;
+  }
+
+  private void ask() {
+    tail.glance(AccessList.REF, version)
+        .thenAccept(this::hear)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            LOG.debug("Cannot read the access list: {}", VarveException.from(failure).getMessage());
+          }
+          host.schedule(answered.isDone() ? PACE : FIRST_PACE, this::ask);
+        });
+  }
+
+  private void hear(List<Glanced> answers) {
+    for (Glanced answer : answers) {
+      RefReader.Ref newer = answer.newer();
+      if (newer != null && newer.version() > version) {
+        AccessList heard = AccessList.of(newer);
+        revoked.addAll(heard.revokedCertificates());
+        list = heard;
+        version = newer.version();
+      }
+    }
+    revoked.complete();
+    answered.complete(Unit.UNIT);
+  }
+}
