@@ -243,7 +243,7 @@ paths:
       security: []
       responses:
         "200":
-          description: The node is running and, if it is a peer, can read.
+          description: The node is running and, if it is a peer, can read and is current.
           content:
             application/json: { schema: { $ref: "#/components/schemas/Health" } }
             application/edn: { schema: { $ref: "#/components/schemas/Health" } }
@@ -569,6 +569,8 @@ components:
         unindexedFacts: { type: integer, format: int64 }
         active: { type: boolean }
         indexing: { type: boolean }
+        basisAgeSeconds: { type: integer, format: int64 }
+        accessVersion: { type: integer, format: int64 }
         peerLag: { type: integer, format: int64 }
         member: { type: boolean }
         voting: { type: boolean }

@@ -1,0 +1,64 @@
+# Revocation and health
+
+## The problem
+
+Tokens and revoked certificates were files, which the operator had to copy to every host. `varve token revoke` said "Revoked" while
+a peer with its own copy went on accepting the token. Separately, a peer that was cut off or revoked answered `/health` with 200 for ever.
+Both were found by running a peer from a folder of its own, as the manual says to. Every earlier test had shared one folder.
+
+Options without a figure were reasoned about and not built.
+
+## Where the list lives
+
+| Option | Why not |
+| --- | --- |
+| Facts in the database | Every reader could see the hashes, a restore would bring revoked tokens back, storage nodes read no facts, and nobody could revoke without a writer |
+| The command calls each node | It misses unlisted peers and nodes that are down, and peers have no disk |
+| In each reply of the feed | Storage nodes and indexers do not follow it, and old peers must get the same bytes |
+| **A ref in the log group, which each node asks for every second** | Chosen |
+
+[The first design](tamper-evidence.md#revoking-a-certificate) rejected a ref because an indexer's or storage node's key can write refs. That was a wrong
+reason: members already refused the group's own ref to all but an operator, and now do the same for this one.
+
+The call carries the version that the node has, so a reply is a few bytes unless the list changed. 500 peers add 1,000 small calls a second
+to the log group, half of them for their health. That is arithmetic, and was not measured.
+
+## Why it only grows
+
+The simplest way was to upload the operator's file. Then a second copy of the folder, or one from a backup, would bring a revoked token
+back. So the list is tokens plus revocations, copies merge by union, and a revocation always wins. That also lets the commands work on a stopped cluster.
+
+A node's own file of tokens counts only until the cluster has a list. Adding the two would have kept alive any token that was revoked
+under 0.2.0 and never copied.
+
+## Restarts
+
+A node keeps nothing, so after a start it knows no revocations. Writing them beside the cluster file needs a writable folder, and does not help a new
+disk. Instead it refuses callers until a member has answered. Storage nodes are let through, or the group could never form. One member's answer is
+enough, since reads must work with one member. So a node whose only member is itself cut off can have an old list. Its health then fails.
+
+## How a peer knows that it is current
+
+| Option | Why not |
+| --- | --- |
+| When the feed last had news | It is silent while the writer is away, and peers must stay healthy then |
+| When any server last answered | A relay that is cut off along with its peers answers for ever |
+| The clock less the last watermark | It trusts clocks, and has the first option's fault |
+| **Ask the log group how far it has got, and note when that much is held** | Chosen. It needs no clock but the peer's own, and also catches a peer that is connected but behind |
+
+Only a member that votes and has lately heard from a quorum is believed. A peer cannot tell a lost majority from being on the small side of a
+partition, so every peer fails its health when the majority is down. They go on answering reads, and the commands use one as a last resort, saying so.
+
+A cut-off peer could also refuse every token after some time, which would bound a revocation everywhere. It would break the promise that reads go on, so it
+was left out. `revoke` fails instead, and names the node.
+
+## Renewing keys
+
+RFC 8446 allows an AES-GCM key 2^24.5 full records, about 360 GiB. A peer's feed of 1 MB/s passes that in under five days. Netty has no call that asks
+for a key update, so the caller opens a second connection after 64 GiB, moves new calls to it once it is ready, and closes the first when its
+calls have ended. Closing first would have failed those calls as `unknown-outcome`.
+
+## Strict certificates
+
+Python 3.13 checks certificates strictly, and ours had no key identifiers and no key usage. Reissuing keeps every key and each node's serial number. With new
+serial numbers the old certificates would stay valid, and nothing in the folder would name them for a revocation.
