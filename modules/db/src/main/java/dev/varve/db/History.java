@@ -219,7 +219,7 @@ public final class History {
   /** Streams what holds at t for a scan's entities and attribute, in EAVT order. */
   Iterator<Datom> facts(Scan scan, Sieve sieve, long t, Schema schema) {
     sieve.prepare(this::entities);
-    Passing[] places = placesOf(scan.firstE(), sieve);
+    int[] places = placesOf(scan.firstE());
     List<Datom> facts = new ArrayList<>(1);
     return new Datoms.Source() {
       private int taken;
@@ -227,7 +227,7 @@ public final class History {
       @Override
       @Nullable Datom advance() {
         while (taken == facts.size()) {
-          Layer.Groups groups = nextEntity(places, scan.lastE());
+          Layer.Groups groups = nextEntity(places, scan.lastE(), sieve);
           if (groups == null) {
             return null;
           }
@@ -243,8 +243,8 @@ public final class History {
   /** Returns the datoms of a scan's entities and attribute in a stretch of time, in any order. */
   List<Datom> changes(Scan scan, long afterT, long upToT) {
     List<Datom> out = new ArrayList<>();
-    Passing[] places = placesOf(scan.firstE(), Sieve.OPEN);
-    for (Layer.Groups newest; (newest = nextEntity(places, scan.lastE())) != null; ) {
+    int[] places = placesOf(scan.firstE());
+    for (Layer.Groups newest; (newest = nextEntity(places, scan.lastE(), Sieve.OPEN)) != null; ) {
       for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
         for (; groups.a != Layer.Groups.END; groups.next()) {
           if (scan.a() == Scan.ANY || scan.a() == groups.a) {
@@ -276,23 +276,30 @@ public final class History {
     return Arrays.stream(layers).flatMapToLong(layer -> Arrays.stream(layer.entities)).toArray();
   }
 
-  private Passing[] placesOf(long firstE, Sieve sieve) {
-    Passing[] places = new Passing[layers.length];
-    for (int i = 0; i < layers.length; i++) {
-      places[i] = new Passing(layers[i], sieve, firstE);
-    }
+  private int[] placesOf(long firstE) {
+    int[] places = new int[layers.length];
+    Arrays.setAll(places, i -> layers[i].ceiling(firstE));
     return places;
   }
 
-  /** Opens the lowest entity at a place in any layer, and moves the places past it. */
-  private static Layer.@Nullable Groups nextEntity(Passing[] places, long lastE) {
-    long e = Long.MAX_VALUE;
-    for (Passing place : places) {
-      e = Math.min(e, place.entity());
-    }
+  /** Opens the next entity of any layer that a sieve lets through, and moves the places past it. */
+  private Layer.@Nullable Groups nextEntity(int[] places, long lastE, Sieve sieve) {
     Layer.Groups groups = null;
-    for (int i = 0; i < places.length && e <= Math.min(lastE, Ids.LIMIT); i++) {
-      groups = places[i].open(e, groups);
+    while (groups == null) {
+      long e = Long.MAX_VALUE;
+      for (int i = 0; i < layers.length; i++) {
+        e = Math.min(e, layers[i].entityAt(places[i]));
+      }
+      if (e > Math.min(lastE, Ids.LIMIT)) {
+        return null;
+      }
+      boolean admitted = sieve.admits(e);
+      for (int i = 0; i < layers.length; i++) {
+        if (layers[i].entityAt(places[i]) == e) {
+          groups = admitted ? layers[i].groups(places[i], groups) : null;
+          places[i]++;
+        }
+      }
     }
     return groups;
   }

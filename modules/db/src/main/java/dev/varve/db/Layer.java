@@ -209,24 +209,10 @@ public final class Layer {
       for (int at = 0; at < bytes.length; at += CACHE_LINE_BYTES) {
         sum += bytes[at];
       }
-      keep(sum);
-    }
-  }
-
-  /** As {@link #prefetch()}, for the first few bytes of the entities at some places. */
-  void prefetch(int[] places, int count) {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      int start = starts[places[i]];
-      sum += bytes[start] + bytes[Math.min(start + CACHE_LINE_BYTES / 4, bytes.length - 1)];
-    }
-    keep(sum);
-  }
-
-  private static void keep(int sum) {
-    if (sum == Integer.MIN_VALUE) {
-      // Never true, which the compiler cannot tell, so it keeps the loads.
-      Thread.onSpinWait();
+      if (sum == Integer.MIN_VALUE) {
+        // Never true, which the compiler cannot tell, so it keeps the loads.
+        Thread.onSpinWait();
+      }
     }
   }
 

@@ -23,15 +23,6 @@ public interface Sieve {
     return false;
   }
 
-  /** Returns the first place, from some place on, whose entity it lets through, or the end. */
-  default int leap(long[] entities, int from) {
-    int place = from;
-    while (place < entities.length && !admits(entities[place])) {
-      place++;
-    }
-    return place;
-  }
-
   /** The schema's family and the transactions are in no table of holders. */
   static boolean alwaysPasses(long e) {
     return !Ids.isOrdinary(e);
@@ -55,15 +46,6 @@ public interface Sieve {
       @Override
       public boolean vouchesFor(long e) {
         return first.vouchesFor(e);
-      }
-
-      @Override
-      public int leap(long[] entities, int from) {
-        int place = other.leap(entities, from);
-        while (place < entities.length && !first.admits(entities[place])) {
-          place = other.leap(entities, first.leap(entities, place + 1));
-        }
-        return place;
       }
     };
   }

@@ -65,7 +65,7 @@ final class Sieves {
   private final Cache<Key, Demand> doubts =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(1024).build();
   private final LongConsumer fetchTime;
-  private final FifoCache<Long, Spans.Roster> rosters;
+
   private final LongAdder scanned;
   private final Semaphore scans = new Semaphore(1);
 
@@ -76,7 +76,6 @@ final class Sieves {
     this.source = source;
     long maxBytes = config.sieveBytes();
     eraBytes = maxBytes / 4 * 3;
-    rosters = new FifoCache<>(maxBytes / 4, Spans.Roster::heapBytes, (_, _) -> {});
     leastDatoms = config.maxLookupDatoms() / 32;
     kept =
         new FifoCache<>(
@@ -86,7 +85,7 @@ final class Sieves {
     metrics.gauge(
         "db_sieve_bytes",
         "Heap taken by the holders of common values",
-        () -> (double) (kept.bytes() + rosters.bytes()));
+        () -> (double) kept.bytes());
   }
 
   /** As {@link Db#sieve}, at a t that has been committed. */
@@ -228,7 +227,7 @@ final class Sieves {
         .spawnHeavy(
             "db-spans",
             () -> {
-              Spans spans = new Spans(t, rosters);
+              Spans spans = new Spans(t);
               spans.fill(source.scanner.history(scan(key), 0, t, List.of(), _ -> {}), t);
               // A long scan ends far behind a busy log.
               long laterT = source.tiers().t();

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
-import dev.varve.runtime.FifoCache;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -20,13 +18,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SpansTest {
-  private final FifoCache<Long, Spans.Roster> rosters =
-      new FifoCache<>(1 << 20, Spans.Roster::heapBytes, (_, _) -> {});
 
   @Test
   void anEntityThatHeldAValueOnceIsJudgedExactlyAtEveryT() {
     long e = Ids.of(5000, 0);
-    Spans spans = new Spans(9, rosters);
+    Spans spans = new Spans(9);
     spans.extend(List.of(change(e, 3, true), change(e, 6, false)), 9);
     assertThat(LongStream.rangeClosed(0, 9).filter(t -> spans.at(t).admits(e)))
         .containsExactly(3L, 4L, 5L);
@@ -40,7 +36,7 @@ class SpansTest {
   void noSieveStopsAHolderOrVouchesForAnother(long seed, long startT) {
     Random random = new Random(seed);
     long[] list = LongStream.range(1, 400).map(i -> Ids.of(37 * i, i % 50 == 0 ? 1 : 0)).toArray();
-    Spans spans = new Spans(startT + 600, rosters);
+    Spans spans = new Spans(startT + 600);
     Set<Long> holders = new HashSet<>();
     Set<Long> seen = new HashSet<>();
     TreeMap<Long, Set<Long>> states = new TreeMap<>();
@@ -65,9 +61,7 @@ class SpansTest {
       for (long askedT : List.of(t, pastT)) {
         for (Sieve sieve : List.of(spans.at(askedT), early.floorEntry(askedT).getValue())) {
           Set<Long> passed = new HashSet<>();
-          for (int i = sieve.leap(list, 0); i < list.length; i = sieve.leap(list, i + 1)) {
-            passed.add(list[i]);
-          }
+          LongStream.of(list).filter(sieve::admits).forEach(passed::add);
           Set<Long> expected = states.floorEntry(askedT).getValue();
           List<Long> sure = LongStream.of(list).filter(sieve::vouchesFor).boxed().toList();
           assertThat(passed.containsAll(expected) && expected.containsAll(sure))
@@ -82,36 +76,26 @@ class SpansTest {
     assertThat(vouched).isGreaterThan(100_000);
   }
 
-  /** Each layer has its own roster, so a sieve may stop an entity in one and not in another. */
+  /** A sieve may answer differently each time about an entity that does not belong. */
   @Test
   void anEntityIsReadFromEveryLayerOrFromNone() {
     History list =
         History.EMPTY
             .plus(LongStream.range(1, 4000).mapToObj(i -> change(Ids.of(i, 0), 2, true)).toList())
             .plus(LongStream.range(1, 300).mapToObj(i -> change(Ids.of(i, 0), 3, false)).toList());
-    Sieve stopsTheNewer =
-        new Sieve() {
-          @Override
-          public boolean admits(long e) {
-            return true;
-          }
-
-          @Override
-          public int leap(long[] entities, int from) {
-            return entities.length < 300 ? entities.length : from;
-          }
-        };
+    Set<Long> asked = new HashSet<>();
+    Sieve stopsOnSecondAsking = asked::add;
     assertThat(
-            list.facts(Scan.value(130, "open"), stopsTheNewer, 3, new Ledger().schema(1))
+            list.facts(Scan.value(130, "open"), stopsOnSecondAsking, 3, new Ledger().schema(1))
                 .next()
                 .e())
         .isEqualTo(Ids.of(300, 0));
   }
 
   @Test
-  void anIndexedListShowsClaimsThatOpenCloseAndReopenLater() {
+  void aListShowsClaimsThatOpenCloseAndReopenLater() {
     long[] list = LongStream.rangeClosed(1, 1000).map(i -> Ids.of(i, 0)).toArray();
-    Spans spans = new Spans(2000, rosters);
+    Spans spans = new Spans(2000);
     for (int t = 1; t <= 999; t++) {
       List<Datom> changes = new ArrayList<>(List.of(change(list[t - 1], t, true)));
       if (t > 2) {
@@ -120,50 +104,23 @@ class SpansTest {
       spans.extend(changes, t);
     }
     assertThat(passing(spans.at(999), list)).containsExactly(997, 998);
-    long unindexedBytes = rosters.bytes();
+
     for (int t = 2; t <= 999; t++) {
       assertThat(passing(spans.at(t), list)).containsExactly(t - 2, t - 1);
     }
-    assertThat(rosters.bytes()).isGreaterThan(unindexedBytes);
 
     spans.extend(List.of(change(list[997], 1000, false), change(list[999], 1000, true)), 1000);
     assertThat(passing(spans.at(1000), list)).containsExactly(998, 999);
     spans.extend(List.of(change(list[5], 1001, true)), 1001);
-    for (int pass = 0; pass < 2 * Spans.PASSES_BEFORE_INDEX; pass++) {
-      assertThat(passing(spans.at(1001), list)).containsExactly(5, 998, 999);
-      assertThat(passing(spans.at(6), list)).containsExactly(4, 5);
-    }
-  }
-
-  @Test
-  void aSieveLeapsThroughManyListsFromAnyPlace() {
-    Random random = new Random(1);
-    Spans spans = new Spans(1, rosters);
-    spans.extend(
-        random.longs(1000, 1, 8000).mapToObj(i -> change(Ids.of(i, 0), 1, true)).toList(), 1);
-    long[][] lists = new long[20][];
-    Arrays.setAll(
-        lists,
-        _ -> random.longs(400, 1, 8000).distinct().sorted().map(i -> Ids.of(i, 0)).toArray());
-    Sieve sieve = spans.at(1);
-    for (int i = 0; i < 5000; i++) {
-      long[] list = lists[random.nextInt(lists.length)];
-      int from = random.nextInt(list.length + 1);
-      assertThat(sieve.leap(list, from))
-          .isEqualTo(
-              IntStream.range(from, list.length)
-                  .filter(place -> sieve.admits(list[place]))
-                  .findFirst()
-                  .orElse(list.length));
-    }
+    assertThat(passing(spans.at(1001), list)).containsExactly(5, 998, 999);
+    assertThat(passing(spans.at(6), list)).containsExactly(4, 5);
   }
 
   private static List<Integer> passing(Sieve sieve, long[] list) {
-    List<Integer> places = new ArrayList<>();
-    for (int i = sieve.leap(list, 0); i < list.length; i = sieve.leap(list, i + 1)) {
-      places.add(i);
-    }
-    return places;
+    return IntStream.range(0, list.length)
+        .filter(place -> sieve.admits(list[place]))
+        .boxed()
+        .toList();
   }
 
   private static Datom change(long e, long t, boolean added) {

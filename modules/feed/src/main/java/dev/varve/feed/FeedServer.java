@@ -96,6 +96,11 @@ public final class FeedServer {
     writer = current;
   }
 
+  /** Notes how many transactions a peer lacked when it asked for the news in another way. */
+  public synchronized void notePeerLag(long transactions) {
+    lag.note(host.nowNs(), transactions);
+  }
+
   private synchronized double peerLag() {
     return lag.value(host.nowNs());
   }

@@ -129,7 +129,15 @@ public final class Relay implements AutoCloseable {
     ListServer lists = new ListServer(host, db, follower, batches);
     DatabaseInfo database = root.root().database();
     Network network = host.network();
-    network.serve(RelayProtocol.READ, (_, request) -> reads.read(request));
+    network.serve(
+        RelayProtocol.READ,
+        (_, request) -> {
+          // A peer that has just started has heard nothing, and lags nobody.
+          if (request.wants().isEmpty() && request.heard().t() > 0) {
+            feed.notePeerLag(follower.position().t() - request.heard().t());
+          }
+          return reads.read(request);
+        });
     network.serve(RelayProtocol.VALUES, (_, request) -> lists.values(request));
     network.serve(RelayProtocol.HOLDERS, (_, request) -> lists.holders(request));
     network.serve(
