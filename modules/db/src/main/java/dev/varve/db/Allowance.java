@@ -59,6 +59,10 @@ public final class Allowance implements AutoCloseable {
     isLong = true;
   }
 
+  ReadAhead readAhead() {
+    return memory.readAhead;
+  }
+
   /** Counts a datom, with its value and its place in a list. */
   void take(Datom datom) {
     take(Views.heapBytesOf(datom));

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,32 +74,54 @@ public final class Changes {
           "a page of history needs a limit of at least 1 and a start of at least 0");
     }
     try (Allowance allowance = db.allowance()) {
-      return history(new Batches(db, allowance), e, a, components, start, limit);
+      ReadAhead ahead =
+          db instanceof Snapshot snapshot && snapshot.isSaved()
+              ? allowance.readAhead()
+              : new ReadAhead(0);
+      ReadAhead.Key key = new ReadAhead.Key(db.t(), e, a, components, start);
+      ReadAhead.Rows rows = ahead.take(key);
+      if (rows == null || !rows.hold(limit)) {
+        rows = read(db, key, limit, rows == null ? 0 : ahead.limitBytes);
+      }
+      List<Datom> datoms = rows.datoms();
+      int to = rows.place() + Math.min(limit, datoms.size() - rows.place());
+      requireFew(to - rows.place());
+      allowance.take((to - rows.place()) * (rows.bytes() / Math.max(1, datoms.size()) + ROW_BYTES));
+      List<Datom> page = List.copyOf(datoms.subList(rows.place(), to));
+      if (to == datoms.size()) {
+        return new Page(page, null);
+      }
+      long nextT = datoms.get(to).t();
+      Start next = new Start(nextT, to - Search.first(to, i -> datoms.get(i).t() >= nextT));
+      ahead.keep(
+          new ReadAhead.Key(db.t(), e, a, components, next),
+          rows.from(to).hold(limit) ? rows.from(to) : ReadAhead.Rows.NONE);
+      return new Page(page, next);
     }
   }
 
-  private static Page history(
-      Batches batches, long e, int a, boolean components, Start start, int limit) {
+  /** Reads a page, and as far beyond it as some spare memory holds, if that can be had. */
+  private static ReadAhead.Rows read(Db db, ReadAhead.Key page, int limit, long spareBytes) {
+    Start start = page.start();
     long wanted = 1L + start.skipped() + Math.min(limit, MAX_ROWS);
-    Supplier<Oldest> listeners = () -> new Oldest(a, start.t(), wanted, batches.allowance);
-    Oldest heard;
-    if (components) {
-      heard = WholeHistory.read(batches, Map.of(e, Periods.ALWAYS), listeners);
-    } else {
-      heard = listeners.get();
-      batches.db.history(Scan.entity(e, a), start.t() - 1).forEachRemaining(heard);
+    try (Allowance allowance = db.allowance()) {
+      Batches batches = new Batches(db, allowance);
+      Supplier<OldestRows> listeners =
+          () -> new OldestRows(page.a(), start.t(), wanted, spareBytes, allowance);
+      if (page.components()) {
+        return WholeHistory.read(batches, Map.of(page.e(), Periods.ALWAYS), listeners)
+            .sorted(start.skipped());
+      }
+      OldestRows heard = listeners.get();
+      batches.db.history(Scan.entity(page.e(), page.a()), start.t() - 1).forEachRemaining(heard);
+      return heard.sorted(start.skipped());
+    } catch (VarveException e) {
+      if (spareBytes == 0
+          || (e.code() != ErrorCode.TOO_LARGE && e.code() != ErrorCode.OVERLOADED)) {
+        throw e;
+      }
     }
-    List<Datom> oldest = heard.sorted();
-    int from = Math.min(start.skipped(), oldest.size());
-    int to = from + Math.min(limit, oldest.size() - from);
-    requireFew(to - from);
-    batches.allowance.take((to - from) * ROW_BYTES);
-    if (to == oldest.size()) {
-      return new Page(List.copyOf(oldest.subList(from, to)), null);
-    }
-    long nextT = oldest.get(to).t();
-    int firstOfNextT = Search.first(to, place -> oldest.get(place).t() >= nextT);
-    return new Page(List.copyOf(oldest.subList(from, to)), new Start(nextT, to - firstOfNextT));
+    return read(db, page, limit, 0);
   }
 
   /**
@@ -190,49 +211,8 @@ public final class Changes {
     }
   }
 
-  /** Keeps the oldest of the rows that it hears, from some transaction on. */
-  private static final class Oldest implements Consumer<Datom> {
-    private final List<Datom> rows = new ArrayList<>();
-    private final int a;
-    private final long fromT;
-    private final long wanted;
-    private final Allowance allowance;
-    private int longest;
-
-    Oldest(int a, long fromT, long wanted, Allowance allowance) {
-      this.a = a;
-      this.fromT = fromT;
-      this.wanted = wanted;
-      this.allowance = allowance;
-    }
-
-    @Override
-    public void accept(Datom row) {
-      if (row.t() >= fromT && (a == Scan.ANY || a == row.a())) {
-        rows.add(row);
-        if (rows.size() > longest) {
-          longest++;
-          allowance.take(row);
-        }
-        if (rows.size() > 2 * wanted) {
-          trim();
-        }
-      }
-    }
-
-    List<Datom> sorted() {
-      trim();
-      return rows;
-    }
-
-    private void trim() {
-      rows.sort(ORDER);
-      rows.subList((int) Math.min(wanted, rows.size()), rows.size()).clear();
-    }
-  }
-
   /** Keeps the net of the rows after some transaction. */
-  private static final class Net implements Consumer<Datom> {
+  private static final class Net implements WholeHistory.Listener {
     private final Map<List<Object>, Datom> odd = new HashMap<>();
     private final long afterT;
     private final Allowance allowance;

@@ -17,12 +17,16 @@ public final class ReadMemory {
 
   final LongAdder shortReads = new LongAdder();
 
+  /** Uses memory that no read in progress needs. */
+  final ReadAhead readAhead;
+
   private final long readBytes;
   private final LongAdder refusals;
   private long takenBytes;
 
   public ReadMemory(long readBytes, Metrics metrics) {
     this.readBytes = readBytes;
+    readAhead = new ReadAhead(readBytes / 4);
     refusals = metrics.counter("db_refused_reads", "Reads refused because others held the memory");
     metrics.gauge("db_read_bytes", "Heap held by reads in progress", () -> (double) takenBytes());
   }
@@ -53,6 +57,7 @@ public final class ReadMemory {
               + " MiB of this peer's memory: try again");
     }
     takenBytes += wantedBytes;
+    readAhead.shrinkTo(readBytes + readBytes / 3 - takenBytes);
   }
 
   synchronized void release(long heldBytes) {

@@ -295,6 +295,11 @@ final class Snapshot implements Db {
     return last == Ids.NONE ? 0 : Ids.member(last) + 1;
   }
 
+  /** Tells whether every transaction of this value was committed, and none only imagined. */
+  boolean isSaved() {
+    return t == baseT;
+  }
+
   /** Returns the same value for one thread's use, which keeps what {@link #pin} loads. */
   Snapshot pinning(Allowance allowance) {
     return new Snapshot(source, t, schema, lastFamily, imagined, baseT, new Pins(allowance));

@@ -25,12 +25,21 @@ import java.util.function.Supplier;
  *
  * <p>One walk, breadth first, finds the members and gives their rows, reading each history once.
  * Only if a member that has been read proves to belong for longer, as when it moved between two
- * depths of the same whole, are the rows made again.
+ * depths of the same whole, are the rows made again. Members that join too late for the listener
+ * are not read.
  */
 final class WholeHistory {
   private static final long MEMBER_BYTES = 88;
   private static final long FLIP_BYTES = 24;
   private static final long HELD_ENTRY_BYTES = 40;
+
+  /** Hears the rows. */
+  interface Listener extends Consumer<Datom> {
+    /** Returns a transaction after which no row matters any more. It never rises. */
+    default long lastT() {
+      return Long.MAX_VALUE;
+    }
+  }
 
   /** An entity that has belonged to the whole. */
   private static final class Member {
@@ -62,7 +71,7 @@ final class WholeHistory {
    * @param listeners makes a listener, and a second one if the first has to be discarded
    * @return the listener that heard the right rows
    */
-  static <L extends Consumer<Datom>> L read(
+  static <L extends Listener> L read(
       Batches batches, Map<Long, Periods> roots, Supplier<L> listeners) {
     WholeHistory whole = new WholeHistory(batches);
     roots.forEach(whole::admit);
@@ -71,13 +80,22 @@ final class WholeHistory {
     if (whole.queue.size() == whole.members.size()) {
       return first;
     }
-    LongArrayList everyone = new LongArrayList(whole.members.size());
-    for (LongObjectCursor<Member> member : whole.members) {
-      everyone.add(member.key);
+    if (first.lastT() != Long.MAX_VALUE) {
+      // It heard some rows twice, so the members that it passed over may matter after all.
+      whole.visitEveryone(_ -> {});
     }
     L second = listeners.get();
-    batches.forEach(everyone, e -> whole.visit(e, second));
+    whole.visitEveryone(second);
     return second;
+  }
+
+  private void visitEveryone(Listener listener) {
+    queue.clear();
+    for (LongObjectCursor<Member> member : members) {
+      member.value.isQueued = true;
+      queue.add(member.key);
+    }
+    batches.forEach(queue, e -> visit(e, listener));
   }
 
   private void admit(long e, Periods more) {
@@ -102,10 +120,13 @@ final class WholeHistory {
     }
   }
 
-  private void visit(long e, Consumer<Datom> listener) {
+  private void visit(long e, Listener listener) {
     Member member = members.get(e);
     member.isQueued = false;
     Periods belongs = member.belongs;
+    if (belongs.flip(0) > listener.lastT()) {
+      return;
+    }
     Iterator<Datom> datoms = batches.db.history(Scan.entity(e, Scan.ANY), -1);
     for (Datom datom = Datoms.poll(datoms); datom != null; ) {
       Attribute attribute = batches.db.schema().attributeOf(datom.a());
@@ -127,7 +148,7 @@ final class WholeHistory {
         holding = new HashMap<>();
       }
       if (leadsOn) {
-        admitTargets(attribute);
+        admitTargets(attribute, listener.lastT());
       }
     }
   }
@@ -172,10 +193,14 @@ final class WholeHistory {
     Changes.requireFew(targets.size());
   }
 
-  private void admitTargets(Attribute attribute) {
+  private void admitTargets(Attribute attribute, long lastT) {
     Periods component =
         asComponent.computeIfAbsent(attribute.id(), _ -> Periods.of(attribute.componentFlips()));
-    targets.forEach((target, flips) -> admit(target, Periods.of(flips.toArray()).and(component)));
+    targets.forEach((target, flips) -> {
+      if (flips.get(0) <= lastT) {
+        admit(target, Periods.of(flips.toArray()).and(component));
+      }
+    });
     targets.clear();
   }
 }

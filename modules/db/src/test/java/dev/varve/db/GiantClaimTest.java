@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.varve.index.run.RunConfig;
+import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
@@ -56,6 +57,27 @@ class GiantClaimTest {
     assertThat(host.metrics().values().get("db_fetched_keys")).isLessThan(1024.0 + 40);
     assertThat(Changes.diff(db.asOf(2), db, CLAIM)).hasSize(40_000);
     assertThat(host.metrics().values().get("db_read_bytes")).isZero();
+  }
+
+  @Test
+  void manyPagesOfItsHistoryTakeTheFetchesOfAFewWalks() {
+    storage.flush(ledger.frames, ledger.schema(ledger.t()));
+    // This cache holds nothing, so every walk fetches what it reads.
+    Db db =
+        ledger.feed(storage.open(new DbConfig(1, 1 << 20, 1 << 14, 1 << 10, 1 << 14, 64 << 20)));
+    List<Datom> whole =
+        Changes.history(db, CLAIM, Scan.ANY, true, Changes.Start.at(0), 100_000).datoms();
+    double oneWalk = host.metrics().values().get("db_fetched_keys");
+
+    List<Datom> paged = new ArrayList<>();
+    for (Changes.Start start = Changes.Start.at(0); start != null; ) {
+      Changes.Page page = Changes.history(db, CLAIM, Scan.ANY, true, start, 1000);
+      paged.addAll(page.datoms());
+      start = page.next();
+    }
+
+    assertThat(paged).hasSize(2 * NOTE_COUNT + 1).isEqualTo(whole);
+    assertThat(host.metrics().values().get("db_fetched_keys")).isLessThanOrEqualTo(3 * oneWalk);
   }
 
   @Test

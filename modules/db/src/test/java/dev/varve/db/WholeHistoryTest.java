@@ -89,6 +89,26 @@ class WholeHistoryTest {
     assertThat(storage.fetches).hasValue(1);
   }
 
+  @Test
+  void thePagesOfAnImaginedValueAreNotThoseOfAnother() {
+    ledger.set(FIRST, TAGS, 1L).set(FIRST, TAGS, 2L).set(FIRST, TAGS, 3L).commit();
+    Db saved = open();
+    ledger.set(FIRST, BODY, "imagined").commit();
+    Db first = saved.with(ledger.frames.getLast());
+    Ledger other = new Ledger();
+    other.set(FIRST, TAGS, 1L).commit();
+    other.set(FIRST, BODY, "another").commit();
+    Db second = saved.with(other.frames.getLast());
+
+    Changes.Start start = Changes.Start.at(0);
+    for (int page = 0; page < 2; page++) {
+      start = Changes.history(first, FIRST, Scan.ANY, true, start, 1).next();
+    }
+    assertThat(Changes.history(second, FIRST, Scan.ANY, true, start, 10).datoms())
+        .extracting(Datom::v)
+        .containsExactly(3L, "another");
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, 40);
   }
@@ -100,7 +120,11 @@ class WholeHistoryTest {
     for (int i = 0; i < 40; i++) {
       commitAtRandom(random);
     }
-    Db db = open();
+    // With little memory, what is read ahead of a page ends within the history.
+    Db db =
+        seed % 2 == 0
+            ? open()
+            : open(new DbConfig(1 << 24, 1 << 20, 1 << 14, 1 << 10, 1 << 14, 8000));
 
     for (int i = 0; i < ENTITIES; i++) {
       long root = entity(i);
@@ -192,7 +216,9 @@ class WholeHistoryTest {
   private static List<Datom> paged(Db db, long root, long fromT, Random random) {
     List<Datom> rows = new ArrayList<>();
     for (Changes.Start start = Changes.Start.at(fromT); start != null; ) {
-      Changes.Page page = Changes.history(db, root, Scan.ANY, true, start, random.nextInt(1, 60));
+      Changes.Page page =
+          Changes.history(
+              db, root, Scan.ANY, true, start, random.nextInt(1, random.nextBoolean() ? 4 : 60));
       rows.addAll(page.datoms());
       start = page.next();
     }
@@ -200,7 +226,11 @@ class WholeHistoryTest {
   }
 
   private Db open() {
+    return open(DbConfig.defaults());
+  }
+
+  private Db open(DbConfig config) {
     storage.index(ledger.t());
-    return storage.open(new SimWorld(1).host("peer", Role.PEER), DbConfig.defaults()).latest();
+    return storage.open(new SimWorld(1).host("peer", Role.PEER), config).latest();
   }
 }
