@@ -41,8 +41,13 @@ final class Batches {
 
   /** Visits each entity of a list, which the visitor may add to. */
   void forEach(LongArrayList entities, LongConsumer visitor) {
+    forEach(entities, SIZE, visitor);
+  }
+
+  /** As {@link #forEach(LongArrayList, LongConsumer)}, in batches of another size. */
+  void forEach(LongArrayList entities, int size, LongConsumer visitor) {
     for (int next = 0; next < entities.size(); ) {
-      int end = Math.min(entities.size(), next + SIZE);
+      int end = Math.min(entities.size(), next + size);
       List<Scan> missing = new ArrayList<>();
       for (int i = next; i < end; i++) {
         long e = entities.get(i);

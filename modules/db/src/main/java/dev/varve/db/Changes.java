@@ -35,6 +35,9 @@ public final class Changes {
   /** What a row takes besides its datom, once the caller has given it a name and an author. */
   private static final long ROW_BYTES = 72;
 
+  /** A transaction's own facts are few, so more of them share a round trip than claims could. */
+  private static final int STAMPS_AT_ONCE = 2048;
+
   private static final Set<Integer> STAMP =
       Set.of(BuiltIns.TX_INSTANT, BuiltIns.TX_AUTHOR, BuiltIns.TX_USER, BuiltIns.TX_REASON);
 
@@ -173,6 +176,7 @@ public final class Changes {
       batches.forEach(
           LongArrayList.from(
               transactions.stream().mapToLong(Ids::transaction).distinct().toArray()),
+          STAMPS_AT_ONCE,
           e -> {
             List<Datom> stamp = stamp(batches.db, e);
             stamp.forEach(allowance::take);

@@ -15,6 +15,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.Scan;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +86,20 @@ class ChangesTest {
             new Datom(MOVED_IN, BODY, "roof", 5, true));
     assertThatThrownBy(() -> Changes.diff(db, db.asOf(2), CLAIM))
         .hasMessageContaining("forward in time");
+  }
+
+  @Test
+  void theStampsOfAThousandTransactionsAreOneFetch() {
+    List<Long> transactions = new ArrayList<>();
+    while (transactions.size() < 1000) {
+      ledger.set(NOTE, BODY, "draft " + ledger.t()).commit();
+      transactions.add(ledger.t());
+    }
+    storage.index(ledger.t());
+    db = storage.open(new SimWorld(1).host("peer", Role.PEER), DbConfig.defaults()).latest();
+
+    assertThat(Changes.stamps(db, transactions, (t, _) -> t)).containsOnlyKeys(transactions);
+    assertThat(storage.fetches).hasValue(1);
   }
 
   @Test
