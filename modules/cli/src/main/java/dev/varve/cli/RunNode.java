@@ -125,7 +125,7 @@ class RunNode implements Callable<Integer> {
   @Option(
       names = "--data",
       paramLabel = "DIR",
-      description = "A storage node's data. Default: D/NAME.")
+      description = "A storage node's data, or a transactor's cache. Default: D/NAME.")
   private @Nullable Path data;
 
   @Option(
@@ -216,7 +216,7 @@ class RunNode implements Callable<Integer> {
     }
     findAddresses(cluster, self);
     Address httpAddress = Objects.requireNonNull(http);
-    Path dataDir = role != Role.STORAGE ? null : data != null ? data : dir("--data").data(self);
+    Path dataDir = dataDir(self);
     ClusterDir beside = new ClusterDir(file.resolveSibling("."));
     TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
 
@@ -224,7 +224,8 @@ class RunNode implements Callable<Integer> {
     Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials, revoked));
     AccessWatch access = AccessWatch.start(host, cluster, revoked);
     if (role != Role.PEER) {
-      NodeConfig config = configure(NodeConfig.defaults());
+      NodeConfig config =
+          configure(dataDir == null ? NodeConfig.defaults() : NodeConfig.withDisk());
       keep(
           Nodes.start(
               host,
@@ -297,6 +298,18 @@ class RunNode implements Callable<Integer> {
               + ": give "
               + (role == Role.RELAY ? "--listen and --http" : "--http"));
     }
+  }
+
+  /** A transactor can do without one, and then takes longer to warm up. */
+  private @Nullable Path dataDir(String self) {
+    if (role != Role.STORAGE && role != Role.TRANSACTOR) {
+      return null;
+    }
+    if (data == null && role == Role.TRANSACTOR && (root == null || !Files.isWritable(root))) {
+      log().warn("{} has no --data, so a restart of every transactor will leave it cold", self);
+      return null;
+    }
+    return data != null ? data : dir("--data").data(self);
   }
 
   private ClusterDir dir(String alternative) {

@@ -18,10 +18,19 @@ public record NodeConfig(
     FeedConfig feed,
     RelayConfig relay) {
   public static NodeConfig defaults() {
+    return of(TransactorConfig.defaults());
+  }
+
+  /** Returns the defaults of a node whose data directory is all its own. */
+  public static NodeConfig withDisk() {
+    return of(TransactorConfig.defaults().withDisk());
+  }
+
+  private static NodeConfig of(TransactorConfig transactor) {
     return new NodeConfig(
         LogConfig.defaults(),
         SegmentConfig.defaults(),
-        TransactorConfig.defaults(),
+        transactor,
         IndexerConfig.defaults(),
         RunConfig.forTransactor(),
         FeedConfig.defaults(),

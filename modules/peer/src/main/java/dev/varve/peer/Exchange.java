@@ -9,17 +9,19 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One request to the writer, from its first attempt to its answer. Thread-safe.
  *
- * <p>A request that is turned away or goes unanswered starts a search for the writer, and is sent
- * again. Once one attempt may have been saved, only a refusal by the rules is passed on as such:
+ * <p>A request that is turned away or goes unanswered is sent again, after a rest or when a writer
+ * is found. Once one attempt may have been saved, only a refusal by the rules is passed on as such:
  * the writer sees to it that no attempt from before that can commit.
  */
 final class Exchange<R> {
@@ -40,8 +42,7 @@ final class Exchange<R> {
   /** The attempt did nothing, and may be made again at once. */
   record Again<R>() implements Reply<R> {}
 
-  private static final Duration SUSPICION = Duration.ofMillis(150);
-  private static final Duration CHECK_PACE = Duration.ofMillis(50);
+  private static final Duration FIRST_REST = Duration.ofMillis(50);
   private static final Duration LONGEST_REST = Duration.ofSeconds(1);
   private static final Duration MIN_ATTEMPT = Duration.ofSeconds(1);
 
@@ -73,7 +74,8 @@ final class Exchange<R> {
 
   private long refutedNs;
   private String lastFailure = "no transactor answered";
-  private @Nullable Timer timer;
+  private @Nullable Timer retry;
+  private @Nullable Timer deadline;
 
   /**
    * Makes an exchange that has not started.
@@ -98,10 +100,19 @@ final class Exchange<R> {
   }
 
   CompletableFuture<R> start() {
-    answer.whenComplete((_, _) -> stopChecking());
-    checkAfter(SUSPICION);
+    synchronized (this) {
+      deadline =
+          host.schedule(
+              Duration.ofNanos(Math.max(0, remainingNs())),
+              () -> answer.completeExceptionally(outOfTime()));
+    }
+    answer.whenComplete((_, _) -> stopTimers());
     queue.accept(this);
     return answer;
+  }
+
+  long waitedNs() {
+    return host.nowNs() - startNs;
   }
 
   boolean isOutOfTime() {
@@ -135,7 +146,7 @@ final class Exchange<R> {
     Duration limit = Duration.ofNanos(Math.max(MIN_ATTEMPT.toNanos(), remainingNs() / 2));
     try {
       sender
-          .send(finding, host.nowNs() - startNs, limit)
+          .send(finding, waitedNs(), limit)
           .whenComplete((reply, failure) -> {
             switch (reply) {
               case null -> failed(finding, VarveException.from(failure));
@@ -176,6 +187,7 @@ final class Exchange<R> {
         verdict = why;
       } else {
         // A later attempt went to a later epoch, which this refusal does not bind.
+        retryAfter(FIRST_REST.toNanos());
         return;
       }
       decided = true;
@@ -185,6 +197,7 @@ final class Exchange<R> {
 
   private void failed(Finding finding, VarveException failure) {
     VarveException verdict;
+    long pauseNs;
     synchronized (this) {
       waitingOn.remove(finding.route());
       lastFailure = failure.getMessage();
@@ -192,8 +205,9 @@ final class Exchange<R> {
         refuted = finding.number();
         refutedNs = host.nowNs();
         search.doubt(finding);
+        pauseNs = LONGEST_REST.toNanos();
       } else {
-        restFrom(finding.route());
+        pauseNs = restFrom(finding.route());
       }
       verdict =
           switch (failure.code()) {
@@ -212,43 +226,37 @@ final class Exchange<R> {
       answer.completeExceptionally(verdict);
     } else {
       search.search();
-      checkAfter(CHECK_PACE.dividedBy(2));
+      retryAfter(pauseNs);
+      if (search.finding().number() != finding.number()) {
+        queue.accept(this);
+      }
     }
   }
 
-  /** Asking a busy writer again at once would keep it busy for good. */
-  private synchronized void restFrom(Route route) {
+  /** Asking a busy writer again at once would keep it busy for good. Returns the pause. */
+  private synchronized long restFrom(Route route) {
     restNs =
         route.equals(struggling)
             ? Math.min(2 * restNs, LONGEST_REST.toNanos())
-            : CHECK_PACE.toNanos();
-    restedNs = host.nowNs() + restNs / 2 + host.random().nextLong(restNs / 2);
+            : FIRST_REST.toNanos();
+    long pauseNs = restNs / 2 + host.random().nextLong(restNs / 2);
+    restedNs = host.nowNs() + pauseNs;
     struggling = route;
+    return pauseNs;
   }
 
-  private void check() {
-    if (isOutOfTime()) {
-      answer.completeExceptionally(outOfTime());
-      return;
+  /** Tries again after a pause, unless a new finding has it sent sooner. */
+  private synchronized void retryAfter(long pauseNs) {
+    if (retry != null) {
+      retry.cancel();
     }
-    checkAfter(CHECK_PACE);
-    search.search();
-    queue.accept(this);
-  }
-
-  private synchronized void checkAfter(Duration delay) {
-    stopChecking();
     if (!answer.isDone()) {
-      timer =
-          host.schedule(
-              Duration.ofNanos(Math.clamp(remainingNs(), 0, delay.toNanos())), this::check);
+      retry = host.schedule(Duration.ofNanos(pauseNs), () -> queue.accept(this));
     }
   }
 
-  private synchronized void stopChecking() {
-    if (timer != null) {
-      timer.cancel();
-    }
+  private synchronized void stopTimers() {
+    Stream.of(retry, deadline).filter(Objects::nonNull).forEach(Timer::cancel);
   }
 
   private synchronized VarveException outOfTime() {

@@ -23,11 +23,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends requests to whichever transactor is writing, across failovers. Thread-safe.
  *
- * <p>Requests leave in the order in which they were made. When another writer or epoch is found,
- * all that are unanswered leave again in that order, ahead of any new one.
+ * <p>Requests leave in the order in which they were made. When a writer is found, all that are
+ * unanswered leave again in that order, ahead of any new one.
  */
 public final class WriterClient implements AutoCloseable {
   private static final int MAX_PENDING = 20_000;
+  private static final Duration SUSPICION = Duration.ofMillis(150);
   private static final String CLOSED = "the connection has been closed";
 
   private final Host host;
@@ -37,8 +38,9 @@ public final class WriterClient implements AutoCloseable {
   // Guarded by this. Whichever thread finds nobody sending sends all that is due.
   private final SequencedSet<Exchange<?>> pending = new LinkedHashSet<>();
   private final SequencedSet<Exchange<?>> due = new LinkedHashSet<>();
-  private WriterSearch.Route route;
+  private WriterSearch.Finding followed;
   private boolean sending;
+  private boolean watching;
   private boolean closed;
 
   public WriterClient(Host host, Cluster cluster) {
@@ -50,7 +52,7 @@ public final class WriterClient implements AutoCloseable {
     this.host = host;
     this.onSaved = onSaved;
     this.search = new WriterSearch(host, cluster, this::sendWhatIsDue);
-    this.route = search.finding().route();
+    this.followed = search.finding();
   }
 
   /** Commits a transaction, giving it a key if it has none. */
@@ -155,11 +157,34 @@ public final class WriterClient implements AutoCloseable {
             "this peer has " + MAX_PENDING + " requests waiting for the transactor");
       }
       pending.add(exchange);
+      watch();
     }
     search.keepInTouch();
     CompletableFuture<R> answer = exchange.start();
     answer.whenComplete((_, _) -> forget(exchange));
     return answer;
+  }
+
+  /** One timer looks after all that are pending, so that an outage costs little for each. */
+  private synchronized void watch() {
+    if (!watching && !pending.isEmpty()) {
+      watching = true;
+      host.schedule(WriterSearch.PACE, this::check);
+    }
+  }
+
+  private void check() {
+    boolean suspicious;
+    synchronized (this) {
+      suspicious = !pending.isEmpty() && pending.getFirst().waitedNs() >= SUSPICION.toNanos();
+    }
+    if (suspicious || search.isDoubted()) {
+      search.search();
+    }
+    synchronized (this) {
+      watching = false;
+      watch();
+    }
   }
 
   private synchronized void forget(Exchange<?> exchange) {
@@ -185,8 +210,8 @@ public final class WriterClient implements AutoCloseable {
       WriterSearch.Finding finding;
       synchronized (this) {
         finding = search.finding();
-        if (!finding.route().equals(route)) {
-          route = finding.route();
+        if (finding.number() != followed.number() || !finding.route().equals(followed.route())) {
+          followed = finding;
           due.clear();
           due.addAll(pending);
         }

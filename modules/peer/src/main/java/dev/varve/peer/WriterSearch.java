@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  * needed, and tells them of a writer that this peer cannot reach.
  */
 final class WriterSearch {
-  private static final long SEARCH_PACE_NS = Duration.ofMillis(50).toNanos();
+  static final Duration PACE = Duration.ofMillis(50);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
   private static final Duration HAIL_PACE = Duration.ofMillis(250);
   private static final Duration IDLE_HAIL_PACE = Duration.ofSeconds(5);
@@ -82,6 +82,10 @@ final class WriterSearch {
     }
   }
 
+  synchronized boolean isDoubted() {
+    return doubted;
+  }
+
   void keepInTouch() {
     hailAfter(IDLE_HAIL_PACE);
   }
@@ -93,7 +97,7 @@ final class WriterSearch {
       if (host.nowNs() - nextSearchNs < 0) {
         return;
       }
-      nextSearchNs = host.nowNs() + SEARCH_PACE_NS;
+      nextSearchNs = host.nowNs() + PACE.toNanos();
       trusted = doubted ? null : finding.writer();
     }
     for (Cluster.Node candidate : transactors) {

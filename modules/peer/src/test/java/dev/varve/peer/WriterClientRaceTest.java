@@ -46,6 +46,8 @@ class WriterClientRaceTest {
       attempts.clear();
       CompletableFuture<TxResult> answer =
           client.transact(TxRequest.of(List.of()).withKey("k"), null, Duration.ofDays(10_000));
+      // That sets the timer which sends it again.
+      attempts.removeFirst().completeExceptionally(new VarveException(ErrorCode.UNAVAILABLE, "no"));
       Thread timers =
           Thread.ofPlatform()
               .start(() -> {
@@ -53,8 +55,7 @@ class WriterClientRaceTest {
                   timer.run();
                 }
               });
-      long startedNs = nowNs.get();
-      while (nowNs.get() == startedNs) {
+      while (attempts.isEmpty()) {
         LockSupport.parkNanos(1000);
       }
       attempts.getFirst().completeExceptionally(VarveException.invalid("refused"));

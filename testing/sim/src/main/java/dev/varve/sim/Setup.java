@@ -83,6 +83,7 @@ record Setup(
     config = vary(random, config, "indexer.runs.segmentBytes", 2048, 16 << 10, 4 << 20);
     config = vary(random, config, "indexer.runs.familiesPerShard", 8, 4096);
     config = vary(random, config, "transactor.presentBytes", 600L, 4000L, 1L << 20);
+    config = vary(random, config, "transactor.saveAfter", 0L, 1L, 30L, 30L);
     config = vary(random, config, "transactor.queuedBytes", 3000L, 1L << 20, 1L << 20);
     config = vary(random, config, "transactor.noveltyBytes", 100_000L, 16L << 20, 16L << 20);
     config = vary(random, config, "transactor.groupBytes", 400, 1 << 20);
@@ -119,6 +120,7 @@ record Setup(
     config =
         Parts.with(config, "transactor", TransactorConfig.defaults().withMemory(1 << 20, 16 << 20));
     config = Parts.with(config, "relay", RelayConfig.forHeap(128 << 20));
+    config = Parts.with(config, "transactor.saveAfter", 10L);
     return Parts.with(config, "transactorRuns", RunConfig.defaults().withPreloadedFilters());
   }
 

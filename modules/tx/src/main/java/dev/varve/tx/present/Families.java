@@ -4,6 +4,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -65,6 +66,11 @@ final class Families implements Iterable<Family> {
 
   int size() {
     return all.size();
+  }
+
+  /** Returns the families, for the thread that writes. */
+  List<Family> list() {
+    return Collections.unmodifiableList(all);
   }
 
   /** Takes no lock. It gives every family that stays meanwhile, and may give those that do not. */

@@ -1,5 +1,6 @@
 package dev.varve.tx.present;
 
+import dev.varve.db.ValueHash;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
@@ -12,6 +13,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +125,19 @@ final class Family {
       }
     }
     return Ids.NONE;
+  }
+
+  /** Gives the {@link ValueHash} of each value that the first member has of some attributes. */
+  synchronized void hashFirstMember(IntPredicate attributes, LongConsumer each) {
+    for (ByteReader in = new ByteReader(bytes, 0, members > 0 ? ends[0] : 0);
+        in.remaining() > 0; ) {
+      int a = in.readVarInt();
+      int from = in.position();
+      ValueCodec.skip(in);
+      if (attributes.test(a)) {
+        each.accept(ValueHash.of(a, bytes, from, in.position()));
+      }
+    }
   }
 
   /** Notes that a member has had a fact, and with it all below. */

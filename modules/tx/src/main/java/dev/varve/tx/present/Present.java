@@ -48,6 +48,7 @@ public final class Present implements LiveDb {
   private static final int MOST_FACTS = 1 << 17;
 
   private static final int CHANGE_CELLS = 1 << 16;
+  private static final int HINTED_AT_ONCE = 1 << 10;
 
   private final LiveDb live;
   private final long limitBytes;
@@ -81,6 +82,10 @@ public final class Present implements LiveDb {
    * @param seenAfterT for each attribute, the t after which {@code seen} has all its values
    */
   private record Summary(Families families, HolderHints hints, SeenValues seen, long[] seenAfterT) {
+    boolean isUnique(int a) {
+      return seenAfterT(a) != Long.MAX_VALUE;
+    }
+
     long seenAfterT(int a) {
       return a < seenAfterT.length ? seenAfterT[a] : Long.MAX_VALUE;
     }
@@ -247,12 +252,13 @@ public final class Present implements LiveDb {
    * through it.
    */
   public void hintFirstMembers(Replay replay) {
-    Schema schema = live.latest().schema();
-    for (Family family : replay.families) {
-      for (Datom fact : Objects.requireNonNull(family.facts(Ids.of(family.id, 0), Scan.ANY))) {
-        Attribute attribute = schema.attribute(fact.a());
-        if (attribute != null && attribute.isUnique()) {
-          hint(fact.a(), fact.v(), fact.e());
+    Summary now = summary;
+    List<Family> all = replay.families.list();
+    for (int at = 0; at < all.size(); at += HINTED_AT_ONCE) {
+      synchronized (this) {
+        for (Family family : all.subList(at, Math.min(all.size(), at + HINTED_AT_ONCE))) {
+          long e = Ids.of(family.id, 0);
+          family.hashFirstMember(now::isUnique, hash -> now.hints.put(hash, e));
         }
       }
     }
@@ -380,7 +386,7 @@ public final class Present implements LiveDb {
   private void note(Frame frame, Frame.Cursor at, Summary now) {
     changedT[cell(Ids.family(at.e()))] = frame.t();
     int a = at.a();
-    if (at.added() && now.seenAfterT(a) != Long.MAX_VALUE) {
+    if (at.added() && now.isUnique(a)) {
       hashes.add(ValueHash.of(a, frame.bytes(), at.valueStart(), at.valueEnd()));
       holders.add(at.e());
     }
