@@ -243,7 +243,7 @@ paths:
       security: []
       responses:
         "200":
-          description: The node is running and, if it is a peer, can read and is current.
+          description: The node is running, its disk takes writes and, if it is a peer, it can read and is current.
           content:
             application/json: { schema: { $ref: "#/components/schemas/Health" } }
             application/edn: { schema: { $ref: "#/components/schemas/Health" } }

@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has segments that it cannot mend. Run varve verify."
 
+      - alert: VarveDataLost
+        expr: varve_indexer_lost{job="varve"} > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: Something has no copy left, and has not been rebuilt. Start any storage node that is down.
+
       - alert: VarveSegmentsLackCopies
         expr: varve_segments_misplaced{job="varve"} > 0
         for: 30m
@@ -68,11 +75,20 @@ groups:
 
       - alert: VarveNodeBehind
         # Nodes are scraped at different moments, so each is compared with the writer of a minute ago.
-        expr: varve_t{job="varve"} < on (job) group_left () max by (job) (varve_t offset 1m)
+        expr: >-
+          varve_t{job="varve"} < on (job) group_left () max by (job) (varve_t offset 1m)
+          or varve_basis_age_seconds{job="varve"} > 60
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is over a minute behind the writer."
+          summary: "{{ $labels.instance }} is over a minute behind the writer, or cut off from the log."
+
+      - alert: VarveAccessOutOfDate
+        expr: varve_access_version{job="varve"} < on (job) group_left () max by (job) (varve_access_version)
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks a change to the tokens or revocations."
 
       - alert: VarveWritesShed
         expr: increase(varve_transactor_shed_total{job="varve"}[2m]) > 0

@@ -36,6 +36,10 @@ tests:
       - { series: 'varve_segments_misplaced{job="varve",instance="s2"}', values: 7x80 }
       - { series: 'varve_t{job="varve",instance="t2"}', values: 9x80 }
       - { series: 'varve_t{job="varve",instance="p1"}', values: 8x80 }
+      - { series: 'varve_basis_age_seconds{job="varve",instance="p2"}', values: 0+30x80 }
+      - { series: 'varve_access_version{job="varve",instance="p1"}', values: 2x80 }
+      - { series: 'varve_access_version{job="varve",instance="p2"}', values: 1x80 }
+      - { series: 'varve_indexer_lost{job="varve",instance="i1"}', values: 1x80 }
       - { series: 'varve_transactor_shed_total{job="varve",instance="t2"}', values: 0+1x80 }
       - { series: 'varve_network_refusals_total{job="varve",instance="s3"}', values: 0+1x80 }
     promql_expr_test:
@@ -53,5 +57,8 @@ tests:
           - { labels: '{alertname="VarveSegmentDamaged",instance="s2"}', value: 1 }
           - { labels: '{alertname="VarveSegmentsLackCopies",instance="s2"}', value: 1 }
           - { labels: '{alertname="VarveNodeBehind",instance="p1"}', value: 1 }
+          - { labels: '{alertname="VarveNodeBehind",instance="p2"}', value: 1 }
+          - { labels: '{alertname="VarveAccessOutOfDate",instance="p2"}', value: 1 }
+          - { labels: '{alertname="VarveDataLost",instance="i1"}', value: 1 }
           - { labels: '{alertname="VarveWritesShed",instance="t2"}', value: 1 }
           - { labels: '{alertname="VarveCallersRefused",instance="s3"}', value: 1 }

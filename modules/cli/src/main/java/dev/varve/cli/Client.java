@@ -50,7 +50,7 @@ final class Client {
    * What a node said of itself.
    *
    * @param refusal the error that it answered with: not-ready while it starts
-   * @param report empty unless it is up
+   * @param report empty unless it is up, which a storage node with a failing disk still is
    */
   record Health(Cluster.Node node, @Nullable ErrorCode refusal, Map<?, ?> report, String problem) {
     boolean answered() {
@@ -135,10 +135,13 @@ final class Client {
     try {
       Map<?, ?> report =
           (Map<?, ?>) Format.JSON.read(get(node, "/health", HEALTH_PATIENCE).body()).getFirst();
-      return node.name().equals(report.get("name"))
-              && cluster.database().toString().equals(report.get("db"))
-          ? new Health(node, null, report, node.name() + " is up")
-          : new Health(node, null, Map.of(), "another program has the port of " + node.name());
+      if (!node.name().equals(report.get("name"))
+          || !cluster.database().toString().equals(report.get("db"))) {
+        return new Health(node, null, Map.of(), "another program has the port of " + node.name());
+      }
+      return field(report.get("error"), "message") instanceof String trouble
+          ? new Health(node, ErrorCode.UNAVAILABLE, report, trouble)
+          : new Health(node, null, report, node.name() + " is up");
     } catch (VarveException e) {
       boolean own = e.code() == ErrorCode.NOT_READY || e.code() == ErrorCode.UNAVAILABLE;
       return new Health(node, own ? e.code() : null, Map.of(), e.getMessage());
@@ -316,7 +319,11 @@ final class Client {
                     System.getenv("VARVE_TOKEN") != null ? "VARVE_TOKEN" : dir.adminToken()));
       }
       if (in != null && reply.mediaType().equals(http.getContentType())) {
-        new Answer(reply, in.readAllBytes()).throwIfError();
+        Answer answer = new Answer(reply, in.readAllBytes());
+        if (Objects.equals(answer.field("status"), "failing")) {
+          return answer; // It is from /health, and has the node's figures.
+        }
+        answer.throwIfError();
       }
       throw new IOException("HTTP status " + http.getResponseCode());
     }

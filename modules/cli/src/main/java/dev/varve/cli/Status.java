@@ -68,10 +68,14 @@ final class Status implements Callable<Integer> {
               Server.url(health.node().http())));
     }
     Console.table(table);
+    nodes.stream().filter(Client.Health::isFailing).forEach(node -> Console.print(node.problem()));
     return 0;
   }
 
   private static String state(Client.Health health, boolean running) {
+    if (health.isFailing()) {
+      return "failing";
+    }
     if (health.is("member")) {
       return health.isAside() ? "not voting" : "voting";
     }
@@ -79,7 +83,7 @@ final class Status implements Callable<Integer> {
       return "indexing";
     }
     if (health.answered()) {
-      return health.isUp() ? "up" : health.isFailing() ? "failing" : "starting";
+      return health.isUp() ? "up" : "starting";
     }
     return running ? "not answering" : "down";
   }

@@ -26,7 +26,9 @@ final class Survey {
           client.health(nodes.get()).stream()
               .map(health ->
                   new Server.Sighting(
-                      health.node(), health.report(), health.isUp() ? null : health.problem()))
+                      health.node(),
+                      health.report(),
+                      health.isUp() && !health.isFailing() ? null : health.problem()))
               .toList();
       lastNs = System.nanoTime();
     }

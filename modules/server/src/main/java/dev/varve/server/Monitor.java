@@ -31,9 +31,10 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
   }
 
   private Object health() {
+    List<String> troubles = node.metrics().troubles();
     Reply reply =
         new Reply()
-            .with("status", "ok")
+            .with("status", troubles.isEmpty() ? "ok" : "failing")
             .with("name", node.name())
             .with("role", node.role().label())
             .with("db", node.database())
@@ -41,7 +42,16 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
     if (node.role() == Role.PEER) {
       requireCurrent(peer.get().status());
     }
-    return Figure.read(node.metrics(), reply).build();
+    Figure.read(node.metrics(), reply);
+    if (troubles.isEmpty()) {
+      return reply.build();
+    }
+    // The figures stay, because such a node still serves reads and commands still count on it.
+    Reply error =
+        new Reply()
+            .with("code", ErrorCode.UNAVAILABLE.label())
+            .with("message", node.name() + " is failing: " + String.join("; ", troubles));
+    return new Route.Unavailable(reply.with("error", error.build()).build());
   }
 
   private void requireCurrent(PeerStatus status) {

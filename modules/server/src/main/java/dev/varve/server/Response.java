@@ -17,6 +17,10 @@ record Response(
 
   static Response of(HttpResponseStatus status, Format format, Object data, ReplyBuffer body) {
     try {
+      if (data instanceof Route.Unavailable unavailable) {
+        format.write(unavailable.data(), body);
+        return new Response(HttpResponseStatus.SERVICE_UNAVAILABLE, format.mediaType(), body);
+      }
       if (data instanceof Route.Document document) {
         body.write(document.bytes(), 0, document.bytes().length);
         return new Response(status, document.contentType(), body);

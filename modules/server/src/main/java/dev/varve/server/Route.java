@@ -53,6 +53,9 @@ record Route(
     MONITOR
   }
 
+  /** A reply with the status 503 that has more to say than its error. */
+  record Unavailable(Object data) {}
+
   /** A reply that is neither JSON nor EDN. */
   record Document(String contentType, byte[] bytes) {}
 }
