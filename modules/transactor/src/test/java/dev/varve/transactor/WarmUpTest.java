@@ -48,7 +48,12 @@ class WarmUpTest {
 
   @Test
   void aStandbyThatHasJumpedWarmsUpAgain() {
-    Rig rig = written(false);
+    TransactorConfig usual = TransactorConfig.defaults();
+    // A follower jumps only if what it lacks would not fit its novelty.
+    Rig rig =
+        written(
+            false,
+            usual.withParts(usual.db(), usual.feed().forRelay(usual.feed().pace(), 16 << 20)));
     Rig.Node standby = rig.restart("b");
     awaitWarm(rig, standby);
     standby.host.pause();
