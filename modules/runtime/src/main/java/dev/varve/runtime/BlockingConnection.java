@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
+import jdk.net.ExtendedSocketOptions;
 
 /**
  * The calling end of a connection on which the calling thread itself sends a request and waits for
@@ -36,6 +37,12 @@ final class BlockingConnection implements AutoCloseable {
 
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
   private static final int RECEIVE_BYTES = 64 << 10;
+
+  /**
+   * Firewalls silently drop a connection that is idle for a few minutes. The next call on it would
+   * wait out its whole time, and the system's own first probe comes only after two hours.
+   */
+  private static final int KEEP_ALIVE_SECONDS = 60;
 
   /** The connection is replaced after this much, long before its keys would need renewing. */
   private static final long MOST_BYTES = 16L << 30;
@@ -73,6 +80,7 @@ final class BlockingConnection implements AutoCloseable {
     try {
       socket.setTcpNoDelay(true);
       socket.setKeepAlive(true);
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
       socket.setSoTimeout((int) SLICE.toMillis());
       socket.connect(new InetSocketAddress(ip, to.port()), timeoutMs);
       BlockingConnection connection = new BlockingConnection(socket, tls);

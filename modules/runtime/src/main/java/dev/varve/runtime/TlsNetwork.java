@@ -164,11 +164,12 @@ final class TlsNetwork implements SystemHost.Link {
                 bytes,
                 () -> !closed && !caller.isInterrupted() && stillWanted.getAsBoolean());
       }
-    } catch (SocketTimeoutException e) {
-      throw caller.isInterrupted()
-          ? new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e)
-          : Dispatcher.noReply(to, rpc, "nothing came in time");
-    } catch (IOException _) {
+    } catch (IOException e) {
+      if (caller.isInterrupted()) {
+        throw new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e);
+      } else if (e instanceof SocketTimeoutException) {
+        throw Dispatcher.noReply(to, rpc, "nothing came in time");
+      }
       // An idle connection may have broken long ago, which says nothing about the node now.
     } finally {
       if (outcome == null) {
