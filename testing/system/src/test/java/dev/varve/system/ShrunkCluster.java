@@ -13,6 +13,7 @@ import dev.varve.oracle.Dice;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
 import dev.varve.quorum.LogConfig;
+import dev.varve.relay.RelayConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
@@ -84,7 +85,7 @@ final class ShrunkCluster {
             indexer(),
             dice.percent(70) ? transactorRuns.withPreloadedFilters() : transactorRuns,
             feed(),
-            NodeConfig.defaults().relay()));
+            new RelayConfig(size(512, 1 << 20), size(256, 1 << 16), 16 << 20, db(), runs())));
   }
 
   private Connection startPeer(int index) {

@@ -1,0 +1,102 @@
+package dev.varve.system;
+
+import dev.varve.node.CertificateAuthority;
+import dev.varve.node.NodeConfig;
+import dev.varve.node.Nodes;
+import dev.varve.peer.Peer;
+import dev.varve.peer.PeerConfig;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.SystemHost;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster in this process, on real threads, disks and TLS. For one thread at a time. */
+final class TlsCluster implements AutoCloseable {
+  static final List<String> RELAYS = List.of("relay-1", "relay-2");
+
+  private record Started(Host host, Runnable stop) {}
+
+  private final CertificateAuthority authority = CertificateAuthority.create();
+  private final SequencedMap<String, Started> processes = new LinkedHashMap<>();
+  private final Path directory;
+  private final NodeConfig config;
+  private final Cluster cluster;
+
+  /** Starts one storage node, transactor and indexer, and the {@link #RELAYS}. */
+  TlsCluster(Path directory, NodeConfig config) {
+    this.directory = directory;
+    this.config = config;
+    List<Cluster.Node> nodes = new ArrayList<>();
+    nodes.add(node("storage", Role.STORAGE));
+    nodes.add(node("transactor", Role.TRANSACTOR));
+    nodes.add(node("indexer", Role.INDEXER));
+    RELAYS.forEach(name -> nodes.add(node(name, Role.RELAY)));
+    cluster = new Cluster(UUID.randomUUID(), nodes);
+    nodes.forEach(node -> start(node.name()));
+    try (Host admin = host("admin", Role.ADMIN, null, null)) {
+      Nodes.create(admin, cluster, false);
+    }
+  }
+
+  Peer connect(String name, PeerConfig peerConfig) {
+    Host host = host(name, Role.PEER, null, null);
+    Peer peer = Peer.start(host, cluster, peerConfig);
+    processes.put(name, new Started(host, peer::close));
+    return peer;
+  }
+
+  void start(String name) {
+    Cluster.Node node = cluster.node(name);
+    Host host = host(name, node.role(), node.address(), node.log() ? directory : null);
+    processes.put(name, new Started(host, Nodes.start(host, cluster, node.role(), config)::close));
+  }
+
+  void stop(String name) {
+    Started process = Objects.requireNonNull(processes.remove(name));
+    process.stop.run();
+    process.host.close();
+  }
+
+  /** Returns the counters and gauges of a process since its last start. */
+  Map<String, Double> figures(String name) {
+    return Objects.requireNonNull(processes.get(name)).host.metrics().values();
+  }
+
+  @Override
+  public void close() {
+    while (!processes.isEmpty()) {
+      stop(processes.lastEntry().getKey());
+    }
+  }
+
+  private Host host(String name, Role role, @Nullable Address listen, @Nullable Path data) {
+    return SystemHost.start(name, cluster, listen, data, authority.issue(name, role, List.of()));
+  }
+
+  private static Cluster.Node node(String name, Role role) {
+    boolean stores = role == Role.STORAGE;
+    return new Cluster.Node(name, role, freeAddress(), freeAddress(), stores, stores);
+  }
+
+  private static Address freeAddress() {
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("127.0.0.1", free.getLocalPort());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
