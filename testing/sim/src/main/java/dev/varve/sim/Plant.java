@@ -22,7 +22,11 @@ public enum Plant {
   /** A peer answers for a date without waiting for it to be settled. */
   NO_WATERMARK,
   /** The writer lets an attempt commit after its key has been told of a conflict. */
-  FORGETTING_CONFLICTS;
+  FORGETTING_CONFLICTS,
+  /** A peer keeps a cached history current although its relay says that the key has changed. */
+  IGNORING_CHANGED_KEYS,
+  /** A relay stores a family as it was fetched, without the transactions that came since. */
+  STORING_A_LATE_FETCH;
 
   List<Patch> patches() {
     ClassDesc feed = ClassDesc.of("dev.varve.feed.FeedServer");
@@ -75,6 +79,18 @@ public enum Plant {
           List.of(
               new Patch(
                   "dev.varve.transactor.Applier", "Tickets.refused", (code, _) -> code.pop2()));
+      case IGNORING_CHANGED_KEYS ->
+          List.of(
+              new Patch(
+                  "dev.varve.peer.relayed.PeerCache",
+                  "FifoCache.peek",
+                  (code, _) -> code.pop2().aconst_null()));
+      case STORING_A_LATE_FETCH ->
+          List.of(
+              new Patch(
+                  "dev.varve.relay.RelayDb",
+                  "TieredDb.caughtUp",
+                  (code, _) -> code.pop2().swap().pop().swap().pop()));
       case NO_WATERMARK ->
           Stream.of("dev.varve.peer.Bases", "dev.varve.peer.PeerDatabase")
               .map(name ->

@@ -1,0 +1,81 @@
+package dev.varve.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Database;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Races in which a relay's store, or what a peer has had from relays, could go stale. */
+class RelayCacheRaceTest {
+  @Test
+  void aRelaysLoadLandsAfterItsNoveltyWasDropped() {
+    Stage.play(stage -> {
+      stage.rig.start("r1");
+      stage.until(() -> stage.rig.figure("r1", "t") > 0);
+      SimNetwork.Trap late =
+          stage.network.hold(SimNetwork.replies("segments.read").and(m -> m.to().equals("r1")));
+      stage.until(() -> late.caught() > 0);
+      stage.world.runFor(Duration.ofMillis(20));
+      late.disarm();
+      stage.changeClaims(Claims.CLAIMS);
+      stage.world.runFor(Duration.ofMillis(2500));
+      late.close();
+      stage.until(() -> stage.rig.figure("r1", "relay_warm") == 1);
+
+      stage.restart("p1");
+      askEveryClaim(stage);
+      assertThat(stage.rig.figure("r1", "relay_families")).isPositive();
+      assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
+    });
+  }
+
+  @Test
+  void aPeerIsPausedUntilItsRelayHasDroppedTheNews() {
+    Stage.play(stage -> {
+      Rig.Client sleeper = stage.restart("p1");
+      askEveryClaim(stage);
+      Database held = sleeper.peer().db();
+      sleeper.host().pause();
+      stage.changeClaims(60);
+      stage.changeClaimsUntilCollected(stage.active(Role.INDEXER));
+      assertThat(stage.rig.figure("s1", "log_trimmed_t")).isGreaterThan((double) held.t());
+      sleeper.host().resume();
+
+      stage.world.await(
+          stage.rig.spawn(
+              sleeper.host(),
+              () -> stage.trial.readers.check(sleeper, held, Question.everything())));
+      askEveryClaim(stage);
+    });
+  }
+
+  @Test
+  void aPartyWithALargeValueIsNotSentWithEachOfItsClaims() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.trial.write(
+              "p3",
+              List.of(
+                  Map.of("db/id", "party", "party/id", 9L, "party/name", "x".repeat(10_000)),
+                  Map.of("claim/number", "C-0", "claim/party", "party")));
+          Database db = stage.restart("p1").peer().db(Basis.NEWEST.synced());
+          assertThat(db.pull("[*]", Claims.claim(0))).isNotNull();
+          assertThat(stage.rig.figure("p1", "peer_cache_bytes")).isBetween(1.0, 9999.0);
+          assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(0))).isTrue();
+        });
+  }
+
+  private static void askEveryClaim(Stage stage) {
+    for (int claim = 0; claim < Claims.CLAIMS; claim++) {
+      assertThat(stage.answers("p1", Basis.NEWEST.synced(), Question.claim(claim))).isTrue();
+      assertThat(stage.answers("p1", Basis.NEWEST, Question.history(Claims.claim(claim)))).isTrue();
+    }
+  }
+}
