@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,11 @@ record Body(List<Term.Variable> head, List<Clause> clauses, List<Symbol> variabl
 
   /** Returns the parameters that are not among the known ones. */
   List<Term.Variable> asked(BitSet known) {
-    return IntStream.range(0, head.size()).filter(i -> !known.get(i)).mapToObj(head::get).toList();
+    List<Term.Variable> asked = new ArrayList<>(head.size());
+    for (int i = known.nextClearBit(0); i < head.size(); i = known.nextClearBit(i + 1)) {
+      asked.add(head.get(i));
+    }
+    return asked;
   }
 
   /**

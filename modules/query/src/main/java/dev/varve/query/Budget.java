@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Budget implements AutoCloseable {
   private static final int STEPS_PER_CHECK = 1024;
+
+  /** Under a millisecond of work. Giving way more often moves a deep stack from core to core. */
+  private static final int STEPS_PER_CHECK_IN_LANE = 1 << 14;
+
   private static final int BYTES_PER_STEP = 256;
   private static final int STEPS_PER_FETCHED_SCAN = 32;
 
@@ -172,7 +176,7 @@ final class Budget implements AutoCloseable {
   ScratchFiles files() {
     if (files == null) {
       Hurry.beforeSlowWork();
-      files = new ScratchFiles();
+      files = new ScratchFiles(host);
     }
     return files;
   }
@@ -258,7 +262,7 @@ final class Budget implements AutoCloseable {
     if (files != null) {
       files.checkOpen();
     }
-    checkAt = steps + STEPS_PER_CHECK;
+    checkAt = steps + (inLane ? STEPS_PER_CHECK_IN_LANE : STEPS_PER_CHECK);
     if (elapsedNs() >= timeoutNs || Thread.currentThread().isInterrupted()) {
       throw late();
     }

@@ -36,7 +36,7 @@ final class Checks {
   /** Checks a body, and the rules that it hands its given values to. */
   static void run(Context context, Program query, Map<Term, List<Given>> arguments) {
     new Checks(context, arguments).check(query.body(), 4);
-    EntityJoins.check(context, query.body(), arguments.keySet());
+    query.passed().checkUnlessSame(context, query.body(), arguments.keySet());
     for (Rule rule : query.rules()) {
       rule.bodies.forEach(body -> new Checks(context, Map.of()).check(body, 0));
     }

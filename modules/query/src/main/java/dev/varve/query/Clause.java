@@ -48,7 +48,12 @@ sealed interface Clause {
 
     @Override
     public boolean canRun(BitSet bound) {
-      return args.stream().allMatch(arg -> arg.isBound(bound));
+      for (Term arg : args) {
+        if (!arg.isBound(bound)) {
+          return false;
+        }
+      }
+      return true;
     }
   }
 

@@ -167,7 +167,7 @@ public final class Datalog {
             && !(oneFirstRow && Distinctness.isCertain(context, query, arguments.bound(_ -> true)));
     Results results =
         new Results(
-            find,
+            query,
             budget,
             column -> count(context, column),
             mayRepeat,
@@ -178,7 +178,7 @@ public final class Datalog {
         new Stage.Plan(
             context,
             null,
-            Term.slots(find.variables()),
+            Term.slots(query.body().head()),
             results,
             false,
             steering.uses(Steering.Method.PAGE, true) ? results.page() : null,

@@ -16,7 +16,7 @@ final class Distinctness {
 
   /** Takes the variables to which the arguments give a single value. */
   static boolean isCertain(Context context, Program query, BitSet fixed) {
-    BitSet decided = Term.slots(query.find().variables());
+    BitSet decided = Term.slots(query.body().head());
     decided.or(fixed);
     List<Clause> left = new ArrayList<>(query.flat().clauses());
     while (left.removeIf(clause -> decides(context, clause, decided))) {

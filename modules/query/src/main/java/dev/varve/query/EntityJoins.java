@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;
@@ -27,6 +29,37 @@ final class EntityJoins {
   /** A rule, with the places at which some use of it passes the caller's arguments. */
   private record Way(Rule rule, BitSet given) {}
 
+  /** Remembers the schema with which a query of one database last passed. Thread-safe. */
+  static final class Passed {
+    private record Case(WeakReference<Schema> schema, Set<Term> given) {}
+
+    private volatile @Nullable Case last;
+
+    @SuppressWarnings("ReferenceEquality")
+    void checkUnlessSame(Context context, Body body, Set<Term> given) {
+      Schema schema = soleSchema(context);
+      Case known = last;
+      if (schema == null
+          || known == null
+          || known.schema().get() != schema
+          || !known.given().equals(given)) {
+        check(context, body, given);
+        last = new Case(new WeakReference<>(schema), Set.copyOf(given));
+      }
+    }
+
+    private static @Nullable Schema soleSchema(Context context) {
+      int sources = 0;
+      for (Object argument : context.named().values()) {
+        sources += argument instanceof Source ? 1 : 0;
+      }
+      return sources == 1
+              && context.named().get(Syntax.DEFAULT_SOURCE) instanceof Source.Facts facts
+          ? facts.db().schema()
+          : null;
+    }
+  }
+
   private final Context context;
   private final Set<Way> seen = new HashSet<>();
   private final Queue<Way> waiting = new ArrayDeque<>();
@@ -40,7 +73,7 @@ final class EntityJoins {
    *
    * @param given the variables that hold the caller's arguments, which take any type that fits
    */
-  static void check(Context context, Body body, Set<Term> given) {
+  private static void check(Context context, Body body, Set<Term> given) {
     EntityJoins joins = new EntityJoins(context);
     joins.check(body, given);
     while (!joins.waiting.isEmpty()) {

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,8 +207,13 @@ final class Groups {
   }
 
   private static int[] where(List<Find.Column> columns, boolean aggregated) {
-    return IntStream.range(0, columns.size())
-        .filter(i -> columns.get(i) instanceof Find.Aggregated == aggregated)
-        .toArray();
+    int[] places = new int[columns.size()];
+    int count = 0;
+    for (int i = 0; i < places.length; i++) {
+      if (columns.get(i) instanceof Find.Aggregated == aggregated) {
+        places[count++] = i;
+      }
+    }
+    return Arrays.copyOf(places, count);
   }
 }

@@ -419,7 +419,7 @@ final class PatternJoin implements Step {
     return steering.uses(Steering.Method.WALK, cheaper) ? walk : null;
   }
 
-  private Scan scan(Probe probe) {
+  Scan scan(Probe probe) {
     Attribute attribute = probe.attribute();
     Scan range =
         probe.e() == Ids.NONE
@@ -462,7 +462,7 @@ final class PatternJoin implements Step {
         && (pattern.terms().size() <= Probe.TX
             || (fillTx(row, Ids.transaction(datom.t()))
                 && Rows.unify(row, pattern.at(Probe.ADDED), datom.added())))) {
-      out.add(row);
+      out.add(row, datom.v());
     }
   }
 
@@ -479,7 +479,7 @@ final class PatternJoin implements Step {
     if (pattern.at(Probe.V) instanceof Term.Variable value) {
       row[value.slot()] = datom.v();
     }
-    out.add(row);
+    out.add(row, datom.v());
   }
 
   private boolean fillTx(@Nullable Object[] row, long tx) {

@@ -55,7 +55,11 @@ final class Planner {
       List<Option> options, List<@Nullable Object[]> sample, List<Clause> left, BitSet bound) {
     Priced selective = null;
     List<Priced> whole = new ArrayList<>();
+    boolean entityKnown = followsFromKnownEntity(options, left, bound);
     for (Option option : options) {
+      if (entityKnown && selectsNothing(option.clause(), bound)) {
+        continue;
+      }
       Step.Estimate estimate = option.step().estimate(sample);
       Priced priced = new Priced(option, estimate, estimate.cost());
       if (estimate.whole() && !option.clause().slots().intersects(bound)) {
@@ -84,6 +88,33 @@ final class Planner {
                   : scan);
     }
     return Objects.requireNonNull(best).option();
+  }
+
+  /**
+   * Tells whether a pattern reads a known entity, and no call could turn a scan into a range. A
+   * whole scan then need not be priced, which may take a call to a relay.
+   */
+  private static boolean followsFromKnownEntity(
+      List<Option> options, List<Clause> left, BitSet bound) {
+    for (Clause clause : left) {
+      if (clause instanceof Clause.Call) {
+        return false;
+      }
+    }
+    for (Option option : options) {
+      if (option.step() instanceof PatternJoin
+          && ((Clause.Pattern) option.clause()).at(Probe.E).isBound(bound)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean selectsNothing(Clause clause, BitSet bound) {
+    return clause instanceof Clause.Pattern pattern
+        && !pattern.at(Probe.E).isBound(bound)
+        && !pattern.at(Probe.V).isBound(bound)
+        && !pattern.slots().intersects(bound);
   }
 
   /**

@@ -12,8 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param flat the body as it is run, from the {@link Inliner}
  * @param bound the variables that the arguments bind
  * @param rules every rule that the body uses, at any depth
+ * @param passed the one part that changes
  */
-record Program(Find find, List<Input> inputs, Body body, Body flat, BitSet bound, Set<Rule> rules) {
+record Program(
+    Find find,
+    List<Input> inputs,
+    Body body,
+    Body flat,
+    BitSet bound,
+    Set<Rule> rules,
+    EntityJoins.Passed passed) {
   /** One entry of {@code :in}. A source, the rules and a pull pattern have only a name. */
   record Input(Symbol name, @Nullable Binding binding) {}
 }

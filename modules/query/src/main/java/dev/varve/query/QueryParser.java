@@ -83,7 +83,14 @@ final class QueryParser {
     if (obstacle != null) {
       throw VarveException.invalid(obstacle);
     }
-    return new Program(find, List.copyOf(inputs), body, Inliner.flatten(body), bound, used);
+    return new Program(
+        find,
+        List.copyOf(inputs),
+        body,
+        Inliner.flatten(body),
+        bound,
+        used,
+        new EntityJoins.Passed());
   }
 
   private Find find(ClauseParser parser) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the rows that satisfy a query into its distinct, grouped and ordered tuples. */
 final class Results implements Rows.Sink {
+  private final Program query;
   private final Find find;
   private final List<Term.Variable> variables;
   private final Function<Find.Aggregated, @Nullable Long> count;
@@ -28,14 +29,15 @@ final class Results implements Rows.Sink {
    * @param spills false if all of those have to end up in memory
    */
   Results(
-      Find find,
+      Program query,
       Budget budget,
       Function<Find.Aggregated, @Nullable Long> count,
       boolean mayRepeat,
       long wanted,
       boolean spills) {
-    this.find = find;
-    this.variables = find.variables();
+    this.query = query;
+    this.find = query.find();
+    this.variables = query.body().head();
     this.count = count;
     this.wanted = wanted;
     this.answer = new Sorter(budget, this::compare, Ordering::keepFinest, wanted, spills);
@@ -84,7 +86,7 @@ final class Results implements Rows.Sink {
 
   /** Starts the results of one part of a {@link Split} query. */
   Results sibling(Budget budget) {
-    return new Results(find, budget, count, distinct != null, wanted, true);
+    return new Results(query, budget, count, distinct != null, wanted, true);
   }
 
   /** Does a part's share of the sorting. */

@@ -67,7 +67,11 @@ final class Rule {
 
   /** Returns the slots of a body that are bound when these parameters are. */
   static BitSet slots(Body body, BitSet known) {
-    return Term.slots(known.stream().mapToObj(body.head()::get).toList());
+    BitSet slots = new BitSet();
+    for (int i = known.nextSetBit(0); i >= 0; i = known.nextSetBit(i + 1)) {
+      slots.set(body.head().get(i).slot());
+    }
+    return slots;
   }
 
   /** Returns every rule that these clauses use, at any depth, in the order first met. */

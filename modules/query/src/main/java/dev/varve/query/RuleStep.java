@@ -15,13 +15,12 @@ final class RuleStep implements Step {
 
   private final Stage.Plan plan;
   private final Budget budget;
-  private final Fixpoint rules;
-  private final Fixpoint.Table table;
   private final Clause.Use use;
   private final BitSet knownParameters;
   private final List<Term> known = new ArrayList<>();
   private final List<Term> asked = new ArrayList<>();
   private final boolean last;
+  private @Nullable Fixpoint rules;
   private @Nullable Union union;
 
   /** How many rows are answered together. A recursive rule may hold many answers for each. */
@@ -31,10 +30,6 @@ final class RuleStep implements Step {
   RuleStep(Stage.Plan plan, Clause.Use use, BitSet knownParameters, boolean last) {
     this.plan = plan;
     this.budget = plan.context().budget();
-    // Only inside a table must rows wait for answers. A negation needs finished ones even there.
-    Fixpoint around = use.negated() ? null : plan.rules();
-    this.rules = around != null ? around : new Fixpoint(plan.context());
-    this.table = rules.table(use.rule(), knownParameters);
     this.use = use;
     this.knownParameters = knownParameters;
     this.last = last;
@@ -51,7 +46,7 @@ final class RuleStep implements Step {
 
   @Override
   public Estimate estimate(List<@Nullable Object[]> sample) {
-    double rows = table.estimate(question(sample.getFirst()));
+    double rows = table().estimate(question(sample.getFirst()));
     return new Estimate(rows, 2 * PatternJoin.SEEK_COST + rows);
   }
 
@@ -78,7 +73,7 @@ final class RuleStep implements Step {
   @Override
   public List<String> describe() {
     List<String> lines =
-        new ArrayList<>(union != null ? union.describe() : rules.describeOnce(table));
+        new ArrayList<>(union != null ? union.describe() : rules().describeOnce(table()));
     lines.addFirst(use.negated() ? "anti-join" : "rule");
     return lines;
   }
@@ -94,6 +89,19 @@ final class RuleStep implements Step {
     out.add(next);
   }
 
+  /** Only inside a table must rows wait for answers. A negation needs finished ones even there. */
+  private Fixpoint rules() {
+    if (rules == null) {
+      Fixpoint around = use.negated() ? null : plan.rules();
+      rules = around != null ? around : new Fixpoint(plan.context());
+    }
+    return rules;
+  }
+
+  private Fixpoint.Table table() {
+    return rules().table(use.rule(), knownParameters);
+  }
+
   /** A query that asks for all of a recursive rule's answers tables only the uses inside it. */
   private boolean isUnion() {
     return !asked.isEmpty()
@@ -104,9 +112,10 @@ final class RuleStep implements Step {
 
   /** Returns how much memory the goals took. */
   private long askTable(List<@Nullable Object[]> rows, Rows.Out out) {
+    Fixpoint.Table table = table();
     boolean tailCall = last && table.isAnsweredAsIs(plan.end(), asked);
     List<Fixpoint.Goal> goals = new ArrayList<>();
-    long before = rules.heldBytes();
+    long before = rules().heldBytes();
     for (@Nullable Object[] row : rows) {
       List<Object> question = question(row);
       if (use.negated()) {
@@ -115,7 +124,7 @@ final class RuleStep implements Step {
         table.goal(question).await(answer -> join(row, answer, out), out, Rows.bytes(row));
       }
     }
-    long grownBytes = rules.complete() - before;
+    long grownBytes = rules().complete() - before;
     for (int i = 0; i < goals.size(); i++) {
       if (!goals.get(i).holds()) {
         out.add(rows.get(i));

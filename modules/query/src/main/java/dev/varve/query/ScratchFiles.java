@@ -2,18 +2,24 @@ package dev.varve.query;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.ScratchFile;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The open files of one query, which are closed however it ends. Thread-safe. */
 final class ScratchFiles implements AutoCloseable {
+  private final Host host;
   private final List<ScratchFile> open = new ArrayList<>();
   private volatile boolean closed;
 
+  ScratchFiles(Host host) {
+    this.host = host;
+  }
+
   synchronized ScratchFile open() {
     checkOpen();
-    open.add(new ScratchFile());
+    open.add(host.scratchFile());
     return open.getLast();
   }
 

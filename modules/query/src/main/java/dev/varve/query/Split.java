@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Search;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,10 @@ final class Split {
   /** Each part has its own buffers, so more would need more memory than a peer's reads share. */
   private static final int MOST_PARTS = 4;
 
-  private static final int LEAST_ROWS = 16_384;
+  private static final int LEAST_DATOMS = 16_384;
+
+  /** An estimate may be a call to a relay, so ranges are cut only at so many places. */
+  private static final int CUTS = 256;
 
   /** One range of entities, both ends included. */
   private final class Part {
@@ -65,16 +70,18 @@ final class Split {
       return false;
     }
     List<Probe> probes = join.probes(rows);
-    Step.Estimate estimate = join.estimate(rows);
     int count = Math.min(MOST_PARTS, budget.freeLanes());
-    if (probes.size() != 1
-        || probes.getFirst().e() != Ids.NONE
-        || !(estimate.whole() || probes.getFirst().v() != null)
-        || count < 2
-        || !plan.context().steering().uses(Steering.Method.SPLIT, estimate.rows() >= LEAST_ROWS)) {
+    if (probes.size() != 1 || probes.getFirst().e() != Ids.NONE || count < 2) {
       return false;
     }
-    Scan scan = probes.getFirst().scan();
+    Scan scan = join.scan(probes.getFirst());
+    boolean byEntity = scan.index() == Index.AEVT || probes.getFirst().v() != null;
+    if (!byEntity
+        || !plan.context()
+            .steering()
+            .uses(Steering.Method.SPLIT, join.estimate(scan) >= LEAST_DATOMS)) {
+      return false;
+    }
     List<Part> parts = new ArrayList<>();
     try (Budget.Team team = budget.team()) {
       long[] starts = starts(join, Scan.attribute(scan.a()), count);
@@ -132,16 +139,20 @@ final class Split {
   private static long[] starts(PatternJoin join, Scan all, int count) {
     Iterator<Datom> datoms = join.walk(all);
     long first = datoms.hasNext() ? Ids.of(Ids.family(datoms.next().e()), 0) : 0;
-    long none = join.estimate(all.entities(first, first + Ids.MEMBERS_PER_FAMILY));
-    long total = join.estimate(all.entities(first, Ids.LIMIT - 1)) - none;
+    LongUnaryOperator datomsIn =
+        families -> join.estimate(all.entities(first, first + Ids.of(families, 0)));
+    long unindexed = datomsIn.applyAsLong(2);
+    long total = join.estimate(all.entities(first, Ids.LIMIT - 1));
+    long families = 1;
+    while (families < Integer.MAX_VALUE / CUTS && datomsIn.applyAsLong(families * CUTS) < total) {
+      families *= 4;
+    }
+    long step = families;
     long[] starts = new long[count + 1];
     for (int i = 1; i < count; i++) {
-      long share = none + total * i / count;
-      int families =
-          Search.first(
-              Integer.MAX_VALUE,
-              more -> join.estimate(all.entities(first, first + Ids.of(more + 1L, 0))) >= share);
-      starts[i] = Math.min(Ids.LIMIT, first + Ids.of(families + 1L, 0));
+      long share = unindexed + (total - unindexed) * i / count;
+      int cut = Search.first(CUTS, at -> datomsIn.applyAsLong((at + 2) * step) >= share);
+      starts[i] = Math.min(Ids.LIMIT, first + Ids.of((cut + 2) * step, 0));
     }
     starts[count] = Ids.LIMIT;
     return starts;

@@ -9,7 +9,7 @@ interface Step {
   int COLD_SEEK_COST = 10 * PatternJoin.SEEK_COST;
 
   /** What sorting a row or a datom costs, in datoms walked. */
-  int SORT_COST = 16;
+  int SORT_COST = 6;
 
   /**
    * What a step is expected to do for each row that it is given.

@@ -3,9 +3,14 @@ package dev.varve.query;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.ScratchFile;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +31,14 @@ class ReportTest {
   private static final int DESKS = 3000;
   private static final long LITTLE_BYTES = 512 << 10;
   private static final String PARTS = " [?c :claim/parts ?p] [?p :claim/reserve ?r] ";
+
+  private static final Steering SPLIT =
+      new Steering() {
+        @Override
+        public boolean uses(Method method, boolean planned) {
+          return planned || method == Method.SPLIT;
+        }
+      };
 
   private record Part(long claim, long desk, long days, BigDecimal reserve) {}
 
@@ -160,6 +173,61 @@ class ReportTest {
          [(ground [#{1 2} {:a 1.50M}]) ?odd]]
         """;
     assertThat(ask(query, LITTLE_BYTES)).hasSize(CLAIMS).isEqualTo(ask(query, 64 << 20));
+  }
+
+  @Test
+  void aTupleThatSeveralPartsOfASplitQueryFindCountsOnce() {
+    Answer answer =
+        Desk.ask(
+            desk.datalog(SPLIT),
+            db,
+            LITTLE_BYTES,
+            true,
+            "[:find (count ?d) . :where [?c :claim/adjuster ?d]]");
+    assertThat(answer.toList()).containsExactly(parts.stream().map(Part::desk).distinct().count());
+    assertThat(answer.plan().getLast()).startsWith("in 3 parts at once");
+  }
+
+  @Test
+  void aDefaultStandsInForEachMissingValue() {
+    String query =
+        "[:find (sum ?k) . :with ?e :where (or [?e :claim/reserve] [?e :claim/number])"
+            + " [(get-else $ ?e :claim/days 7) ?k]]";
+    assertThat(ask(query, LITTLE_BYTES))
+        .containsExactly(parts.stream().mapToLong(Part::days).sum() + 7L * CLAIMS);
+  }
+
+  @Test
+  void everyFileIsClosedHoweverAQueryEnds() {
+    List<ScratchFile> files = new ArrayList<>();
+    Host watched =
+        (Host)
+            Proxy.newProxyInstance(
+                Host.class.getClassLoader(),
+                new Class<?>[] {Host.class},
+                (_, method, args) -> {
+                  try {
+                    Object result = method.invoke(desk.host, args);
+                    if (result instanceof ScratchFile file) {
+                      files.add(file);
+                    }
+                    return result;
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                });
+    Datalog spilling = new Datalog(watched, db::allowance, 3, SPLIT);
+    String rows = "[:find ?r ?p :where" + PARTS;
+    Desk.ask(spilling, db, LITTLE_BYTES, true, rows + "]").toList();
+    Desk.ask(spilling, db, LITTLE_BYTES, true, rows + "]").close();
+    String failing = rows + "[?c :claim/number ?n] [(- ?n 5900) ?z] [(quot 1 ?z) ?q]]";
+    assertThatThrownBy(() -> Desk.ask(spilling, db, LITTLE_BYTES, true, failing))
+        .hasMessageContaining("by zero");
+
+    assertThat(files)
+        .hasSizeGreaterThan(6)
+        .allSatisfy(file ->
+            assertThatThrownBy(() -> file.read(0, new byte[1], 1)).hasMessageContaining("Closed"));
   }
 
   private List<Object> ask(String query, long maxBytes) {

@@ -115,6 +115,11 @@ public interface Host extends AutoCloseable {
   /** Returns the node's data directory. Only storage nodes have one. */
   Disk disk();
 
+  /** Opens a temporary file, which needs no data directory. Calls of it may block. */
+  default ScratchFile scratchFile() {
+    return new ScratchFile();
+  }
+
   Metrics metrics();
 
   /** Stops every loop, task, timer and connection of this node. */

@@ -29,7 +29,7 @@ public final class ScratchFile implements AutoCloseable {
   private long size;
   private long checkAt;
 
-  public ScratchFile() {
+  ScratchFile() {
     try {
       disk = Files.getFileStore(folder);
       channel =
