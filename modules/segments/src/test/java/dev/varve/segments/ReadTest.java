@@ -15,6 +15,7 @@ import dev.varve.simhost.SimHost;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
 import dev.varve.storage.segment.SegmentClient;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadTest {
   private static BlockRequest range(SegmentId id, int from, int to) {
@@ -60,19 +63,23 @@ class ReadTest {
     assertThat(metric(w.indexer, "segment_client_joined")).isEqualTo(9);
   }
 
-  @Test
-  void aBacklogWaitsInTheClientAndIsFetchedOnce() {
+  /**
+   * Each outlasts the call timeout. Small reads are refused after six seconds, and scans are not.
+   */
+  @ParameterizedTest
+  @CsvSource({"SHORT, 1100", "SCAN, 2000"})
+  void aBacklogWaitsInTheClientAndIsFetchedOnce(SegmentReader.Priority priority, int count) {
     SegmentWorld w = new SegmentWorld(9, 1);
     SegmentId id = w.put(1, 0);
     w.world.network().delay(Duration.ofMillis(40), Duration.ofMillis(40));
     List<CompletableFuture<List<BlockRequest.Reply>>> reads =
-        IntStream.range(0, 2000)
-            .mapToObj(i -> w.client.read(List.of(range(id, 0, i)), SHORT))
+        IntStream.range(0, count)
+            .mapToObj(i -> w.client.read(List.of(range(id, 0, i)), priority))
             .toList();
     w.world.runFor(Duration.ofMillis(60));
     assertThat(w.total("segment_read_requests")).isEqualTo(16);
     reads.forEach(w.world::await);
-    assertThat(w.total("segment_read_requests")).isEqualTo(2000);
+    assertThat(w.total("segment_read_requests")).isEqualTo(count);
   }
 
   @Test

@@ -16,8 +16,8 @@ public interface SegmentReader {
    *
    * @return a reply for each request, in order. Fails with {@code GONE} if a segment's job was
    *     deleted or no node at all has it, {@code CORRUPT} if every copy is damaged, and {@code
-   *     UNAVAILABLE} if no copy could be reached for some seconds. A missing block is never an
-   *     empty reply
+   *     UNAVAILABLE} if no copy could be reached for some seconds. Fails with {@code OVERLOADED} if
+   *     too much is waiting already. A missing block is never an empty reply
    */
   CompletableFuture<List<BlockRequest.Reply>> read(List<BlockRequest> requests, Priority priority);
 }

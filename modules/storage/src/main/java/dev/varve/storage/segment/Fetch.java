@@ -4,7 +4,6 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
-import dev.varve.storage.SegmentReader;
 import dev.varve.storage.segment.Keepers.Keeper;
 import dev.varve.storage.segment.SegmentProtocol.Range;
 import java.util.ArrayList;
@@ -34,7 +33,15 @@ final class Fetch {
     FAILED
   }
 
-  record Key(Range range, SegmentReader.Priority priority) {}
+  /** What the objects of one unfinished fetch take, keys aside. */
+  private static final int OVERHEAD_BYTES = 600;
+
+  record Key(Range range, Lanes.Kind kind) {
+    int heapBytes() {
+      byte[] toKey = range.toKey();
+      return OVERHEAD_BYTES + range.fromKey().length + (toKey == null ? 0 : toKey.length);
+    }
+  }
 
   final Key key;
   final CompletableFuture<BlockRequest.Reply> result = new CompletableFuture<>();
@@ -87,7 +94,7 @@ final class Fetch {
     }
   }
 
-  /** Picks the next keeper to ask in this round, and adds the owners passed over to a set. */
+  /** Chooses the next keeper to ask in this round, and adds the owners passed over to a set. */
   @Nullable Keeper next(Roster roster, Set<Keeper> passedOver) {
     List<Keeper> order = owners;
     if (rotation != 0) {
@@ -98,11 +105,35 @@ final class Fetch {
     if (next == null && looksBeyondOwners()) {
       next = best(keepers.ranking(rest.segment().shard()), roster, passedOver);
     }
-    if (next != null) {
-      asked.add(next);
-      inFlight.add(next);
-    }
     return next;
+  }
+
+  void asking(Keeper keeper) {
+    asked.add(keeper);
+    inFlight.add(keeper);
+  }
+
+  List<Keeper> unaskedOwners() {
+    return owners.stream().filter(owner -> !asked.contains(owner)).toList();
+  }
+
+  /** Lets one keeper take a question that has not gone to another yet, unless it has had one. */
+  boolean redirect(Keeper from, Keeper to) {
+    if (from.equals(to)) {
+      return true;
+    }
+    if (asked.contains(to)) {
+      return false;
+    }
+    asked.remove(from);
+    inFlight.remove(from);
+    asking(to);
+    return true;
+  }
+
+  /** Tells whether some keeper's last word was that it is too busy. */
+  boolean wasShed() {
+    return denials.containsValue(Denial.OVERLOADED);
   }
 
   private @Nullable Keeper best(List<Keeper> order, Roster roster, Set<Keeper> passedOver) {
@@ -125,7 +156,7 @@ final class Fetch {
 
   /** Owners that are merely busy must not make every reader sweep the cluster. */
   private boolean looksBeyondOwners() {
-    return !denials.containsValue(Denial.OVERLOADED)
+    return !wasShed()
         && (round > 0 || confirming || denials.values().stream().anyMatch(Fetch::definite));
   }
 

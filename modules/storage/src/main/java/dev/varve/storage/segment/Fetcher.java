@@ -11,18 +11,19 @@ import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader.Priority;
 import dev.varve.storage.segment.Fetch.Denial;
 import dev.varve.storage.segment.Keepers.Keeper;
+import dev.varve.storage.segment.Lanes.Ask;
+import dev.varve.storage.segment.Lanes.Kind;
+import dev.varve.storage.segment.Lanes.Route;
 import dev.varve.storage.segment.SegmentProtocol.Answer;
 import dev.varve.storage.segment.SegmentProtocol.Answers;
 import dev.varve.storage.segment.SegmentProtocol.Outcome;
 import dev.varve.storage.segment.SegmentProtocol.Range;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client's read path: turns ranges into {@link Fetch}es, and those into one message a keeper.
@@ -39,23 +41,18 @@ import java.util.function.LongConsumer;
  * <p>Every event (a read, a reply, a timer) is one {@link Step}, which changes state under this
  * object's lock. Checksums are checked before it, and sends and completions come after it.
  *
- * <p>Only a few messages are on their way to a keeper at once, and the rest wait in a {@link Lane}.
- * Without that, a backlog of replies that outlasts the call timeout is all thrown away and asked
- * for again, and a peer that falls behind once never recovers.
+ * <p>Slowness must not make more work. {@link Lanes} bounds what is in flight, a hedge goes only
+ * where there is room, and a read that could only wait is refused as {@code OVERLOADED}.
  */
 final class Fetcher {
   private static final Duration SHUN_LACKING = Duration.ofSeconds(2);
   private static final Duration SHUN_OVERLOADED = Duration.ofMillis(100);
   private static final Duration MAX_BACKOFF = Duration.ofMillis(500);
-  private static final int MESSAGES_IN_FLIGHT = 16;
 
-  private record Route(Keeper keeper, Priority priority, boolean confirm) {}
+  /** A short read that keepers shed is tried so many times, with pauses as of a later round. */
+  private static final int ROUNDS_WHEN_SHED = 3;
 
-  private record Ask(Fetch fetch, int generation, Range range) {
-    boolean current() {
-      return fetch.generation == generation;
-    }
-  }
+  private static final int SHED_HEAD_START = 5;
 
   private record Checked(Outcome outcome, boolean hot, List<Block> blocks, int bytes) {}
 
@@ -66,14 +63,17 @@ final class Fetcher {
   private final Hedging hedging;
   private final Spreading spreading = new Spreading();
   private final Map<Fetch.Key, Fetch> fetches = new HashMap<>();
-  private final Map<Route, Lane> lanes = new HashMap<>();
+  private final Map<Kind, Long> pendingBytes = new EnumMap<>(Kind.class);
+  private final Lanes lanes;
   private final LongAdder rangeCount;
   private final LongAdder joinedCount;
   private final LongAdder messageCount;
   private final LongAdder byteCount;
   private final LongAdder hedgeCount;
   private final LongAdder denialCount;
+  private final LongAdder refusalCount;
   private final LongConsumer waits;
+  private boolean ticking;
 
   Fetcher(Host host, UUID database, Roster roster, SegmentClientConfig config) {
     this.host = host;
@@ -81,6 +81,7 @@ final class Fetcher {
     this.roster = roster;
     this.config = config;
     this.hedging = new Hedging(config);
+    this.lanes = new Lanes(roster, config);
     Metrics metrics = host.metrics();
     rangeCount = metrics.counter("segment_client_ranges", "Ranges of blocks asked for");
     joinedCount = metrics.counter("segment_client_joined", "Ranges that joined a fetch in flight");
@@ -88,6 +89,7 @@ final class Fetcher {
     byteCount = metrics.counter("segment_client_read_bytes", "Bytes of blocks received");
     hedgeCount = metrics.counter("segment_client_hedges", "Late messages sent to another keeper");
     denialCount = metrics.counter("segment_client_denials", "Ranges that a keeper did not serve");
+    refusalCount = metrics.counter("segment_client_refusals", "Ranges refused as overload");
     waits = metrics.timer("segment_client_wait", "Wait for the reply to a short read message");
   }
 
@@ -95,18 +97,28 @@ final class Fetcher {
   List<CompletableFuture<BlockRequest.Reply>> fetch(List<Range> ranges, Priority priority) {
     rangeCount.add(ranges.size());
     List<CompletableFuture<BlockRequest.Reply>> results = new ArrayList<>(ranges.size());
+    Kind kind = Kind.of(priority, ranges.size());
     step(step -> {
+      // A read is taken whole or not at all, so the bound is passed by one read at most.
+      if (pendingBytes.getOrDefault(kind, 0L) >= kind.maxPendingBytes) {
+        refusalCount.add(ranges.size());
+        VarveException refusal =
+            new VarveException(ErrorCode.OVERLOADED, "too many reads are waiting for storage");
+        results.addAll(Collections.nCopies(ranges.size(), CompletableFuture.failedFuture(refusal)));
+        return;
+      }
       Keepers keepers = roster.keepers();
       Map<Long, List<Keeper>> owners = new HashMap<>();
       Set<Long> staying = new HashSet<>();
       List<Fetch> started = new ArrayList<>();
       for (Range range : ranges) {
-        Fetch.Key key = new Fetch.Key(range, priority);
+        Fetch.Key key = new Fetch.Key(range, kind);
         Fetch fetch = fetches.get(key);
         if (fetch == null) {
           long shard = range.segment().shard();
           fetch = new Fetch(key, keepers, owners.computeIfAbsent(shard, keepers::owners), step.now);
           fetches.put(key, fetch);
+          pendingBytes.merge(kind, (long) key.heapBytes(), Long::sum);
           started.add(fetch);
           if (!spreading.spreads(range.segment(), step.now)) {
             staying.add(shard);
@@ -130,35 +142,39 @@ final class Fetcher {
     Step step = new Step();
     synchronized (this) {
       change.accept(step);
-      step.outbox.forEach((route, asks) -> lanes.computeIfAbsent(route, Lane::new).add(asks, step));
+      lanes.dispatch(step.now, (route, asks) -> step.departing.add(new Message(route, asks)));
+      if (!ticking && lanes.hasWaiting()) {
+        ticking = true;
+        step.afterwards.add(() -> host.schedule(Lanes.TICK, () -> step(this::tick)));
+      }
     }
-    step.starting.forEach(Message::startClock);
     step.departing.forEach(Message::send);
     step.passedOver.forEach(roster::probe);
     step.afterwards.forEach(Runnable::run);
   }
 
+  private void tick(Step step) {
+    ticking = false;
+    lanes.tick(ask -> step.refuse(ask.fetch, ask.route.keeper()));
+  }
+
   /** What one event leads to. */
   private final class Step {
     final long now = host.nowNs();
-    final Map<Route, List<Ask>> outbox = new LinkedHashMap<>();
-    final List<Message> starting = new ArrayList<>();
     final List<Message> departing = new ArrayList<>();
     final Set<Keeper> passedOver = new LinkedHashSet<>();
     final List<Runnable> afterwards = new ArrayList<>();
     private final List<Fetch> paused = new ArrayList<>();
 
-    /** Asks one more keeper, if this round has one left. */
-    boolean ask(Fetch fetch) {
-      fetch.follow(roster.keepers());
+    /** Returns the way to one more keeper, if this round has one left. */
+    @Nullable Route next(Fetch fetch) {
       Keeper keeper = fetch.next(roster, passedOver);
-      if (keeper != null) {
-        outbox
-            .computeIfAbsent(
-                new Route(keeper, fetch.key.priority(), fetch.confirming), _ -> new ArrayList<>())
-            .add(new Ask(fetch, fetch.generation, fetch.rest));
-      }
-      return keeper != null;
+      return keeper == null ? null : new Route(keeper, fetch.key.kind(), fetch.confirming);
+    }
+
+    void ask(Fetch fetch, Route route) {
+      fetch.asking(route.keeper());
+      lanes.add(new Ask(fetch, route));
     }
 
     /** Asks one more keeper, or gives up, or pauses before the next round. */
@@ -172,16 +188,46 @@ final class Fetcher {
         fetch.startConfirming();
       }
       if (fetch.round > 0 && now - fetch.progressNs > config.readPatience().toNanos()) {
-        String message = "cannot read " + fetch.rest.segment() + ": " + fetch.lastTrouble;
-        fail(fetch, new VarveException(ErrorCode.UNAVAILABLE, message));
-      } else if (!ask(fetch) && !fetch.pausing) {
+        giveUp(fetch, fetch.wasShed());
+        return;
+      }
+      Route route = next(fetch);
+      if (route == null) {
+        pause(fetch);
+      } else if (lanes.isJammed(route)) {
+        refuse(fetch, route.keeper());
+      } else {
+        ask(fetch, route);
+      }
+    }
+
+    private void pause(Fetch fetch) {
+      boolean shed = fetch.wasShed() && fetch.key.kind() != Kind.SCAN;
+      if (shed && fetch.round + 1 >= ROUNDS_WHEN_SHED) {
+        giveUp(fetch, true);
+      } else if (!fetch.pausing) {
         fetch.pausing = true;
         if (paused.isEmpty()) {
-          Duration pause = roster.backoff(fetch.round, MAX_BACKOFF);
+          Duration pause = roster.backoff(fetch.round + (shed ? SHED_HEAD_START : 0), MAX_BACKOFF);
           afterwards.add(() -> host.schedule(pause, () -> step(next -> next.resume(paused))));
         }
         paused.add(fetch);
       }
+    }
+
+    /** Ends a fetch that would wait, or has waited, too long for its turn. */
+    void refuse(Fetch fetch, Keeper keeper) {
+      fetch.lastTrouble = keeper.name() + ": earlier reads are still waiting for it";
+      giveUp(fetch, !roster.health(keeper).down());
+    }
+
+    private void giveUp(Fetch fetch, boolean overloaded) {
+      refusalCount.add(overloaded ? 1 : 0);
+      fail(
+          fetch,
+          new VarveException(
+              overloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
+              "cannot read " + fetch.rest.segment() + ": " + fetch.lastTrouble));
     }
 
     private void resume(List<Fetch> waiting) {
@@ -218,112 +264,86 @@ final class Fetcher {
 
     private void end(Fetch fetch) {
       fetches.remove(fetch.key);
+      pendingBytes.merge(fetch.key.kind(), (long) -fetch.key.heapBytes(), Long::sum);
       fetch.generation++;
-    }
-  }
-
-  /** The messages on one route: those in flight, and those waiting for their turn. */
-  private final class Lane {
-    private final Route route;
-    private final Deque<Message> waiting = new ArrayDeque<>();
-    private int inFlight;
-
-    Lane(Route route) {
-      this.route = route;
-    }
-
-    void add(List<Ask> asks, Step step) {
-      for (int from = 0; from < asks.size(); from += SegmentProtocol.MAX_RANGES) {
-        int to = Math.min(asks.size(), from + SegmentProtocol.MAX_RANGES);
-        waiting.add(new Message(this, asks.subList(from, to)));
-        step.starting.add(waiting.getLast());
-      }
-      advance(step);
-    }
-
-    void landed(Step step) {
-      inFlight--;
-      advance(step);
-    }
-
-    /** Leaves out whatever another keeper has answered meanwhile. */
-    private void advance(Step step) {
-      while (inFlight < MESSAGES_IN_FLIGHT && !waiting.isEmpty()) {
-        Message next = waiting.remove();
-        next.asks = next.asks.stream().filter(Ask::current).toList();
-        next.over = next.asks.isEmpty();
-        if (!next.over) {
-          inFlight++;
-          next.departed = true;
-          step.departing.add(next);
-        }
-      }
     }
   }
 
   /** One call to one keeper. */
   private final class Message {
-    private final Lane lane;
     private final Route route;
+    private final Priority priority;
+    private final List<Ask> asks;
     private final Roster.Health health;
     private final Duration hedgeDelay;
-    private List<Ask> asks;
-    private volatile long sentNs = host.nowNs();
-    private volatile Timer hedge = () -> {};
-    private boolean departed;
+    private final long sentNs = host.nowNs();
     private boolean over;
 
-    Message(Lane lane, List<Ask> asks) {
-      this.lane = lane;
-      this.route = lane.route;
+    Message(Route route, List<Ask> asks) {
+      this.route = route;
+      this.priority = route.kind().priority;
       this.asks = asks;
-      this.health = roster.health(route.keeper);
-      this.hedgeDelay = route.priority == Priority.SHORT ? hedging.delay() : config.maxHedgeDelay();
-    }
-
-    /** Runs from before the message departs, so that none is stuck behind a silent keeper. */
-    void startClock() {
-      hedge = host.schedule(hedgeDelay, () -> step(step -> late(step, false)));
+      this.health = roster.health(route.keeper());
+      this.hedgeDelay = route.kind() == Kind.SMALL ? hedging.delay() : config.maxHedgeDelay();
     }
 
     void send() {
       messageCount.increment();
-      sentNs = host.nowNs();
-      List<Range> ranges = asks.stream().map(Ask::range).toList();
+      Timer hedge = host.schedule(hedgeDelay, () -> step(step -> late(step, false)));
+      List<Range> ranges = asks.stream().map(ask -> ask.range).toList();
       var read =
-          new SegmentProtocol.Read(
-              roster.keepers().version(), route.priority, route.confirm, ranges);
+          new SegmentProtocol.Read(roster.keepers().version(), priority, route.confirm(), ranges);
       roster
-          .call(route.keeper, SegmentProtocol.READ, read, config.callTimeout())
+          .call(route.keeper(), SegmentProtocol.READ, read, config.callTimeout())
           .thenApply(this::check)
           .whenComplete((accept, failure) -> {
             hedge.cancel();
             Consumer<Step> outcome =
                 failure == null ? accept : step -> failed(step, VarveException.from(failure));
-            step(outcome.andThen(lane::landed));
+            step(outcome.andThen(_ -> lanes.landed(route)));
           });
     }
 
-    /** A keeper that falls silent is charged once, however many messages it leaves waiting. */
+    /**
+     * A hedge comes out of a budget, unless the keeper is silent. One that falls silent is charged
+     * once, however many messages it leaves waiting.
+     */
     private void late(Step step, boolean overdue) {
       if (over) {
         return;
       }
-      if (overdue && !departed) {
+      if (overdue) {
         health.late(step.now - config.maxHedgeDelay().toNanos());
       }
-      // Waiting behind messages that are being answered says nothing against the keeper.
-      if (!health.silent() && (!departed || (!overdue && !hedging.trySpend()))) {
-        step.afterwards.add(
-            () -> host.schedule(config.maxHedgeDelay(), () -> step(next -> late(next, true))));
+      if (!health.silent() && !hedging.trySpend()) {
+        later(step, config.maxHedgeDelay(), next -> late(next, true));
         return;
       }
       health.late(sentNs);
+      hedge(step, asks);
+    }
+
+    /** Sends ranges to a second keeper, each once that keeper has room. */
+    private void hedge(Step step, List<Ask> unhedged) {
+      List<Ask> left = new ArrayList<>();
       boolean hedged = false;
-      for (Ask ask : asks) {
-        hedged |= ask.current() && step.ask(ask.fetch);
+      for (Ask ask : unhedged) {
+        Route other = !over && ask.current() ? step.next(ask.fetch) : null;
+        if (other != null && lanes.hasRoom(other, step.now)) {
+          step.ask(ask.fetch, other);
+          hedged = true;
+        } else if (other != null) {
+          left.add(ask);
+        }
       }
       hedgeCount.add(hedged ? 1 : 0);
+      if (!left.isEmpty()) {
+        later(step, hedgeDelay.plus(Lanes.TICK), next -> hedge(next, left));
+      }
+    }
+
+    private void later(Step step, Duration delay, Consumer<Step> change) {
+      step.afterwards.add(() -> host.schedule(delay, () -> step(change)));
     }
 
     private void failed(Step step, VarveException failure) {
@@ -335,7 +355,7 @@ final class Fetcher {
       for (Ask ask : asks) {
         if (ask.current()) {
           Denial denial = overloaded ? Denial.OVERLOADED : Denial.FAILED;
-          step.deny(ask.fetch, route.keeper, denial, failure.getMessage());
+          step.deny(ask.fetch, route.keeper(), denial, failure.getMessage());
         }
       }
     }
@@ -350,7 +370,7 @@ final class Fetcher {
       }
       return step -> {
         over = true;
-        if (route.priority == Priority.SHORT) {
+        if (route.kind() == Kind.SMALL) {
           waits.accept(waitNs);
           hedging.answered(waitNs);
         }
@@ -376,7 +396,7 @@ final class Fetcher {
 
     private void accept(Step step, Fetch fetch, Checked answer, long keepersVersion) {
       SegmentId id = fetch.rest.segment();
-      Keeper keeper = route.keeper;
+      Keeper keeper = route.keeper();
       if (answer.hot) {
         spreading.calledHot(id.shard(), step.now);
       }

@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param minHedgeDelay the least wait before a short read also asks another copy
  * @param maxHedgeDelay the most, and the wait of every scan
  * @param callTimeout for one message other than a put
- * @param readPatience how long a read may go without progress before it fails
+ * @param readPatience how long a read may go without progress before it fails. A bulk read may wait
+ *     ten times as long for its turn
  * @param standInDelay how long a put waits for its owners before it also tries the next keeper
  * @param putPatience how long a put keeps trying
  */

@@ -45,7 +45,8 @@ public final class SegmentProtocol {
 
     @Override
     public int hashCode() {
-      return (segment.hashCode() * 1_000_003 + Arrays.hashCode(fromKey)) * 31 + firstBlock;
+      int keys = Arrays.hashCode(fromKey) * 1_000_003 + Arrays.hashCode(toKey);
+      return (segment.hashCode() * 1_000_003 + keys) * 31 + firstBlock;
     }
   }
 
