@@ -147,6 +147,47 @@ messages. A keeper that falls silent is charged once, not once a message, or a f
 the budget just when it is needed. With round trips of 0.6 to 1.8 ms, the first read after a freeze takes
 under 5 ms and the next 300 under 2.5 ms. If the budget is already spent, that first read waits 200 ms.
 
+## A slow keeper (simulation only)
+
+A reader let 16 messages go to a keeper and queued the rest for it, without limit. Waiting behind messages that were being
+answered counted as healthy, so nothing was moved, and nothing expired. `SlowKeeperTest` offers 1,000 small reads a second to three keepers that serve one message at a time.
+
+| Case | Before | Now | Now, with up to 8 waiting reads to a message |
+| --- | --- | --- | --- |
+| One keeper at 200 reads/s, for 10 s: longest wait; ranges served for 10,000 | 12.0 s; 11,943 | 88 ms; 10,198 | 648 ms; 11,720 |
+| All three at 100 reads/s, for 20 s: longest wait; reads answered; ranges served | 55 s; 20,000; 22,279 | 3.5 s; 6,608; 6,632 | 4.6 s; 6,559; 6,623 |
+| A small read behind 30,000 ranges and 1,000 scans | 5.5 s | 177 ms | 177 ms |
+| Messages for one read that every owner sheds | 67 | 9 | 9 |
+
+A waiting range now joins every owner's queue and leaves by the first with room, which needs no estimate of who is slow. A hedge
+goes only into a free place. The queues are bounded by the memory that they take, not by the bytes asked for: a merge
+asks for over a gigabyte at once, and refusing that would fail it for ever.
+
+- **A wrong guess:** that waiting reads should share messages. It cut messages to a third or less, but each free place on the slow keeper then
+  took eight reads hostage. That variant is the change of `asks.isEmpty()` to `asks.size() < 8` for small reads in `Lanes.take`.
+- **A bug on the way:** a hedge that noticed a new keeper list restarted its fetch, found no room, and left it with nobody
+  asked. The random fault test hung on seed 7. A hedge no longer looks at the list.
+
+## Keeping a claim on one keeper
+
+A cold claim spans 3.1 runs. Its first runs are dense and lie on its shard's keepers. A late amendment lands in a run that has only a little of
+that shard, and under 256 KB it shared a segment elsewhere. The shard is the writer's choice and is named in the manifest, so the limit
+can change with no new format. [A model](experiments/family-placement/Placement.java) replays the standard load's schedule at 5 billion
+facts, over 33 runs and 26 keepers. It builds no facts, and takes each as 6 bytes.
+
+| Least size of a shard's own segment | Claims on several keepers | Messages a claim | Files of EAVT | In a run of 780,000 facts |
+| --- | --- | --- | --- | --- |
+| 256 KB, as before | 22.5% | 1.34 | 23,012 | 17 |
+| 64 KB | 5.6% | 1.09 | 31,780 | 57 |
+| 16 KB | 1.4% | 1.02 | 38,239 | 146 |
+| None | 0 | 1.00 | 47,559 | 1,147 |
+| 16 KB in runs of 200 million facts, else 256 | 6.5% | 1.12 | 33,859 | 17 |
+| **16 KB in runs of 12 million and more, else 256** | **3.0%** | **1.04** | **37,354** | **17** |
+
+Small runs are rewritten within minutes, so files there are a steady cost in syncs and deletions. The chosen row costs each keeper
+about 1,700 more open files. Fewer, wider shards would save files too, but runs of the largest size are never rewritten, so old and new
+would lie apart for good. The effect on a read's wait was not measured.
+
 ## What testing found
 
 The random fault test found one bug: a drained keeper left the list before its deletions were synced,

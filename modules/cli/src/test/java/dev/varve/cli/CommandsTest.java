@@ -216,7 +216,11 @@ class CommandsTest {
   @Test
   @Order(6)
   void replacesALostStorageNode() throws Exception {
+    assertThat(varve.ok("can-lose", "storage-2", "--wait").out()).startsWith("Yes");
     signal("KILL", "storage-2");
+    Shell.Result second = varve.run("can-lose", "storage-1");
+    assertThat(second.status()).isOne();
+    assertThat(second.out()).contains("storage-2 does not vote", "no answer from storage-2");
     assertThat(varve.ok("member replace", "storage-2").out())
         .contains("storage-4 has taken its place");
     assertThat(varve.ok("member list").out()).contains("storage-4").doesNotContain("storage-2");

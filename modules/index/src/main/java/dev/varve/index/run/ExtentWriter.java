@@ -35,7 +35,7 @@ final class ExtentWriter {
 
   /** Tells whether entering another shard now would start another extent. */
   boolean endsAtShard() {
-    return Math.max(bytes, shardBytes) >= output.config.smallSegmentBytes();
+    return Math.max(bytes, shardBytes) >= output.leastShardBytes;
   }
 
   void add(byte[] firstKey, byte[] lastKey, byte[] payload, int rowCount) {

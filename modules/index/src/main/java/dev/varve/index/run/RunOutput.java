@@ -37,6 +37,10 @@ final class RunOutput {
 
   final Host host;
   final RunConfig config;
+
+  /** How much EAVT a shard needs to get a segment of its own, on its own keepers. */
+  final int leastShardBytes;
+
   private final SegmentStore store;
   private final BlockFetcher fetcher;
   private final ReadBack readBack = new ReadBack();
@@ -64,6 +68,9 @@ final class RunOutput {
     this.job = job;
     this.throttle = throttle;
     this.small = datoms <= config.segmentBytes() / 8;
+    // A large run lasts, so it is worth many small files to keep a family's blocks together.
+    boolean large = datoms >= 2L * config.segmentBytes();
+    this.leastShardBytes = Math.ceilDiv(config.smallSegmentBytes(), large ? 16 : 1);
   }
 
   static int bytes(Block block) {
