@@ -54,6 +54,15 @@ public interface Connection extends AutoCloseable {
   CompletableFuture<TxResult> transactAsync(
       TxRequest request, @Nullable String onBehalfOf, Duration timeout);
 
+  /**
+   * As {@link #transactAsync(TxRequest, String, Duration)}, with the right to change existing
+   * attributes and checks. Without it, such a change is {@code FORBIDDEN} to a peer's credentials.
+   *
+   * @param adminToken the secret of a token with the admin role, which the transactor checks
+   */
+  CompletableFuture<TxResult> transactAsAdmin(
+      TxRequest request, @Nullable String onBehalfOf, String adminToken, Duration timeout);
+
   /** As {@link #transactAsync(TxRequest, String, Duration)}, with the default timeout. */
   default CompletableFuture<TxResult> transactAsync(TxRequest request) {
     return transactAsync(request, null, Basis.DEFAULT_TIMEOUT);

@@ -161,6 +161,14 @@ public final class Peer implements Connection {
   }
 
   @Override
+  public CompletableFuture<TxResult> transactAsAdmin(
+      TxRequest request, @Nullable String onBehalfOf, String adminToken, Duration timeout) {
+    requireOpen();
+    return writer.transactAsAdmin(
+        bases.numbering.checked(request, null), onBehalfOf, adminToken, timeout);
+  }
+
+  @Override
   public TxResult transact(TxRequest request) {
     requireOpen();
     return writer.transactAndWait(bases.numbering.checked(request, null), Basis.DEFAULT_TIMEOUT);

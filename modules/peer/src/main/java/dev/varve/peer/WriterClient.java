@@ -6,10 +6,12 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.AdminProtocol;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.Base64;
@@ -58,12 +60,17 @@ public final class WriterClient implements AutoCloseable {
   /** Commits a transaction, giving it a key if it has none. */
   public CompletableFuture<TxResult> transact(
       TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
-    return start(write(request, onBehalfOf, timeout));
+    return start(write(request, onBehalfOf, null, timeout));
+  }
+
+  CompletableFuture<TxResult> transactAsAdmin(
+      TxRequest request, @Nullable String onBehalfOf, String adminToken, Duration timeout) {
+    return start(write(request, onBehalfOf, adminToken, timeout));
   }
 
   /** Commits a transaction and waits for it. An interrupt ends the call, as its timeout would. */
   TxResult transactAndWait(TxRequest request, Duration timeout) {
-    Exchange<TxResult> write = write(request, null, timeout);
+    Exchange<TxResult> write = write(request, null, null, timeout);
     CompletableFuture<TxResult> answer = start(write);
     try {
       return host.await(answer);
@@ -98,7 +105,10 @@ public final class WriterClient implements AutoCloseable {
   }
 
   private Exchange<TxResult> write(
-      TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
+      TxRequest request,
+      @Nullable String onBehalfOf,
+      @Nullable String adminToken,
+      Duration timeout) {
     String key = request.key() == null ? freshKey() : request.key();
     TxProtocol.Submit submit = new TxProtocol.Submit(request.withKey(key), onBehalfOf);
     return new Exchange<>(
@@ -108,13 +118,20 @@ public final class WriterClient implements AutoCloseable {
         key,
         timeout,
         (finding, waitedNs, limit) ->
-            host.network()
-                .call(
+            offer(
                     finding.writer(),
-                    TxProtocol.OFFER,
                     new TxProtocol.Offer(submit, finding.ticket(), waitedNs),
+                    adminToken,
                     limit)
                 .thenApply(answer -> heard(finding, answer)));
+  }
+
+  private CompletableFuture<TxProtocol.Answer> offer(
+      Address writer, TxProtocol.Offer offer, @Nullable String adminToken, Duration limit) {
+    return adminToken == null
+        ? host.network().call(writer, TxProtocol.OFFER, offer, limit)
+        : host.network()
+            .call(writer, AdminProtocol.OFFER, new AdminProtocol.Offer(offer, adminToken), limit);
   }
 
   private Exchange.Reply<TxResult> heard(WriterSearch.Finding asked, TxProtocol.Answer answer) {

@@ -298,7 +298,7 @@ final class Applier implements AutoCloseable {
   /** Tells whether a failure is the rules' verdict on a request, rather than trouble in reading. */
   static boolean isVerdict(VarveException e) {
     return switch (e.code()) {
-      case INVALID, CONFLICT, TOO_LARGE -> true;
+      case INVALID, CONFLICT, TOO_LARGE, FORBIDDEN -> true;
       default -> false;
     };
   }

@@ -4,6 +4,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Author;
 import dev.varve.tx.Draft;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.Plan;
@@ -27,7 +28,7 @@ final class Attempt implements Applier.Work {
   final long number;
 
   final EncodedRequest request;
-  final String author;
+  final Author author;
   final Tickets.Origin origin;
   final CompletableFuture<TxResult> reply = new CompletableFuture<>();
 
@@ -54,7 +55,7 @@ final class Attempt implements Applier.Work {
   /** Set if the request's body was let go. */
   private final OptionalLong keptDigest;
 
-  Attempt(long number, EncodedRequest request, String author, Tickets.Origin origin) {
+  Attempt(long number, EncodedRequest request, Author author, Tickets.Origin origin) {
     this.origin = origin;
     this.number = number;
     this.request = request;
@@ -66,7 +67,7 @@ final class Attempt implements Applier.Work {
   Attempt(long number, EncodedRequest request, VarveException refusal) {
     this.number = number;
     this.request = new EncodedRequest(request.key(), new byte[0]);
-    this.author = "";
+    this.author = new Author("", false);
     this.origin = Tickets.Origin.UNKNOWN;
     this.refusal = refusal;
     this.keptDigest = OptionalLong.of(request.digest());

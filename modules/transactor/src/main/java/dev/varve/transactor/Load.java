@@ -5,6 +5,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Author;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
@@ -90,7 +91,7 @@ final class Load {
 
   final long session;
   private final Host host;
-  private final String author;
+  private final Author author;
   private final Tickets.Origin origin;
   private final Preparation preparation;
   private final Applier applier;
@@ -108,7 +109,7 @@ final class Load {
   Load(
       Host host,
       long session,
-      String author,
+      Author author,
       Preparation preparation,
       Applier applier,
       Retries retries,

@@ -10,6 +10,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.Author;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxRules;
@@ -111,7 +112,7 @@ final class Term {
     return admission.queuedBytes() > 0;
   }
 
-  CompletableFuture<TxProtocol.Answer> offer(TxProtocol.Offer offer, String author) {
+  CompletableFuture<TxProtocol.Answer> offer(TxProtocol.Offer offer, Author author) {
     if (tickets.isExpired(offer.ticket())) {
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
@@ -133,7 +134,7 @@ final class Term {
     throw failure;
   }
 
-  CompletableFuture<TxResult> transact(EncodedRequest request, String author) {
+  CompletableFuture<TxResult> transact(EncodedRequest request, Author author) {
     return admit(request, author, Tickets.Origin.UNKNOWN).released;
   }
 
@@ -141,7 +142,7 @@ final class Term {
     return sync().thenApply(_ -> tickets.issue());
   }
 
-  private Attempt admit(EncodedRequest request, String author, Tickets.Origin origin) {
+  private Attempt admit(EncodedRequest request, Author author, Tickets.Origin origin) {
     long arrivedNs = host.nowNs();
     String key = request.key();
     Admission.Verdict verdict =
@@ -178,7 +179,7 @@ final class Term {
     return attempt;
   }
 
-  CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, String author) {
+  CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, Author author) {
     long bytes = 0;
     for (EncodedRequest request : call.requests()) {
       if (request.key() == null) {
@@ -198,7 +199,7 @@ final class Term {
     return reply;
   }
 
-  private synchronized Load session(TxProtocol.Load call, String author) {
+  private synchronized Load session(TxProtocol.Load call, Author author) {
     Load load = loads.get(call.name());
     if (load != null && load.session == call.session()) {
       return load;

@@ -14,9 +14,14 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
+import dev.varve.storage.access.AccessList;
+import dev.varve.storage.tail.TailClient;
+import dev.varve.tx.AdminProtocol;
+import dev.varve.tx.Author;
 import dev.varve.tx.SavedKeys;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxRules;
@@ -122,12 +127,15 @@ public final class Transactor implements AutoCloseable {
     Network network = host.network();
     network.serve(
         TxProtocol.OFFER,
-        (caller, offer) -> writing(offer.submit()).offer(offer, author(caller, offer.submit())));
+        (caller, offer) ->
+            writing(offer.submit()).offer(offer, author(caller, offer.submit().onBehalfOf())));
     network.serve(
         TxProtocol.TRANSACT,
-        (caller, submit) -> writing(submit).transact(submit.encoded(), author(caller, submit)));
+        (caller, submit) ->
+            writing(submit).transact(submit.encoded(), author(caller, submit.onBehalfOf())));
+    network.serve(AdminProtocol.OFFER, this::offerAsAdmin);
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
-    network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, caller.name()));
+    network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, author(caller, null)));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(TxProtocol.HAIL, (_, hail) -> lookout.hailed(hail));
     network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
@@ -178,9 +186,26 @@ public final class Transactor implements AutoCloseable {
     return writing;
   }
 
-  private static String author(Network.Caller caller, TxProtocol.Submit submit) {
-    String client = submit.onBehalfOf();
-    return client == null ? caller.name() : caller.name() + "/" + client;
+  /** The peer's word for a token is not taken, or any peer's credentials would be an admin's. */
+  private CompletableFuture<TxProtocol.Answer> offerAsAdmin(
+      Network.Caller caller, AdminProtocol.Offer asked) {
+    TxProtocol.Submit submit = asked.offer().submit();
+    Author author = author(caller, submit.onBehalfOf());
+    return new TailClient(host, cluster)
+        .peek(AccessList.REF)
+        .thenCompose(ref -> {
+          if (!author.admin() && !AccessList.of(ref).isAdminToken(asked.token())) {
+            throw new VarveException(
+                ErrorCode.FORBIDDEN,
+                "the cluster has no such admin token. After an upgrade, run \"varve token sync\"");
+          }
+          return writing(submit).offer(asked.offer(), new Author(author.name(), true));
+        });
+  }
+
+  private static Author author(Network.Caller caller, @Nullable String client) {
+    return new Author(
+        client == null ? caller.name() : caller.name() + "/" + client, caller.role() == Role.ADMIN);
   }
 
   private Term writing() {

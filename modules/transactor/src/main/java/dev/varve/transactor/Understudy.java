@@ -12,6 +12,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.runtime.Host;
+import dev.varve.tx.Author;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.Plan;
 import dev.varve.tx.RecentChanges;
@@ -89,7 +90,7 @@ final class Understudy implements LiveDb {
         new Attempt(
             0,
             EncodedRequest.of(requestFor(frame, firstNew)),
-            "understudy",
+            new Author("understudy", true),
             Tickets.Origin.UNKNOWN);
     Db db = live.latest();
     RecentChanges recent = new RecentChanges(0);

@@ -12,13 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param after the position that the transaction follows
  * @param wallMicros the writer's clock
  */
-public record Stamp(String author, Position after, long wallMicros) {
+public record Stamp(Author author, Position after, long wallMicros) {
   /** Where an import starts if its first transaction gives no instant: before any real date. */
   private static final long FIRST_MICROS = Instants.toMicros(Instant.parse("0001-01-01T00:00:00Z"));
 
+  /** Stamps a transaction that is only tried out, so that its author may do anything. */
+  public Stamp(String author, Position after, long wallMicros) {
+    this(new Author(author, true), after, wallMicros);
+  }
+
   String checkedAuthor() {
-    Limits.check("the length of the author", author.length(), Limits.NAME_LENGTH);
-    return author;
+    Limits.check("the length of the author", author.name().length(), Limits.NAME_LENGTH);
+    return author.name();
   }
 
   long instantMicros(Plan.@Nullable ExplicitInstant given) {

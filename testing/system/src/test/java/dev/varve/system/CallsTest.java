@@ -51,6 +51,7 @@ class CallsTest {
             "relay.read",
             "relay.values",
             "segments.read",
+            "tx.adminOffer",
             "tx.hail",
             "tx.load",
             "tx.offer",

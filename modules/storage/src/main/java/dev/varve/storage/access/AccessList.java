@@ -4,7 +4,10 @@ import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
+import dev.varve.model.merkle.Hash;
 import dev.varve.storage.RefReader;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -57,6 +60,12 @@ public record AccessList(
             .toList(),
         revoked,
         union(revokedCertificates, other.revokedCertificates));
+  }
+
+  public boolean isAdminToken(String secret) {
+    byte[] hash = Hash.of(secret.getBytes(StandardCharsets.UTF_8)).bytes();
+    String ending = " admin " + HexFormat.of().formatHex(hash);
+    return tokens.stream().anyMatch(token -> token.endsWith(ending));
   }
 
   private static String hash(String token) {
