@@ -84,12 +84,21 @@ public final class LogNode implements AutoCloseable {
     serveLater(TailProtocol.READ, (a, read) -> a.reader().read(read));
     serveNow(Protocol.BEAT, Acceptor::beat);
     serveNow(Protocol.COPY_REF, Acceptor::copyRef);
-    serveNow(Protocol.PROBE, (a, _) -> a.report());
+    serveNow(Protocol.PROBE, (a, _) -> report(a));
     serveNow(TailProtocol.PEEK, (a, peek) -> a.peek(peek.name()));
     serveNow(TailProtocol.GLANCE, Acceptor::glance);
     serveAction(Protocol.RELEASE, Acceptor::release);
     serveAction(Protocol.SUSPECT, Acceptor::suspect);
     serveAction(Protocol.WAIVE, (a, node) -> a.standing().waive(node));
+  }
+
+  /** A journal that was just reopened looks sound until its first write fails again. */
+  private Protocol.Report report(Acceptor current) {
+    String cause = diskTrouble;
+    if (cause != null && !current.store().hasFailed()) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, cause);
+    }
+    return current.report();
   }
 
   private <Q> void serveAction(Rpc<Q, Unit> rpc, BiConsumer<Acceptor, Q> action) {

@@ -123,9 +123,10 @@ final class QuorumLog implements LogStore {
     return electorate.ask(Protocol.PROBE, Unit.UNIT, r -> force || r.writer() == null, timeout);
   }
 
-  /** Returns who has the lease on any member. A name goes before the empty one. */
+  /** Returns who has the lease on any member whose disk works. A name goes before the empty one. */
   private static Optional<String> holder(Outcome<Report> probes) {
     return probes.replies().stream()
+        .filter(report -> report.failure() == null)
         .flatMap(report -> Stream.ofNullable(report.writer()))
         .max(Comparator.naturalOrder());
   }

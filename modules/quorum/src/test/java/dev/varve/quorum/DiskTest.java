@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -225,6 +226,10 @@ class DiskTest {
           .singleElement()
           .asString()
           .contains("No space");
+    }
+    for (int asked = 0; asked < 10_000; asked++) {
+      CompletableFuture<?> tenure = rig.admin().log().tenure();
+      assertThatThrownBy(() -> rig.await(tenure)).hasMessageContaining("No space left on device");
     }
     assertThatThrownBy(() -> rig.writer("c")).hasMessageContaining("No space left on device");
     rig.world.disk("s1").capacity(Long.MAX_VALUE);
