@@ -26,7 +26,11 @@ A write was refused with "transactor is a standby". A transactor now gives the l
 8 MB file system, that first said "storage-1: not voting yet": the member had reported its failure, and the tally of votes had dropped it.
 
 A member in this state reopens its journal every second, and looks sound until the first write fails. So it reports the disk's trouble
-until a write has succeeded.
+until a write has succeeded. Each reopening also assumed that some writer held the lease, so some refusals went back to "it is a
+standby". A standby now ignores the lease of a member whose disk has failed.
+
+Its `/health` is 503, but keeps the node's figures. As a bare error it would have made `varve member remove` take a full node for a lost
+one, and held up every change of a token, which waits for each running node to confirm it.
 
 ## A temporary folder mounted noexec
 
