@@ -7,6 +7,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Search;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ValueCodec;
+import dev.varve.runtime.HeapBudget;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -103,7 +104,7 @@ final class Chunk {
       }
       datomsByAttribute[a / PAGE][a % PAGE]++;
     }
-    heapBytes += frame.bytes().length + FRAME_OVERHEAD_BYTES;
+    heapBytes += HeapBudget.footprint(frame.bytes().length) + FRAME_OVERHEAD_BYTES;
     linkCount = first + links.size;
     frameCount = place + 1;
   }

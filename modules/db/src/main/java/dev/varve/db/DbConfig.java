@@ -3,8 +3,8 @@ package dev.varve.db;
 /**
  * The tunables of a {@link TieredDb}. None changes an answer.
  *
- * @param cacheBytes the heap given to cached families and lookups. Novelty beyond 32 MiB borrows up
- *     to seven eighths of it
+ * @param cacheBytes the heap given to cached families and lookups, while the process's {@link
+ *     dev.varve.runtime.HeapBudget} has room
  * @param viewBytes the heap given to sorted views of novelty
  * @param maxFamilyDatoms a family with a longer history is read by slice, such a slice by entity,
  *     and such an entity by attribute

@@ -35,11 +35,6 @@ import org.jspecify.annotations.Nullable;
  * for the t that it names.
  */
 final class HistoryCache {
-  /** The novelty that a heap has room for beside a full cache. */
-  private static final long USUAL_NOVELTY_BYTES = 32 << 20;
-
-  private static final int MIB_BITS = 20;
-
   /** What the cache's nodes, a key and an entry take, besides a looked-up value. */
   private static final int ENTRY_BYTES = 272;
 
@@ -59,6 +54,9 @@ final class HistoryCache {
 
   /** The topics that have ever been cached. A peer asks for few, and a sweep skips the rest. */
   private volatile BitSet topics = new BitSet();
+
+  /** What the process's budget now leaves of the configured size. */
+  private volatile long roomBytes;
 
   private static final class Entry {
     private static final AtomicLongFieldUpdater<Entry> COVERS_T =
@@ -83,13 +81,12 @@ final class HistoryCache {
   /** A stretch that is missing between an entry and novelty. */
   private record Gap(Entry entry, long afterT, CompletableFuture<Entry> filled) {}
 
-  private long lentMiB;
-
   HistoryCache(Supplier<Tiers> tiers, NewestRuns runs, DbConfig config, Metrics metrics) {
 
     this.tiers = tiers;
     this.runs = runs;
     this.config = config;
+    this.roomBytes = config.cacheBytes();
     this.entries = new FifoCache<>(config.cacheBytes(), Entry::heapBytes, (_, _) -> {});
     fetches = metrics.counter("db_fetches", "Batches of short reads asked of the runs");
     fetchedKeys = metrics.counter("db_fetched_keys", "Families and lookups asked of the runs");
@@ -103,22 +100,13 @@ final class HistoryCache {
     metrics.gauge("db_cache_entries", "Cached families and lookups", () -> (double) entries.size());
   }
 
-  /**
-   * Shrinks by as much as novelty has outgrown its usual size, and grows back with it. Otherwise a
-   * stalled indexer could fill the heap. For one thread at a time.
-   */
-  void makeRoomFor(long noveltyBytes) {
-    long excessMiB = Math.max(0, noveltyBytes - USUAL_NOVELTY_BYTES) >> MIB_BITS;
-    if (excessMiB != lentMiB) {
-      lentMiB = excessMiB;
-      long maxBytes =
-          Math.max(config.cacheBytes() / 8, config.cacheBytes() - (excessMiB << MIB_BITS));
-      entries.resize(maxBytes);
-    }
+  void resize(long bytes) {
+    roomBytes = bytes;
+    entries.resize(bytes);
   }
 
   boolean hasRoom() {
-    return entries.bytes() < config.cacheBytes() / 4 * 3;
+    return entries.bytes() < roomBytes / 4 * 3;
   }
 
   /** Returns a key's history up to t at least, or null if that takes a fetch. */

@@ -10,6 +10,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
@@ -35,6 +36,9 @@ public final class TieredDb implements LiveDb, Backend {
   private static final Logger LOG = LoggerFactory.getLogger(TieredDb.class);
 
   private static final int MAX_COUNTED_LINKS = 256;
+  private static final String CACHES = "histories and views";
+  private static final String HELD = "novelty and schema";
+  private static final long HELD_STEP_BYTES = 256 << 10;
 
   /** The highest entity of a giant family up to some t. */
   record LastEntity(long t, long e) {}
@@ -60,6 +64,9 @@ public final class TieredDb implements LiveDb, Backend {
   private volatile Tiers tiers;
 
   private boolean sweeping;
+  private final HeapBudget.Account heap;
+  private long heldBytes;
+  private boolean released;
 
   /**
    * Starts at the end of some runs.
@@ -109,6 +116,10 @@ public final class TieredDb implements LiveDb, Backend {
     sieves = new Sieves(this, config, metrics);
     fields = new Fields(this::tiers, runs, config, metrics);
 
+    heap = HeapBudget.of(host);
+    heap.cache(CACHES, config.cacheBytes() + config.viewBytes(), this::resize);
+    reportHeld();
+
     sweepTime = metrics.timer("db_sweep", "Time to extend the cache before novelty is dropped");
     metrics.gauge(
         "db_novelty_datoms", "Datoms after the adopted runs", () -> (double) noveltyDatoms());
@@ -142,7 +153,7 @@ public final class TieredDb implements LiveDb, Backend {
     instants.append(frame.t(), frame.instantMicros());
     tiers =
         now.appended(schema, links.lastFamily, novelty.append(frame, links, config.chunkLinks()));
-    cache.makeRoomFor(noveltyBytes());
+    reportHeld();
   }
 
   @Override
@@ -169,6 +180,27 @@ public final class TieredDb implements LiveDb, Backend {
           }
           return Unit.UNIT;
         });
+  }
+
+  /** Leaves the process's budget, once no new read will use this database. */
+  public synchronized void release() {
+    released = true;
+    heap.forget(CACHES);
+    heap.hold(HELD, 0);
+  }
+
+  private synchronized void reportHeld() {
+    long bytes = noveltyBytes() + tiers.schema().heapBytes();
+    if (!released && Math.abs(bytes - heldBytes) > HELD_STEP_BYTES) {
+      heldBytes = bytes;
+      heap.hold(HELD, bytes);
+    }
+  }
+
+  private void resize(long bytes) {
+    double share = (double) bytes / (double) (config.cacheBytes() + config.viewBytes());
+    cache.resize((long) (share * config.cacheBytes()));
+    views.resize((long) (share * config.viewBytes()));
   }
 
   @Override
@@ -331,7 +363,7 @@ public final class TieredDb implements LiveDb, Backend {
         if (tiers.era() == start.era()) {
           tiers = tiers.swept(start.indexedT());
         }
-        cache.makeRoomFor(noveltyBytes());
+        reportHeld();
         done = tiers.sweptT() == tiers.indexedT();
         sweeping = !done;
       }

@@ -25,14 +25,15 @@ public record FeedConfig(
     Duration rootPace,
     long maxNoveltyBytes) {
   public static FeedConfig defaults() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
     return new FeedConfig(
-        32 << 20,
+        Math.min(32 << 20, heapBytes / 32),
         1 << 20,
         Duration.ofMillis(100),
         Duration.ofMillis(400),
         Duration.ofMillis(30),
         Duration.ofSeconds(1),
-        192 << 20);
+        Math.min(192 << 20, heapBytes / 2));
   }
 
   /** Returns the same, with the quicker pace and the larger novelty of a relay. */

@@ -52,7 +52,11 @@ public record IndexerConfig(
   }
 
   public static IndexerConfig defaults() {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    return forHeap(Runtime.getRuntime().maxMemory());
+  }
+
+  /** Returns the defaults of a node that has so much of the heap. */
+  public static IndexerConfig forHeap(long heapBytes) {
     long room = Math.min(heapBytes >> 30, 1 + Runtime.getRuntime().availableProcessors() / 4);
     return new IndexerConfig(
         250_000,

@@ -20,12 +20,14 @@ final class Idents {
   private static final int REMEMBERED = 1 << 14;
 
   private final List<IdentPage> pages;
+  private final long heapBytes;
 
   /** The names that have been resolved. Requests use the same few again and again. */
   private final Map<String, Naming> remembered = new ConcurrentHashMap<>();
 
   private Idents(List<IdentPage> pages) {
     this.pages = pages;
+    this.heapBytes = pages.stream().mapToLong(IdentPage::heapBytes).sum();
   }
 
   /** Adds at most a page of facts. */
@@ -96,6 +98,6 @@ final class Idents {
   }
 
   long heapBytes() {
-    return pages.stream().mapToLong(IdentPage::heapBytes).sum();
+    return heapBytes;
   }
 }

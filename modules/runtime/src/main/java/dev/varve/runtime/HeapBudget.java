@@ -19,7 +19,7 @@ import java.util.function.LongConsumer;
  */
 public final class HeapBudget {
   /** The budget of the real process. */
-  static final HeapBudget PROCESS = new HeapBudget(Runtime.getRuntime().maxMemory());
+  public static final HeapBudget PROCESS = new HeapBudget(Runtime.getRuntime().maxMemory());
 
   /** Caches are resized in steps of one part in this many, and keep {@link #LEAST_STEPS}. */
   private static final int STEPS = 64;
@@ -97,6 +97,15 @@ public final class HeapBudget {
           }
         }
         resize.accept(share(cache, steps));
+      }
+      balance();
+    }
+
+    /** Forgets a cache that is no longer used. */
+    public void forget(String name) {
+      synchronized (HeapBudget.this) {
+        Cache old = closed ? null : caches.remove(name);
+        wantedBytes -= old == null ? 0 : old.wantedBytes;
       }
       balance();
     }

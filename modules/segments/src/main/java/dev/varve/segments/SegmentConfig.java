@@ -37,7 +37,11 @@ public record SegmentConfig(
     Duration scrubPause,
     long scrubBytesPerSecond) {
   public static SegmentConfig defaults() {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    return forHeap(Runtime.getRuntime().maxMemory());
+  }
+
+  /** Returns the defaults of a node that has so much of the heap. */
+  public static SegmentConfig forHeap(long heapBytes) {
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     return new SegmentConfig(
         Math.min(1L << 30, heapBytes / 4),

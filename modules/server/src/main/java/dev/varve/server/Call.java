@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** One admitted request: its body as it arrives, and then its fields. */
@@ -28,7 +27,7 @@ final class Call {
   private final QueryStringDecoder uri;
   private final Format bodyFormat;
   private final @Nullable String client;
-  private final Semaphore budget;
+  private final BodyBudget budget;
   private final int maxBodyBytes;
   private byte[] body = new byte[0];
   private int bodyBytes;
@@ -42,7 +41,7 @@ final class Call {
       Format bodyFormat,
       Format replyFormat,
       @Nullable String client,
-      Semaphore budget,
+      BodyBudget budget,
       int maxBodyBytes) {
     this.route = route;
     this.uri = uri;

@@ -32,7 +32,7 @@ final class Calls {
   }
 
   final ServerConfig config;
-  final Semaphore bodyBudget;
+  final BodyBudget bodyBudget;
   private final Semaphore replyBudget;
   private final Semaphore streams;
   private final Map<Route.Kind, Share> shares = new EnumMap<>(Route.Kind.class);
@@ -41,7 +41,7 @@ final class Calls {
 
   Calls(ServerConfig config, Metrics metrics) {
     this.config = config;
-    this.bodyBudget = new Semaphore(config.bodyBudgetBytes());
+    this.bodyBudget = new BodyBudget(config.bodyBudgetBytes());
     this.replyBudget = new Semaphore(config.replyBudgetBytes());
     this.streams = new Semaphore(config.maxStreams());
     for (Route.Kind kind : Route.Kind.values()) {

@@ -100,7 +100,10 @@ final class Direct implements AutoCloseable {
   /** Scans that are under way go on, with the novelty that they have and the newest runs. */
   private void letGo() {
     if (opening != null) {
-      opening.thenAccept(opened -> opened.follower.close());
+      opening.thenAccept(opened -> {
+        opened.follower.close();
+        opened.db.release();
+      });
       opening = null;
     }
   }

@@ -86,6 +86,10 @@ final class PeerCache {
         () -> (double) entries.bytes());
   }
 
+  void resize(long maxBytes) {
+    entries.resize(maxBytes);
+  }
+
   State state() {
     return state;
   }

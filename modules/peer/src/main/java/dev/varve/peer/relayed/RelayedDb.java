@@ -26,6 +26,7 @@ import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.FifoCache;
+import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,7 +64,9 @@ final class RelayedDb implements Backend {
   private final Progress progress = new Progress(Position.start(false));
   private final FifoCache<Scan, Estimate> estimates =
       new FifoCache<>(MOST_ESTIMATES, _ -> 1, (_, _) -> {});
+  private final HeapBudget.Account heap;
   private volatile long heardNs;
+  private volatile long schemaBytes;
 
   RelayedDb(Host host, Relays relays, Direct direct, long cacheBytes, ReadMemory readMemory) {
     this.host = host;
@@ -72,6 +75,8 @@ final class RelayedDb implements Backend {
     this.readMemory = readMemory;
     this.cache = new PeerCache(this, cacheBytes, host.metrics());
     this.heardNs = host.nowNs();
+    this.heap = HeapBudget.of(host);
+    heap.cache("relayed histories", cacheBytes, cache::resize);
   }
 
   PeerCache.State state() {
@@ -95,6 +100,10 @@ final class RelayedDb implements Backend {
   /** Takes the news from a reply. */
   void hear(Read request, Reply reply) {
     cache.apply(request.heard(), reply.news());
+    if (schema().heapBytes() != schemaBytes) {
+      schemaBytes = schema().heapBytes();
+      heap.hold("relayed schema", schemaBytes);
+    }
     heardNs = host.nowNs();
     progress.advance(state().view().position());
   }
