@@ -60,8 +60,9 @@ final class FilterCache {
     this.host = host;
     this.residents = new Residents(host, limitBytes, BYTES_PER_MISS, _ -> {});
     this.preloaded = preloads ? new PreloadedFilters(host, limitBytes) : null;
-    HeapBudget.of(host)
-        .cache("filters", limitBytes, preloaded == null ? residents::resize : preloaded::resize);
+    if (!preloads) {
+      HeapBudget.of(host).cache("filters", limitBytes, residents::resize);
+    }
   }
 
   long bytes() {

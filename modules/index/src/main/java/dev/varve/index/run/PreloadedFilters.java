@@ -1,5 +1,6 @@
 package dev.varve.index.run;
 
+import dev.varve.runtime.HeapBudget;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
@@ -64,13 +65,18 @@ final class PreloadedFilters {
   private final long smallBytes;
   private final Map<FilterCache.Slot, Kept> kept = new LinkedHashMap<>();
   private List<Kept> listed = List.of();
-  private long limitBytes;
+  private final long limitBytes;
+
+  /** What the process's budget leaves of the limit. A change takes effect with the next root. */
+  private volatile long roomBytes;
+
   private boolean changingLarge;
   private boolean serving;
 
   PreloadedFilters(Host host, long limitBytes) {
     this.host = host;
     this.limitBytes = limitBytes;
+    this.roomBytes = limitBytes;
     this.smallBytes = Math.max(ALWAYS_SMALL_BYTES, limitBytes / SMALL_SHARE);
   }
 
@@ -78,16 +84,17 @@ final class PreloadedFilters {
     return kept.values().stream().mapToLong(one -> one.bytes(one.width())).sum();
   }
 
-  /** Takes effect with the next root. */
-  synchronized void resize(long bytes) {
-    limitBytes = bytes;
-  }
-
   /**
    * Moves to the runs of a root. The future is done once their small filters are loaded, but for
    * those of the first root. It never fails.
    */
   CompletableFuture<Unit> follow(List<OpenRun> runs) {
+    long wholeBytes =
+        runs.stream()
+            .flatMap(run -> run.attributes().stream())
+            .mapToLong(stats -> FilterWidths.bytes(stats, ValueFilter.GROUP_WORDS))
+            .sum();
+    HeapBudget.of(host).cache("filters", Math.min(limitBytes, wholeBytes), bytes -> roomBytes = bytes);
     List<Kept> small = new ArrayList<>();
     List<CompletableFuture<Unit>> awaited;
     synchronized (this) {
@@ -127,7 +134,7 @@ final class PreloadedFilters {
       }
     }
     int[] widths =
-        FilterWidths.within(limitBytes, listed.stream().map(one -> one.slot.stats).toList());
+        FilterWidths.within(roomBytes, listed.stream().map(one -> one.slot.stats).toList());
     for (int i = 0; i < widths.length; i++) {
       listed.get(i).wanted = widths[i];
       listed.get(i).failed = false;

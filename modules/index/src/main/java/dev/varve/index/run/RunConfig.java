@@ -42,14 +42,14 @@ public record RunConfig(
     return new RunConfig(8 << 10, 4 << 20, 4096, 16 << 20, 96L << 20, 40L << 20, false);
   }
 
-  /** Returns the limits of a transactor. In 16 GiB it has whole filters of 2.5 billion values. */
+  /** Returns the limits of a transactor. Filters take only what they need of theirs. */
   public static RunConfig forTransactor() {
     return forTransactor(Runtime.getRuntime().maxMemory());
   }
 
   public static RunConfig forTransactor(long heapBytes) {
     return defaults()
-        .withCaches(Math.min(256L << 20, heapBytes / 16), heapBytes * 3 / 10)
+        .withCaches(Math.min(256L << 20, heapBytes / 16), heapBytes / 2)
         .withPreloadedFilters();
   }
 
