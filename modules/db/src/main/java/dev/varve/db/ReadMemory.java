@@ -2,6 +2,8 @@ package dev.varve.db;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.HeapBudget;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -15,6 +17,8 @@ import java.util.concurrent.atomic.LongAdder;
 public final class ReadMemory {
   static final long SMALL_READ_BYTES = 1 << 20;
 
+  private static final String HELD = "reads";
+
   final LongAdder shortReads = new LongAdder();
 
   /** Uses memory that no read in progress needs. */
@@ -22,9 +26,12 @@ public final class ReadMemory {
 
   private final long readBytes;
   private final LongAdder refusals;
+  private final HeapBudget.Account heap;
   private long takenBytes;
 
-  public ReadMemory(long readBytes, Metrics metrics) {
+  public ReadMemory(long readBytes, Host host) {
+    Metrics metrics = host.metrics();
+    this.heap = HeapBudget.of(host);
     this.readBytes = readBytes;
     readAhead = new ReadAhead(readBytes / 4);
     refusals = metrics.counter("db_refused_reads", "Reads refused because others held the memory");
@@ -34,8 +41,8 @@ public final class ReadMemory {
   /** Raises a read's share. A read that is refused loses what it held, at once. */
   synchronized void grow(long heldBytes, long wantedBytes) {
     long othersBytes = takenBytes - heldBytes;
-    takenBytes = othersBytes;
     if (wantedBytes > readBytes) {
+      release(heldBytes);
       throw new VarveException(
           ErrorCode.TOO_LARGE,
           "this read needs over "
@@ -49,19 +56,30 @@ public final class ReadMemory {
                 || (wantedBytes <= readBytes / 10
                     && othersBytes + wantedBytes <= readBytes + readBytes / 6);
     if (!fits) {
-      refusals.increment();
-      throw new VarveException(
-          ErrorCode.OVERLOADED,
-          "other large reads hold "
-              + (othersBytes >> 20)
-              + " MiB of this peer's memory: try again");
+      throw refuse(
+          heldBytes,
+          "other large reads hold " + (othersBytes >> 20) + " MiB of this peer's memory");
     }
-    takenBytes += wantedBytes;
+    if (wantedBytes <= SMALL_READ_BYTES) {
+      heap.hold(HELD, othersBytes + wantedBytes);
+    } else if (!heap.tryHold(HELD, othersBytes + wantedBytes)) {
+      throw refuse(
+          heldBytes,
+          "unindexed facts and other calls leave too little of this process's heap for this read");
+    }
+    takenBytes = othersBytes + wantedBytes;
     readAhead.shrinkTo(readBytes + readBytes / 3 - takenBytes);
   }
 
   synchronized void release(long heldBytes) {
     takenBytes -= heldBytes;
+    heap.hold(HELD, takenBytes);
+  }
+
+  private VarveException refuse(long heldBytes, String cause) {
+    release(heldBytes);
+    refusals.increment();
+    return new VarveException(ErrorCode.OVERLOADED, cause + ": try again");
   }
 
   private synchronized long takenBytes() {

@@ -75,13 +75,7 @@ public final class TieredDb implements LiveDb, Backend {
    */
   public TieredDb(
       Host host, Runs first, Supplier<CompletableFuture<Runs>> newestRuns, DbConfig config) {
-    this(
-        host,
-        first,
-        newestRuns,
-        config,
-        new ReadMemory(config.readBytes(), host.metrics()),
-        host.metrics());
+    this(host, first, newestRuns, config, new ReadMemory(config.readBytes(), host), host.metrics());
   }
 
   /**

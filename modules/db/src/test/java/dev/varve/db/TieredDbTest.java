@@ -25,6 +25,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
+import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -191,25 +192,35 @@ class TieredDbTest {
   }
 
   @Test
-  void noveltyThatPilesUpTakesItsMemoryFromTheCache() {
+  void noveltyThatPilesUpTakesItsMemoryFromTheCacheAndFromLargeReads() {
     IntStream.range(1, 41).forEach(i -> ledger.set(Ids.of(2L * i, 0), BODY, "x".repeat(100_000)));
     ledger.commit();
     storage.index(3);
-    db = storage.open(host, DbConfig.defaults().withCacheBytes(8 << 20));
+    SimHost small = world.host("small", Role.PEER);
+    small.limitHeap(56 << 20);
+    db = storage.open(small, DbConfig.defaults().withCacheBytes(8 << 20));
     Runnable readAll =
         () -> IntStream.range(1, 41).forEach(i -> db.latest().facts(Ids.of(2L * i, 0)));
+    Runnable largeRead =
+        () -> {
+          try (Allowance allowance = db.latest().allowance()) {
+            allowance.take(2 << 20);
+          }
+        };
     readAll.run();
-    assertThat(host.metrics().values().get("db_cache_bytes")).isGreaterThan(4e6);
+    assertThat(small.metrics().values().get("db_cache_bytes")).isGreaterThan(4e6);
 
-    for (int i = 0; i < 42; i++) {
-      ledger.set(Ids.of(1000 + 2L * i, 0), BODY, "y".repeat(1 << 20)).commit();
+    for (int i = 0; i < 168; i++) {
+      ledger.set(Ids.of(1000 + 2L * i, 0), BODY, "y".repeat(1 << 18)).commit();
     }
     ledger.feed(db);
-    assertThat(host.metrics().values().get("db_cache_bytes")).isLessThanOrEqualTo(1 << 20);
+    assertThat(small.metrics().values().get("db_cache_bytes")).isLessThanOrEqualTo(1 << 20);
+    assertThatThrownBy(largeRead::run).hasMessageContaining("too little of this process's heap");
 
     indexAll();
+    largeRead.run();
     readAll.run();
-    assertThat(host.metrics().values().get("db_cache_bytes")).isGreaterThan(4e6);
+    assertThat(small.metrics().values().get("db_cache_bytes")).isGreaterThan(4e6);
   }
 
   @Test

@@ -52,7 +52,7 @@ public final class Embedded {
    * Opens the database in a directory, creating it if there is none. One process may have it open.
    */
   public static Connection open(Path directory) {
-    return open(directory, NodeConfig.defaults(), PeerConfig.defaults());
+    return open(directory, NodeConfig.embedded(), PeerConfig.defaults());
   }
 
   /**
@@ -62,7 +62,7 @@ public final class Embedded {
    * real time.
    */
   public static Connection open(Path directory, InstantSource clock) {
-    return open(directory, clock, NodeConfig.defaults(), PeerConfig.defaults());
+    return open(directory, clock, NodeConfig.embedded(), PeerConfig.defaults());
   }
 
   /** As {@link #open(Path)}, with other settings. */
@@ -109,7 +109,7 @@ public final class Embedded {
       draft = Files.createTempDirectory(parent, directory.getFileName() + ".restoring");
       Host storage = embedded.host(node(Role.STORAGE), draft);
       Cluster cluster = cluster(draft.resolve(CLUSTER_FILE));
-      embedded.run(storage, cluster, Role.STORAGE, NodeConfig.defaults());
+      embedded.run(storage, cluster, Role.STORAGE, NodeConfig.embedded());
       restored = restore.into(admin, cluster, _ -> {});
       markCreated(storage, draft, cluster);
     } finally {

@@ -21,20 +21,30 @@ public record NodeConfig(
     return of(TransactorConfig.defaults());
   }
 
+  /** Returns the defaults of roles that share a heap with each other, a peer and an application. */
+  public static NodeConfig embedded() {
+    long heapBytes = Runtime.getRuntime().maxMemory() / 4;
+    return of(TransactorConfig.forHeap(heapBytes), heapBytes);
+  }
+
   /** Returns the defaults of a node whose data directory is all its own. */
   public static NodeConfig withDisk() {
     return of(TransactorConfig.defaults().withDisk());
   }
 
   private static NodeConfig of(TransactorConfig transactor) {
+    return of(transactor, Runtime.getRuntime().maxMemory());
+  }
+
+  private static NodeConfig of(TransactorConfig transactor, long heapBytes) {
     return new NodeConfig(
         LogConfig.defaults(),
-        SegmentConfig.defaults(),
+        SegmentConfig.forHeap(heapBytes),
         transactor,
-        IndexerConfig.defaults(),
-        RunConfig.forTransactor(),
+        IndexerConfig.forHeap(heapBytes),
+        RunConfig.forTransactor(heapBytes),
         FeedConfig.defaults(),
-        RelayConfig.forHeap(Runtime.getRuntime().maxMemory()));
+        RelayConfig.forHeap(heapBytes));
   }
 
   /** Makes the indexer flush as soon as so many facts are unindexed. */

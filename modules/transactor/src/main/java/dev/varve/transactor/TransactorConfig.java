@@ -38,7 +38,11 @@ public record TransactorConfig(
     FeedConfig feed) {
   /** Returns the defaults, with the bounds on memory fitted to the heap. */
   public static TransactorConfig defaults() {
-    long heap = Runtime.getRuntime().maxMemory();
+    return forHeap(Runtime.getRuntime().maxMemory());
+  }
+
+  /** Returns the defaults of a transactor that has so much of the heap. */
+  public static TransactorConfig forHeap(long heap) {
     long noveltyBytes = Long.getLong("varve.unindexedBytes", Math.min(160L << 20, heap / 4));
     return new TransactorConfig(
         Math.min(32L << 20, heap / 64),

@@ -137,7 +137,10 @@ final class Allocator {
     }
     if (family == Ids.SCHEMA_FAMILY) {
       throw new VarveException(
-          ErrorCode.TOO_LARGE, "at most " + (Ids.MEMBERS_PER_FAMILY - Ids.FIRST_USER_MEMBER) + " entities can be created with an ident");
+          ErrorCode.TOO_LARGE,
+          "at most "
+              + (Ids.MEMBERS_PER_FAMILY - Ids.FIRST_USER_MEMBER)
+              + " entities can be created with an ident");
     }
     Long overflow = overflows.get(family);
     if (overflow != null) {

@@ -3,6 +3,7 @@ package dev.varve.simhost;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Disk;
+import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * One life of one process in a {@link SimWorld}. When it dies its fibers are abandoned where they
  * stand: no {@code finally} block runs and none of its futures completes.
  */
-public final class SimHost implements Host {
+public final class SimHost implements Host, HeapBudget.Holder {
+  private HeapBudget.Account heap = new HeapBudget(Long.MAX_VALUE).open();
   private static final long START_MICROS = 1_800_000_000_000_000L;
   private static final int MAX_RESUME_NS = 1_000_000;
 
@@ -182,6 +184,16 @@ public final class SimHost implements Host {
   @Override
   public RandomGenerator secrets() {
     return random;
+  }
+
+  /** Gives the node a heap of its own, for the parts that are made from now on. */
+  public void limitHeap(long bytes) {
+    heap = new HeapBudget(bytes).open();
+  }
+
+  @Override
+  public HeapBudget.Account heap() {
+    return heap;
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.varve.index.run;
 
-import dev.varve.runtime.HeapBudget;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
@@ -94,7 +94,8 @@ final class PreloadedFilters {
             .flatMap(run -> run.attributes().stream())
             .mapToLong(stats -> FilterWidths.bytes(stats, ValueFilter.GROUP_WORDS))
             .sum();
-    HeapBudget.of(host).cache("filters", Math.min(limitBytes, wholeBytes), bytes -> roomBytes = bytes);
+    HeapBudget.of(host)
+        .cache("filters", Math.min(limitBytes, wholeBytes), bytes -> roomBytes = bytes);
     List<Kept> small = new ArrayList<>();
     List<CompletableFuture<Unit>> awaited;
     synchronized (this) {

@@ -63,7 +63,7 @@ public final class RelayFollower implements Following {
     this.config = config;
     long relayedBytes = dbConfig.cacheBytes() / RELAYED_SHARE;
     DbConfig directConfig = dbConfig.withCacheBytes(dbConfig.cacheBytes() - relayedBytes);
-    ReadMemory memory = new ReadMemory(dbConfig.readBytes(), host.metrics());
+    ReadMemory memory = new ReadMemory(dbConfig.readBytes(), host);
     relays = new Relays(host, cluster);
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
     db = new RelayedDb(host, relays, direct, relayedBytes, memory);

@@ -74,4 +74,8 @@ final class HolderHints {
   private static int bucket(long[] table, long hash) {
     return (int) Math.unsignedMultiplyHigh(hash << 12, table.length / BUCKET) * BUCKET;
   }
+
+  long bytes() {
+    return tables.bytes();
+  }
 }

@@ -18,6 +18,7 @@ import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
+import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
@@ -52,6 +53,8 @@ public final class Present implements LiveDb {
 
   private final LiveDb live;
   private final long limitBytes;
+  private final HeapBudget.Account heap;
+  private long heldBytes;
   private final Executor background;
   private final LongAdder loads;
 
@@ -145,6 +148,7 @@ public final class Present implements LiveDb {
                   task.run();
                   return Unit.UNIT;
                 });
+    this.heap = HeapBudget.of(host);
     this.summary = start();
     Metrics metrics = host.metrics();
     loads = metrics.counter("present_loads", "Families whose current values had to be read");
@@ -360,6 +364,15 @@ public final class Present implements LiveDb {
     Schema schema = live.latest().schema();
     if (schema.t() == frame.t()) {
       summary = under(schema, before.schema(), summary, frame.t());
+    }
+    reportHeld(summary);
+  }
+
+  private void reportHeld(Summary now) {
+    long bytes = now.families.bytes() + now.hints.bytes() + now.seen.bytes();
+    if (Math.abs(bytes - heldBytes) > limitBytes / 64) {
+      heldBytes = bytes;
+      heap.hold("present", bytes);
     }
   }
 

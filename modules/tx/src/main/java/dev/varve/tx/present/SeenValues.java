@@ -47,4 +47,8 @@ final class SeenValues {
     }
     return bits;
   }
+
+  long bytes() {
+    return tables.bytes();
+  }
 }

@@ -30,6 +30,14 @@ final class Tables {
     grow(mostCells >> (GROWTH_BITS * growthsLeft));
   }
 
+  long bytes() {
+    long cells = 0;
+    for (long[] table : newestFirst) {
+      cells += table.length;
+    }
+    return cells * Long.BYTES;
+  }
+
   int mostCells() {
     return mostCells;
   }
