@@ -65,5 +65,9 @@ that cannot flush for 30 s gives up its lease, which a lost manifest causes: eac
 | Simulation, every run's files removed | No write for 30 s, the test's limit | Passes |
 | Fault harness, the same rotation with real processes | The signal came while 9 files lacked a copy | Passes |
 
+With real processes, a stopped cluster of 14 million facts had every file of every run removed from all three disks. It
+took writes 24 s after it was started, and `verify` then passed. `can-lose` took 1.4 s there, start of the JVM included. Each is one run, on four cores a process
+of a shared, overloaded machine. Nothing larger was tried.
+
 A first version had every listing of a keeper's segments look for vanished files. `verify` lists before it inspects, so the
 keeper mended a missing file before `verify` could report it. The command now has a call of its own.
