@@ -57,7 +57,7 @@ final class Handover implements Callable<Integer> {
   }
 
   /** Waits until a successor is warm, and refuses one that could not do the writer's work. */
-  private static void awaitFit(Host host, Cluster cluster, Cluster.Node successor) {
+  static void awaitFit(Host host, Cluster cluster, Cluster.Node successor) {
     for (boolean told = false; ; told = true) {
       Standing next = host.await(standing(host, successor));
       for (Cluster.Node other : cluster.nodes(Role.TRANSACTOR)) {

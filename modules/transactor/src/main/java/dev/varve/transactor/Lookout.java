@@ -122,11 +122,18 @@ final class Lookout {
         .thenApply(tenure -> Optional.ofNullable(judge(tenure, own.get().warm())));
   }
 
-  /** Forgets the last writer, since this transactor has become it. */
+  /** Forgets what it knows, since this transactor has become the writer. */
   synchronized void acquired() {
     writer = null;
     free = false;
     lacked = List.of();
+    others.values().forEach(Lookout::forget);
+  }
+
+  /** Drops what another said or did before it may have taken over. */
+  private static void forget(Other other) {
+    other.standing = null;
+    other.gone = false;
   }
 
   CompletableFuture<Long> hailed(TxProtocol.Hail hail) {
@@ -149,7 +156,11 @@ final class Lookout {
     String holder = tenure.holder();
     if (holder != null) {
       free = false;
-      writer = holder.isEmpty() ? writer : others.get(holder);
+      Other named = holder.isEmpty() ? writer : others.get(holder);
+      if (named != null && named != writer) {
+        forget(named);
+      }
+      writer = named;
       return null;
     }
     freeSinceNs = free ? freeSinceNs : nowNs;
@@ -162,22 +173,28 @@ final class Lookout {
   }
 
   private synchronized long graceNs(boolean warm) {
-    Other last = writer;
-    Standing standing = last == null ? null : last.standing;
-    if (last == null
-        || last.gone
-        || wasRevoked(last)
-        || (standing != null && !standing.writing())) {
-      return !warm && others.values().stream().anyMatch(this::isWarmStandby) ? GRACE_NS : 0;
+    long longestNs = 0;
+    for (Other other : others.values()) {
+      Standing standing = other.standing;
+      if (other.gone || wasRevoked(other)) {
+        continue;
+      }
+      if (standing != null && !standing.writing()) {
+        // A warm standby goes before a cold one.
+        longestNs = Math.max(longestNs, !warm && standing.warm() && isFresh(other) ? GRACE_NS : 0);
+      } else if (writer == null || other == writer) {
+        boolean coldAndSilent =
+            standing != null && !standing.warm() && !standing.importing() && !isFresh(other);
+        longestNs = Math.max(longestNs, warm || coldAndSilent ? GRACE_NS : COLD_GRACE_NS);
+      }
     }
-    boolean writerIsCold = standing != null && !standing.warm() && !standing.importing();
-    return warm || writerIsCold ? GRACE_NS : COLD_GRACE_NS;
+    return longestNs;
   }
 
   private synchronized String describeWriter() {
     Other last = writer;
     if (last == null) {
-      return "no other writer is known";
+      return "no other transactor was seen writing";
     }
     String name = last.node.name();
     if (last.gone) {
@@ -248,11 +265,6 @@ final class Lookout {
     return lookedNs - idleSinceNs > IDLE_NS
         && host.nowNs() - lookedNs < IDLE_NS
         && !(standing != null && standing.busy() && isFresh(other));
-  }
-
-  private synchronized boolean isWarmStandby(Other other) {
-    Standing standing = other.standing;
-    return standing != null && standing.warm() && !standing.writing() && isFresh(other);
   }
 
   private synchronized boolean isFresh(Other other) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +65,9 @@ final class PresentStore {
 
   private volatile boolean saving;
 
+  /** The present that a usable file is being read into. */
+  private volatile @Nullable Present restoring;
+
   PresentStore(Host host, Cluster cluster, StoredDatabase stored, TransactorConfig config) {
     this.host = host;
     this.cluster = cluster;
@@ -100,6 +104,11 @@ final class PresentStore {
     } finally {
       saving = false;
     }
+  }
+
+  /** Tells whether a present is within seconds of being warm. */
+  boolean isRestoring(Present present) {
+    return restoring == present;
   }
 
   /** Fills a present from this transactor's own file, and tells whether it could. */
@@ -145,7 +154,9 @@ final class PresentStore {
               backlog.afterT() - MOST_REPLAYED,
               (position, length) -> {
                 require(mayGoOn);
-                return source.read(position, length);
+                byte[] bytes = source.read(position, length);
+                restoring = present;
+                return bytes;
               });
       if (replay == null) {
         throw new IOException("it is too old");
@@ -166,6 +177,8 @@ final class PresentStore {
           sinceNs = host.nowNs();
         }
       }
+    } finally {
+      restoring = null;
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -83,11 +84,12 @@ final class Term {
       Committer committer,
       Applier applier,
       Retries retries,
+      BooleanSupplier isAlmostWarm,
       TransactorConfig config) {
     this.host = host;
     this.epoch = epoch;
     this.planning = new Turnstile(PREPARED_AT_ONCE, host::nowNs);
-    this.fetching = new Turnstile(PREPARED_AT_ONCE, host::nowNs);
+    this.fetching = new Turnstile(PREPARED_AT_ONCE, host::nowNs, isAlmostWarm);
     this.live = live;
     this.preparation = new Preparation(host, live, rules, applier);
     this.retries = retries;

@@ -318,7 +318,16 @@ public final class Transactor implements AutoCloseable {
         try (Applier applier =
             new Applier(host, live, rules, committer, retries, tickets, config, fail)) {
           return write(
-              new Term(host, writer.epoch(), live, rules, committer, applier, retries, config),
+              new Term(
+                  host,
+                  writer.epoch(),
+                  live,
+                  rules,
+                  committer,
+                  applier,
+                  retries,
+                  () -> files.isRestoring(live),
+                  config),
               applier,
               ended);
         }

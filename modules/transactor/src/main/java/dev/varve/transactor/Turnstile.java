@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Turnstile {
   private static final long BURST_NS = Duration.ofSeconds(1).toNanos();
   private static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
+  private static final int PLACES_WHILE_PAUSED = 4;
 
   /** Work that does not block, and that holds its place until its future completes. */
   interface Work {
@@ -29,43 +31,68 @@ final class Turnstile {
   private record Waiter(Work work, long sinceNs) {}
 
   private final LongSupplier clockNs;
+  private final BooleanSupplier isPaused;
+  private final int places;
   private final Deque<Waiter> waiting = new ArrayDeque<>();
-  private int free;
+  private int taken;
   private volatile long formedNs;
 
+  /** When it was last seen to be paused. Waits count from then. */
+  private volatile long pausedNs;
+
   Turnstile(int places, LongSupplier clockNs) {
-    this.free = places;
+    this(places, clockNs, () -> false);
+  }
+
+  /** Takes a test of whether waiting will soon make the work cheap, so that little should start. */
+  Turnstile(int places, LongSupplier clockNs, BooleanSupplier isPaused) {
+    this.places = places;
     this.clockNs = clockNs;
+    this.isPaused = isPaused;
+    this.pausedNs = clockNs.getAsLong();
   }
 
   void enter(Work work) {
     Waiter waiter = new Waiter(work, clockNs.getAsLong());
     synchronized (this) {
-      if (free == 0) {
-        formedNs = waiting.isEmpty() ? waiter.sinceNs : formedNs;
-        waiting.add(waiter);
-        return;
-      }
-      free--;
+      formedNs = waiting.isEmpty() ? waiter.sinceNs : formedNs;
+      waiting.add(waiter);
     }
-    pass(waiter);
+    pass();
   }
 
   /** Loops over work that is done at once, which would otherwise recurse. */
-  private void pass(@Nullable Waiter first) {
-    for (Waiter waiter = first; waiter != null; waiter = next()) {
+  private void pass() {
+    for (Waiter waiter = next(); waiter != null; waiter = next()) {
       long nowNs = clockNs.getAsLong();
-      boolean late = nowNs - waiter.sinceNs > OVERLOAD_NS && nowNs - formedNs > BURST_NS;
+      boolean late =
+          nowNs - waiter.sinceNs > OVERLOAD_NS
+              && Math.min(nowNs - formedNs, nowNs - pausedNs) > BURST_NS;
       CompletableFuture<?> done = waiter.work.start(late);
-      if (!done.isDone()) {
-        done.whenComplete((_, _) -> pass(next()));
-        return;
+      if (done.isDone()) {
+        leave();
+      } else {
+        done.whenComplete((_, _) -> {
+          leave();
+          pass();
+        });
       }
     }
   }
 
   private synchronized @Nullable Waiter next() {
-    free += waiting.isEmpty() ? 1 : 0;
-    return waiting.poll();
+    boolean paused = isPaused.getAsBoolean();
+    if (paused) {
+      pausedNs = clockNs.getAsLong();
+    }
+    if (waiting.isEmpty() || taken >= (paused ? Math.min(places, PLACES_WHILE_PAUSED) : places)) {
+      return null;
+    }
+    taken++;
+    return waiting.remove();
+  }
+
+  private synchronized void leave() {
+    taken--;
   }
 }

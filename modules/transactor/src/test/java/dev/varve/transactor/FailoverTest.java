@@ -99,6 +99,20 @@ class FailoverTest {
   }
 
   @Test
+  void aStandbyThatLacksAFunctionOfTheWritersSaysSo() {
+    assertThat(rig.b.figure("transactor_missing_functions")).isZero();
+    TxProtocol.Standing richer =
+        new TxProtocol.Standing(
+            rig.a.host.wallMicros(), true, true, false, false, List.of("claims/pay"));
+    rig.a
+        .host
+        .network()
+        .serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(richer));
+    rig.run(500);
+    assertThat(rig.b.figure("transactor_missing_functions")).isOne();
+  }
+
+  @Test
   void closingAnswersWhatWasTakenAndHandsOverWithoutWaitingForTheLease() {
     rig.a.link.answers.hold();
     CompletableFuture<TxResult> taken = rig.a.send("k", "");

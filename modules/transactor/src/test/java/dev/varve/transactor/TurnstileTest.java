@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 /** One place, and work that takes 10 ms unless it is refused. */
 class TurnstileTest {
   private long nowMs;
-  private final Turnstile turnstile = new Turnstile(1, () -> nowMs * 1_000_000);
+  private boolean paused;
+  private final Turnstile turnstile = new Turnstile(1, () -> nowMs * 1_000_000, () -> paused);
   private final List<Long> waitsMs = new ArrayList<>();
   private CompletableFuture<Unit> running = Unit.done();
   private int refused;
@@ -34,6 +35,20 @@ class TurnstileTest {
     assertThat(waitsMs).hasSize(501);
     assertThat(waitsMs.subList(110, 501)).allMatch(ms -> ms <= 200);
     assertThat(refused).isBetween(900, 1000);
+  }
+
+  @Test
+  void whileItIsPausedWorkWaitsAndIsNotRefused() {
+    paused = true;
+    for (int i = 0; i < 300; i++) {
+      step(i < 100 ? 4 : 0);
+    }
+    paused = false;
+    for (int i = 0; i < 100; i++) {
+      step(0);
+    }
+    assertThat(refused).isZero();
+    assertThat(waitsMs).hasSize(400);
   }
 
   private void step(int arrivals) {
