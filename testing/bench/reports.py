@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times quarter-end reports on Varve and on PostgreSQL, and checks that their answers agree.
 
-    reports.py load DIR FACTS   fills an importing cluster, and the database that psql reaches
-    reports.py run DIR [NAME…]  runs each report on both in turn, and prints the median seconds
+reports.py load DIR FACTS   fills an importing cluster, and the database that psql reaches
+reports.py run DIR [NAME…]  runs each report on both in turn, and prints the median seconds
 """
 
 import csv
@@ -99,7 +99,7 @@ def psql(sql: str, data: str | None = None) -> str:
 
 
 def varve(*args: object) -> str:
-    command = [VARVE, *map(str, args)]
+    command = [str(VARVE), *map(str, args)]
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 

@@ -91,6 +91,9 @@ class CommandsTest {
         home.resolve("pull.json"),
         "{\"entity\": [\"claim/number\", \"C-1001\"], \"pattern\": [\"*\"], \"asOf\": 2}");
     assertThat(varve.ok("pull", "pull.json").at("result", "claim/reserve")).isEqualTo("4000.00");
+    String reserve = "[:find ?n ?r :in $ ?n :where [?c :claim/number ?n] [?c :claim/reserve ?r]]";
+    assertThat(varve.ok("query", reserve, "C-1001", "--csv", "--as-of", "6").out())
+        .isEqualTo("\uFEFF\"n\",\"r\"\r\n\"C-1001\",1.10\r\n");
     assertThat(varve.ok("history", CLAIM, "--from", "6").at("result", 1, "author"))
         .isEqualTo("peer-1/admin");
     assertThat(varve.ok("diff", CLAIM, "--from", "5").at("result", 1, "v")).isEqualTo("1.10");

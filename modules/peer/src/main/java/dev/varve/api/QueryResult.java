@@ -25,6 +25,9 @@ public interface QueryResult extends Iterable<@Nullable Object> {
   /** Tells whether the longs in a column, counted from 0, are entity ids. */
   boolean holdsEntities(int column);
 
+  /** Tells whether the texts in a column are calendar dates, made by the function {@code date}. */
+  boolean holdsDates(int column);
+
   /** Returns the whole answer: a list, or if it is single its one item or null. */
   @Nullable Object value();
 

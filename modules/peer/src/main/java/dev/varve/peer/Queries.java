@@ -123,6 +123,11 @@ final class Queries {
     }
 
     @Override
+    public boolean holdsDates(int column) {
+      return answer.holdsDates(column);
+    }
+
+    @Override
     public @Nullable Object value() {
       List<@Nullable Object> items = answer.toList();
       return !isSingle()

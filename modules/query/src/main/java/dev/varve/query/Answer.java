@@ -40,6 +40,7 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   private static final int PULL_TOGETHER = 128;
 
+  private final Program query;
   private final Find find;
   private final Slice slice;
 
@@ -51,14 +52,15 @@ public final class Answer implements Iterable<@Nullable Object> {
   private final IntPredicate entityColumns;
 
   Answer(
-      Find find,
+      Program query,
       Slice slice,
       Budget budget,
       List<Puller> pullers,
       Stage plan,
       IntPredicate entityColumns) {
     this.entityColumns = entityColumns;
-    this.find = find;
+    this.query = query;
+    this.find = query.find();
     this.slice = slice;
     this.budget = budget;
     this.pullers = pullers;
@@ -82,6 +84,16 @@ public final class Answer implements Iterable<@Nullable Object> {
   /** Tells whether the longs in a column are entity ids. */
   public boolean holdsEntities(int column) {
     return entityColumns.test(column);
+  }
+
+  /** Tells whether the texts in a column were made by the function {@code date}. */
+  public boolean holdsDates(int column) {
+    Binding own = new Binding.Scalar(find.columns().get(column).variable());
+    return query.flat().clauses().stream()
+        .anyMatch(clause ->
+            clause instanceof Clause.Call call
+                && call.function().name().equals("date")
+                && own.equals(call.binding()));
   }
 
   /** Tells whether a limit left rows out of an answer that is not streamed. */

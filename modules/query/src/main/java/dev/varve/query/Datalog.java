@@ -199,7 +199,7 @@ public final class Datalog {
 
     Sorter sorted = results.finish();
     return new Answer(
-        find,
+        query,
         streamed
             ? Slice.streamed(sorted, start, end, budget)
             : Slice.whole(sorted, start, end, budget),

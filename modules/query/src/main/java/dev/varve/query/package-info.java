@@ -9,6 +9,10 @@
  * are tabled by a {@code Fixpoint}. {@code Results} then groups the rows and puts them in one
  * canonical order.
  *
+ * <p>A report needs no more memory than a small query's limit. A {@code BulkJoin} takes over a join
+ * of many rows, every sort goes through a {@code Sorter} that can use the disk, and a {@code Split}
+ * runs ranges of the first scan on several threads.
+ *
  * <p>An answer never depends on the plan. That is why only what the caller wrote ({@code Given})
  * changes type to meet an attribute, why sums are exact, and why a function's failure counts only
  * for a row that the other clauses accept.

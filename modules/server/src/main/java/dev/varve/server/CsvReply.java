@@ -8,7 +8,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.UUID;
@@ -27,6 +29,7 @@ final class CsvReply implements StreamedReply {
   private final Iterator<@Nullable Object> rows;
   private final Map<String, String> headers;
   private final StringBuilder text = new StringBuilder().append(BYTE_ORDER_MARK);
+  private final BitSet dates = new BitSet();
   private boolean ended;
 
   CsvReply(QueryResult result, long t, UUID database) {
@@ -34,6 +37,9 @@ final class CsvReply implements StreamedReply {
     this.rows = result.iterator();
     this.headers = Map.of("Varve-T", Long.toString(t), "Varve-Db", database.toString());
     row(result.columns());
+    for (int column = 0; column < result.columns().size(); column++) {
+      dates.set(column, result.holdsDates(column));
+    }
   }
 
   @Override
@@ -55,8 +61,7 @@ final class CsvReply implements StreamedReply {
       } else if (result.hasRows() && row instanceof Collection<?> cells) {
         row(cells);
       } else {
-        cell(row);
-        text.append("\r\n");
+        row(Collections.singletonList(row));
       }
     }
     ended = !rows.hasNext();
@@ -76,8 +81,13 @@ final class CsvReply implements StreamedReply {
   }
 
   private void row(Collection<?> cells) {
+    int column = 0;
     for (Object cell : cells) {
-      cell(cell);
+      if (dates.get(column++) && cell instanceof String date) {
+        text.append(date);
+      } else {
+        cell(cell);
+      }
       text.append(',');
     }
     text.setLength(text.length() - 1);

@@ -54,6 +54,16 @@ class CsvTest {
   }
 
   @Test
+  void aDateIsBareAndTextThatLooksLikeOneIsNot() {
+    assertThat(
+            csv(
+                "[:find ?day ?text :in $ ?zone :where [_ :claim/lost ?at] [(date ?at ?zone) ?day]"
+                    + " [(str ?day) ?text]]",
+                "'America/New_York'"))
+        .containsExactly("\"day\",\"text\"", "2024-03-31,\"'2024-03-31\"");
+  }
+
+  @Test
   void everyFormOfFindHasAHeader() {
     assertThat(csv("[:find (sum ?r) . :where [_ :claim/reserve ?r]]", ""))
         .containsExactly("\"sum_r\"", "1200.50");
