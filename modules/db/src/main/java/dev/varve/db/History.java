@@ -57,8 +57,11 @@ public final class History {
     return later.isEmpty() ? this : plus(Layer.of(PackedDatoms.byEntity(later), 0, later.size()));
   }
 
-  /** Adds a history of later transactions. */
+  /** Adds a history of later transactions. If either is a giant, so is the whole. */
   public History plus(History later) {
+    if (isGiant() || later.isGiant()) {
+      return GIANT;
+    }
     History joined = this;
     for (int i = 0; i < later.layers.length && layers.length > 0; i++) {
       joined = joined.plus(later.layers[i]);

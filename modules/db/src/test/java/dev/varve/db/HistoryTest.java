@@ -2,8 +2,10 @@ package dev.varve.db;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -37,5 +39,15 @@ class HistoryTest {
     assertThat(Ledger.list(list.facts(all, fickle, ledger.t(), ledger.schema(ledger.t()))))
         .hasSizeGreaterThan(500)
         .isSubsetOf(ledger.facts(all, ledger.t()));
+  }
+
+  /** A relay may hold whole what its peer knows as a giant, and then sends only the end of it. */
+  @Test
+  void aGiantStaysOneWhateverIsJoinedToIt() {
+    History some =
+        History.EMPTY.plus(List.of(new Datom(Ids.of(1, 0), Ledger.NAME, "Ada", 5, true)));
+    assertThat(History.GIANT.upTo(4).plus(some).isGiant()).isTrue();
+    assertThat(History.GIANT.upTo(5).plus(History.EMPTY).isGiant()).isTrue();
+    assertThat(some.plus(History.GIANT).isGiant()).isTrue();
   }
 }
