@@ -77,7 +77,13 @@ final class Claims {
       case 0, 1, 2 -> setReserve(number, serial);
       case 3, 4, 5 -> List.of(with(claim, "claim/status", Chance.among(random, STATUSES)));
       case 6, 7 -> List.of(with(claim, "claim/party", "party"), party);
-      case 8 -> List.of(List.of("db/add", ":claim/reserve", "db/index", true));
+      case 8 ->
+          List.of(
+              List.of(
+                  serial % 2 == 0 ? "db/add" : "db/retract",
+                  serial % 3 == 0 ? ":claim/reserve" : ":claim/status",
+                  "db/index",
+                  true));
       default -> List.of(with(claim, "claim/notes", List.of(note)));
     };
   }

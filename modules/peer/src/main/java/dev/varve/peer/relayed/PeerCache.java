@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * too. That rests on three rules, each applied under this object's lock:
  *
  * <ol>
- *   <li>An entry starts as current only if it covers the newest t, and its topic is asked for.
+ *   <li>An entry starts as current only if it covers the newest t, its topic is asked for, and
+ *       every relay lists its changes. One that has started since an index was dropped does not.
  *   <li>Entries that the news names stop being current before the newer t is published. A reader
  *       takes the state first and the entry second.
  *   <li>News that may lack a change starts a new generation, in which no earlier entry is current.
@@ -114,16 +115,19 @@ final class PeerCache {
     return new Heard(newest.t(), newest.schema().t(), topics);
   }
 
-  /** Takes a relay's news, which was asked for with {@code heard}. */
+  /**
+   * Takes a relay's news, which was asked for with {@code heard}. News that lacks a topic is passed
+   * over, since the request that added the topic brings its own.
+   */
   @SuppressWarnings("ReferenceEquality") // A set of topics is replaced, never changed.
   synchronized void apply(Heard heard, News news) {
-    Schema schema = state.view.db().schema();
-    // An attribute without an index has no changed keys, so entries cannot outlive a schema.
-    boolean complete = heard.topics() == topics && news.schema().isEmpty();
-    advance(
-        news.status(),
-        news.schema().isEmpty() ? schema : schema.with(news.schema()),
-        complete ? news.changed() : null);
+    if (heard.topics() == topics) {
+      // An attribute without an index has no changed keys, so entries cannot outlive a schema.
+      advance(
+          news.status(),
+          state.view.db().schema().with(news.schema()),
+          news.schema().isEmpty() ? news.changed() : null);
+    }
   }
 
   /**
@@ -156,7 +160,11 @@ final class PeerCache {
   /** Offers a key's history up to {@code coversT}. */
   synchronized void put(Key key, History history, long coversT) {
     State now = state;
-    boolean current = coversT >= now.view.db().t() && key.hasOwnLinks() && topics.get(key.topic());
+    Db newest = now.view.db();
+    if (key.kind() == Key.Kind.VALUE && !Key.hasValueKeys(newest.schema().attribute(key.id()))) {
+      return;
+    }
+    boolean current = coversT >= newest.t() && key.hasOwnLinks() && topics.get(key.topic());
     Entry entry =
         new Entry(
             key,
