@@ -40,6 +40,13 @@ final class HistoryCache {
 
   private static final int NO_ERA = -1;
   private static final int FEW_DATOMS = 8192;
+  private static final int FEW_BYTES = 1 << 20;
+
+  /** A history that takes more is a giant, however few its datoms. */
+  private static final int MOST_BYTES = 16 << 20;
+
+  /** Decoded text counts two bytes for each character. */
+  private static final int MOST_DECODED_BYTES = 2 * MOST_BYTES;
 
   private final Supplier<Tiers> tiers;
   private final NewestRuns runs;
@@ -129,9 +136,7 @@ final class HistoryCache {
     if (coversT < now.sweptT() && runsMayHold(key, coversT, now.sweptT())) {
       return null;
     }
-    int room = maxDatoms(key.isLookup()) - history.datoms();
-    List<Datom> later = now.novelty().read(key, Math.max(coversT, now.sweptT()), now.t(), room + 1);
-    return later.size() > room ? History.GIANT : history.plus(later);
+    return plusNovelty(key, history, Math.max(coversT, now.sweptT()), now);
   }
 
   /** Extends what is cached from the novelty up to {@code indexedT}, so that it can be dropped. */
@@ -234,6 +239,10 @@ final class HistoryCache {
 
   /** Brings an entry up to t from memory, or returns null if there is a gap before novelty. */
   private @Nullable History reach(Entry entry, long coversT, long t, Tiers now) {
+    if (entry.key.kind() == Key.Kind.VALUE && !now.novelty().linked().get((int) entry.key.id())) {
+      // Another process chose the key, under a schema in which the attribute has an index.
+      return History.GIANT;
+    }
     if (coversT >= t) {
       return entry.history;
     }
@@ -241,8 +250,8 @@ final class HistoryCache {
       return null;
     }
     long afterT = Math.max(coversT, now.sweptT());
-    List<Datom> later = now.novelty().read(entry.key, afterT, now.t(), FEW_DATOMS);
-    if (later.size() == FEW_DATOMS) {
+    List<Datom> later = now.novelty().readUpTo(entry.key, afterT, now.t(), FEW_DATOMS, FEW_BYTES);
+    if (later == null) {
       return reachFar(entry, afterT, now);
     }
     if (!later.isEmpty()) {
@@ -262,10 +271,23 @@ final class HistoryCache {
       if (meanwhile != null && meanwhile.coversT >= now.t()) {
         return meanwhile.history;
       }
-      int tooMany = maxDatoms(entry.key.isLookup()) + 1;
-      return extend(entry, now.novelty().read(entry.key, afterT, now.t(), tooMany), now.t())
-          .history;
+      History longer = plusNovelty(entry.key, entry.history, afterT, now);
+      return store(new Entry(entry.key, longer, now.t())).history;
     }
+  }
+
+  private History plusNovelty(Key key, History history, long afterT, Tiers now) {
+    List<Datom> later =
+        now.novelty().readUpTo(key, afterT, now.t(), maxDatoms(key.isLookup()), MOST_DECODED_BYTES);
+    return later == null ? History.GIANT : plus(key, history, later);
+  }
+
+  private History plus(Key key, History history, List<Datom> later) {
+    if (history.datoms() + later.size() > maxDatoms(key.isLookup())) {
+      return History.GIANT;
+    }
+    History longer = history.plus(later);
+    return longer.heapBytes() > MOST_BYTES ? History.GIANT : longer;
   }
 
   private boolean runsMayHold(Key key, long afterT, long upToT) {
@@ -279,8 +301,7 @@ final class HistoryCache {
   }
 
   private Entry extend(Entry entry, List<Datom> later, long coversT) {
-    boolean giant = entry.history.datoms() + later.size() > maxDatoms(entry.key.isLookup());
-    return store(new Entry(entry.key, giant ? History.GIANT : entry.history.plus(later), coversT));
+    return store(new Entry(entry.key, plus(entry.key, entry.history, later), coversT));
   }
 
   /** Offers a new entry to the cache. No entry is ever put in twice. */

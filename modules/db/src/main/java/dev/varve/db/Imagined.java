@@ -53,10 +53,7 @@ final class Imagined {
     if (joined == null || !joined.key().equals(key)) {
       long baseT = frames.getFirst().t() - 1;
       joined =
-          new Joined(
-              key,
-              real.upTo(baseT)
-                  .plus(novelty.read(key, baseT, frames.getLast().t(), Integer.MAX_VALUE)));
+          new Joined(key, real.upTo(baseT).plus(novelty.read(key, baseT, frames.getLast().t())));
       lastJoined = joined;
     }
     return joined.history();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frames that follow the runs, oldest first. Only the last chunk grows, so a reader that names
@@ -79,11 +80,28 @@ record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
     return chunks.length > 0 && chunks[0].firstT <= t;
   }
 
-  /** Returns a key's datoms in ({@code afterT}, {@code upToT}], in any order, up to a limit. */
-  List<Datom> read(Key key, long afterT, long upToT, int limit) {
+  /** Returns a key's datoms in ({@code afterT}, {@code upToT}], in any order. */
+  List<Datom> read(Key key, long afterT, long upToT) {
     List<Datom> out = new ArrayList<>();
-    visit(key.link(), key::scan, afterT, upToT, datom -> out.add(datom) && out.size() < limit);
+    visit(key.link(), key::scan, afterT, upToT, out::add);
     return out;
+  }
+
+  /** As {@link #read}, but gives up with null once the datoms or their values pass a limit. */
+  @Nullable List<Datom> readUpTo(Key key, long afterT, long upToT, int maxDatoms, long maxBytes) {
+    List<Datom> out = new ArrayList<>();
+    long[] bytes = {0};
+    visit(
+        key.link(),
+        key::scan,
+        afterT,
+        upToT,
+        datom -> {
+          out.add(datom);
+          bytes[0] += Views.heapBytes(datom.v());
+          return out.size() <= maxDatoms && bytes[0] <= maxBytes;
+        });
+    return out.size() <= maxDatoms && bytes[0] <= maxBytes ? out : null;
   }
 
   /**

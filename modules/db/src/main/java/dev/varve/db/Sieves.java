@@ -273,7 +273,7 @@ final class Sieves {
   private List<Datom> changes(Key key, long afterT, long t) {
     Tiers now = source.tiers();
     if (afterT >= now.sweptT() && now.novelty().linked().get((int) key.id())) {
-      List<Datom> linked = now.novelty().read(key, afterT, t, Integer.MAX_VALUE);
+      List<Datom> linked = now.novelty().read(key, afterT, t);
       linked.sort(Index.EAVT.historyOrder());
       return linked;
     }

@@ -241,16 +241,26 @@ public final class TieredDb implements LiveDb, Backend {
   @Override
   public CompletableFuture<Long> tAt(long instantMicros, long t, Collection<Key> alongside) {
     Tiers now = tiers;
-    long sweptT = Math.min(t, now.sweptT());
-    long recent = now.novelty().tAt(instantMicros, t);
-    recent = recent >= 0 ? recent : instants.tAt(instantMicros, sweptT);
-    if (recent >= 0 || sweptT == 0) {
-      return CompletableFuture.completedFuture(Math.max(0, recent));
+    long recent = recentTAt(instantMicros, t, now);
+    if (recent >= 0) {
+      return CompletableFuture.completedFuture(recent);
     }
+    long sweptT = Math.min(t, now.sweptT());
     // Whoever reads those keys next joins this fetch, and hears of its failure.
     var _ = cache.load(alongside, t);
     return runs.read(newest -> newest.tAt(instantMicros))
         .thenApply(found -> Math.min(found, sweptT));
+  }
+
+  /** As {@link #tAt}, or -1 if that takes a read of the runs. */
+  public long recentTAt(long instantMicros, long t) {
+    return recentTAt(instantMicros, t, tiers);
+  }
+
+  private long recentTAt(long instantMicros, long t, Tiers now) {
+    long sweptT = Math.min(t, now.sweptT());
+    long recent = now.novelty().tAt(instantMicros, t);
+    return recent >= 0 ? recent : sweptT == 0 ? 0 : instants.tAt(instantMicros, sweptT);
   }
 
   @Override

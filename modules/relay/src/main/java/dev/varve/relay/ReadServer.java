@@ -96,9 +96,10 @@ final class ReadServer {
   /** Looks up the date beside the histories, so that a cold one costs no further round trip. */
   private CompletableFuture<Reply> gather(Read request, Db newest, News news) {
     Date date = request.date();
+    long recentT = date == null ? -1 : db.tiered.recentTAt(date.instantMicros(), date.upToT());
     CompletableFuture<Long> dated =
-        date == null
-            ? CompletableFuture.completedFuture(-1L)
+        date == null || recentT >= 0
+            ? CompletableFuture.completedFuture(recentT)
             : fetches.admit(() -> db.tiered.tAt(date.instantMicros(), date.upToT(), List.of()));
     int dateRounds = dated.isDone() ? 0 : 1;
     Multiget multiget = new Multiget(db, newest, fetches);

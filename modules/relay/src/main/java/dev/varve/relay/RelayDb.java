@@ -98,7 +98,7 @@ final class RelayDb implements LiveDb {
   /** Returns a key's history up to t at least, or null if that takes a fetch. */
   @Nullable History peek(Key key, long t) {
     History held = key.kind() == Key.Kind.FAMILY ? families.read(key.id()) : null;
-    return held != null ? held : tiered.canLoad(key) ? tiered.peek(key, t) : History.GIANT;
+    return held != null ? held : tiered.peek(key, t);
   }
 
   /** Returns, and forgets, the families that are being written while they are absent. */

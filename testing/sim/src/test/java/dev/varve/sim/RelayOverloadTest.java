@@ -1,0 +1,153 @@
+package dev.varve.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Database;
+import dev.varve.model.Ids;
+import dev.varve.model.Instants;
+import dev.varve.simhost.SimNetwork;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Counts the work that reads cause while storage keeps relay r1 waiting. Old transactions' own
+ * entities stand for whatever a relay has to fetch.
+ */
+class RelayOverloadTest {
+  /** More than a simulated relay has places for. */
+  private static final int LISTS = 200;
+
+  private static final int SINGLE_READS = 1100;
+
+  /** A pause that doubles from 4 ms fits eight times into this. */
+  private static final Duration STALL = Duration.ofSeconds(1);
+
+  private static final int MOST_TRIES = 9;
+
+  @Test
+  void listsAreRefusedBeforeClaims() {
+    whileStorageStalls(stall -> {
+      List<CompletableFuture<?>> lists = stall.start(LISTS, RelayOverloadTest::list);
+      double refused = stall.figure("peer_relay_refusals");
+      assertThat(refused).isPositive();
+
+      Rig rig = stall.stage.rig;
+      double before = rig.figure("r1", "relay_entities_rounds_0");
+      assertThat(stall.stage.answers("p1", Basis.NEWEST, Question.claim(1))).isTrue();
+      assertThat(rig.figure("r1", "relay_entities_rounds_0")).isEqualTo(before + 1);
+
+      // A single read that needs storage is let in too, so it ends with the first fetch.
+      CompletableFuture<?> single = stall.spawn(RelayOverloadTest::single);
+      stall.stage.world.runFor(Duration.ofMillis(10));
+      stall.storage.close();
+      stall.stage.world.runFor(Duration.ofMillis(50));
+      assertThat(single).isCompleted();
+      assertThat(lists).anyMatch(list -> !list.isDone());
+      stall.finish(lists);
+    });
+  }
+
+  @Test
+  void aRefusedReadBacksOffAndGoesNowhereElse() {
+    whileStorageStalls(stall -> {
+      List<CompletableFuture<?>> reads = stall.start(SINGLE_READS, RelayOverloadTest::single);
+      double refusals = stall.figure("peer_relay_refusals");
+      double admitted = stall.figure("peer_relay_calls") - refusals;
+      assertThat(SINGLE_READS - admitted).isPositive();
+      assertThat(refusals).isLessThanOrEqualTo(MOST_TRIES * (SINGLE_READS - admitted));
+      assertThat(stall.storage.caught()).as("fetches of one entity").isLessThan(10);
+      stall.finish(reads);
+    });
+  }
+
+  @Test
+  void whatIsInMemoryIsNeverRefused() {
+    whileStorageStalls(stall -> {
+      List<CompletableFuture<?>> reads = stall.start(SINGLE_READS, RelayOverloadTest::single);
+      Stage stage = stall.stage;
+      stage.trial.write("p3", Claims.setReserve(1, 5));
+      Basis dated = Basis.NEWEST.asOf(Instants.ofMicros(stage.rig.admin.wallMicros()));
+      CompletableFuture<Boolean> answered =
+          stage
+              .rig
+              .host("p1")
+              .spawn(() ->
+                  stage.answers("p1", Basis.NEWEST.synced(), Question.claim(1))
+                      && stage.answers("p1", dated, Question.claim(2)));
+      stage.world.runFor(Duration.ofMillis(300));
+      assertThat(answered).isCompletedWithValue(true);
+      stall.finish(reads);
+    });
+  }
+
+  private static Object single(Database db) {
+    return db.pull("[*]", Ids.transaction(2));
+  }
+
+  private static Object list(Database db) {
+    return db.pullMany("[*]", LongStream.range(3, 15).mapToObj(Ids::transaction).toList());
+  }
+
+  private static void whileStorageStalls(Consumer<Stall> race) {
+    Stage.play(1, stage -> race.accept(new Stall(stage)));
+  }
+
+  /** Relay r1 holds the claims and no more, peer p1 nothing, and r1's fetches are held back. */
+  private static final class Stall {
+    final Stage stage;
+    final SimNetwork.Trap storage;
+    private final SimNetwork.Trap elsewhere;
+
+    Stall(Stage stage) {
+      this.stage = stage;
+      stage.rig.start("r1");
+      stage.until(() -> stage.rig.figure("r1", "relay_warm") == 1);
+      stage.restart("p1");
+      // These leave the claims' numbers in the relay's memory too.
+      assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(1))).isTrue();
+      assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(2))).isTrue();
+      stage.restart("p1");
+      storage = stage.network.hold(Stage.from("r1", "segments.read"));
+      elsewhere =
+          stage.network.drop(message -> message.from().equals("p1") && isElsewhere(message));
+    }
+
+    private static boolean isElsewhere(SimNetwork.Message message) {
+      return message.rpc().equals("segments.read") || message.to().equals("r2");
+    }
+
+    double figure(String name) {
+      return stage.rig.figure("p1", name);
+    }
+
+    CompletableFuture<?> spawn(Function<Database, Object> read) {
+      Database db = stage.rig.client("p1").peer().db();
+      return stage.rig.host("p1").spawn(() -> read.apply(db));
+    }
+
+    /** Starts reads at once, and lets them wait for a while. */
+    List<CompletableFuture<?>> start(int count, Function<Database, Object> read) {
+      List<CompletableFuture<?>> reads =
+          IntStream.range(0, count).<CompletableFuture<?>>mapToObj(_ -> spawn(read)).toList();
+      stage.world.runFor(STALL);
+      assertThat(reads).noneMatch(CompletableFuture::isDone);
+      return reads;
+    }
+
+    /** Ends the stall. Every read then answers, and none has turned to storage or to r2. */
+    void finish(List<CompletableFuture<?>> reads) {
+      storage.close();
+      reads.forEach(stage.world::await);
+      assertThat(elsewhere.caught()).isZero();
+      assertThat(figure("peer_relays_passed")).isZero();
+      elsewhere.close();
+    }
+  }
+}
