@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
+import dev.varve.feed.RelayProtocol;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -85,6 +91,34 @@ class RelayOverloadTest {
       assertThat(answered).isCompletedWithValue(true);
       stall.finish(reads);
     });
+  }
+
+  @Test
+  void aSieveThatFailsIsAskedOfNoOtherRelayAndMovesNoPeer() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.trial.write("p3", Claims.file(IntStream.range(0, 100), 0, "open"));
+          stage.trial.write("p3", Claims.file(IntStream.range(100, 600), 1, "open"));
+          stage.world.runFor(Duration.ofSeconds(3));
+          Set<String> asked = new HashSet<>();
+          for (String relay : stage.rig.setup.names(Role.RELAY)) {
+            stage
+                .rig
+                .host(relay)
+                .network()
+                .serve(
+                    RelayProtocol.HOLDERS,
+                    (_, _) -> {
+                      asked.add(relay);
+                      throw new VarveException(ErrorCode.UNAVAILABLE, "storage does not answer");
+                    });
+          }
+
+          assertThat(stage.answers("p1", Basis.NEWEST, Question.claimsOfParty(0, "open"))).isTrue();
+          assertThat(asked).containsExactly("r1");
+          assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
+        });
   }
 
   private static Object single(Database db) {

@@ -5,9 +5,10 @@ import dev.varve.db.Sieve;
 import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Holders;
 import dev.varve.feed.RelayProtocol.Verdicts;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -23,6 +24,7 @@ final class RelayedSieve implements Sieve {
   private final long t;
   private long[] entities = {};
   private Verdicts verdicts = new Verdicts(new BitSet(), new BitSet());
+  private boolean failed;
 
   RelayedSieve(Relays relays, Key value, long t) {
     this.relays = relays;
@@ -33,18 +35,20 @@ final class RelayedSieve implements Sieve {
   @Override
   public void prepare(Supplier<long[]> next) {
     long[] asked = next.get();
-    if (asked.length < FEWEST_ASKED) {
+    int place = relays.current();
+    if (failed || asked.length < FEWEST_ASKED || place == relays.size()) {
       return;
     }
     Arrays.sort(asked);
-    Holders request = new Holders(value, t, asked);
-    Optional<Verdicts> answer =
-        relays.read(
-            place -> Optional.of(relays.call(place, RelayProtocol.HOLDERS, request)),
-            Optional::empty);
-    if (answer.isPresent()) {
+    try {
+      verdicts = relays.call(place, RelayProtocol.HOLDERS, new Holders(value, t, asked));
       entities = asked;
-      verdicts = answer.get();
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.OVERLOADED || e.code() == ErrorCode.TIMEOUT) {
+        throw e;
+      }
+      // A sieve only saves work, so its failure is no reason to load another relay or leave this.
+      failed = true;
     }
   }
 
