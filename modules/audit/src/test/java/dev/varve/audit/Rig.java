@@ -147,7 +147,7 @@ final class Rig {
 
   Connection peer() {
     if (peer == null) {
-      peer = Peer.start(world.host(name + "peer", Role.PEER), cluster, PeerConfig.defaults());
+      peer = Peer.start(world.host(name + "peer", Role.ADMIN), cluster, PeerConfig.defaults());
     }
     return peer;
   }

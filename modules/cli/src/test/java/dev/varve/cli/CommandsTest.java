@@ -3,7 +3,10 @@ package dev.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Connection;
 import dev.varve.cli.Shell.Result;
+import dev.varve.model.TxRequest;
+import dev.varve.model.text.Edn;
 import dev.varve.peer.PeerConfig;
 import dev.varve.peer.Varve;
 import dev.varve.runtime.Address;
@@ -191,6 +194,32 @@ class CommandsTest {
         .containsExactly(List.of(7, "127.0.0.1"));
     assertThat(varve.run("credentials", "authority", "--revoke").err())
         .contains("cannot be revoked");
+  }
+
+  @Test
+  @Order(4)
+  void changingAnAttributeNeedsAnAdminsTokenOrCertificate() throws Exception {
+    String change = "[[:db/add :note/body :db/index %s]]";
+    TxRequest index = TxRequest.of((List<?>) Edn.parse(change.formatted(true)));
+    String writer = varve.ok("token add", "app", "--role", "write").out().strip();
+    String admin = Files.readString(dir.adminToken()).strip();
+    Duration patient = Duration.ofMinutes(1);
+    try (Connection app = Varve.connect(dir.root())) {
+      assertThatThrownBy(() -> app.transactAsync(index, "admin", patient).join())
+          .hasMessageContaining("needs the admin role");
+      assertThatThrownBy(() -> app.transactAsAdmin(index, null, writer, patient).join())
+          .hasMessageContaining("no such admin token");
+      app.transactAsAdmin(index, null, admin, patient).join();
+    }
+    Files.writeString(home.resolve("unindex.edn"), change.formatted(false));
+    Files.writeString(dir.adminToken(), writer);
+    Result refused = varve.run("transact", "unindex.edn");
+    Files.writeString(dir.adminToken(), admin);
+    assertThat(refused.err()).contains("forbidden", "db/index of :note/body");
+    varve.ok("transact", "unindex.edn");
+    try (Connection operator = Varve.connect(dir.clusterFile(), dir.credentials("admin"))) {
+      assertThat(operator.transactAsync(index, null, patient).join().t()).isPositive();
+    }
   }
 
   @Test

@@ -152,7 +152,7 @@ public final class Embedded {
       Notary.start(indexer, cluster, () -> KeyFiles.load(directory.resolve(KeyFiles.SECRET)));
     }
     Connection connection =
-        Peer.start(host(node(Role.PEER), null), cluster, peerConfig, this::close);
+        Peer.start(host(node(Role.ADMIN), null), cluster, peerConfig, this::close);
     connection.db(Basis.NEWEST.synced().within(peerConfig.connectTimeout()));
     return connection;
   }
@@ -171,7 +171,7 @@ public final class Embedded {
   private static Cluster.Node node(Role role) {
     Address address = new Address(role.label(), 0);
     return new Cluster.Node(
-        role == Role.PEER ? "embedded" : role.label(),
+        role == Role.ADMIN ? "embedded" : role.label(),
         role,
         address,
         address,

@@ -34,6 +34,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -106,7 +107,7 @@ final class Api {
     }
     TxResult saved;
     try {
-      saved = connection.transactAsync(transaction, request.client(), request.timeout()).join();
+      saved = commit(connection, transaction, request).join();
     } catch (CompletionException e) {
       throw request.flag("longsAsStrings")
               && VarveException.from(e) instanceof ConflictException conflict
@@ -117,6 +118,19 @@ final class Api {
         .with("instant", saved.instant())
         .with("tempids", saved.tempids())
         .build();
+  }
+
+  /** An admin's token goes to the transactor only with a transaction that turns out to need it. */
+  private static CompletableFuture<TxResult> commit(
+      Connection connection, TxRequest transaction, Request request) {
+    String name = request.client().name();
+    String secret = request.client().adminSecret();
+    return connection
+        .transactAsync(transaction, name, request.timeout())
+        .exceptionallyCompose(refusal ->
+            secret != null && VarveException.from(refusal).code() == ErrorCode.FORBIDDEN
+                ? connection.transactAsAdmin(transaction, name, secret, request.timeLeft())
+                : CompletableFuture.failedFuture(refusal));
   }
 
   private Object pull(Request request) {

@@ -26,7 +26,7 @@ final class Call {
 
   private final QueryStringDecoder uri;
   private final Format bodyFormat;
-  private final @Nullable String client;
+  private final @Nullable Client client;
   private final BodyBudget budget;
   private final int maxBodyBytes;
   private byte[] body = new byte[0];
@@ -40,7 +40,7 @@ final class Call {
       QueryStringDecoder uri,
       Format bodyFormat,
       Format replyFormat,
-      @Nullable String client,
+      @Nullable Client client,
       BodyBudget budget,
       int maxBodyBytes) {
     this.route = route;

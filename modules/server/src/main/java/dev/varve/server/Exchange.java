@@ -228,7 +228,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       return;
     }
     Access needed = route.access();
-    String client =
+    Client client =
         needed == null ? null : gate.admit(headers.get(HttpHeaderNames.AUTHORIZATION), needed);
     String encoding = headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity");
     if (!encoding.equalsIgnoreCase("identity")) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Gate {
   private static final String SCHEME = "Bearer ";
 
-  private record Known(byte[] header, List<TokenFile.Token> among, TokenFile.Token token) {}
+  private record Known(
+      byte[] header, List<TokenFile.Token> among, TokenFile.Token token, Client client) {}
 
   private final Supplier<List<TokenFile.Token>> accepted;
 
@@ -28,43 +29,48 @@ final class Gate {
   final class Visitor {
     private @Nullable Known known;
 
-    /** Returns the name of the caller's token, or throws unauthorized or forbidden. */
+    /** Returns the caller, or throws unauthorized or forbidden. */
     @SuppressWarnings("ReferenceEquality")
-    String admit(@Nullable String authorization, Access needed) {
+    Client admit(@Nullable String authorization, Access needed) {
       List<TokenFile.Token> tokens = accepted.get();
       byte[] given = String.valueOf(authorization).getBytes(StandardCharsets.ISO_8859_1);
       // A proxy may put many callers on one connection, so this comparison too must leak nothing.
       if (known == null
           || known.among() != tokens
           || !MessageDigest.isEqual(given, known.header())) {
-        known = new Known(given, tokens, find(authorization, tokens));
+        String secret = secret(authorization);
+        TokenFile.Token token = find(secret, tokens);
+        Client client = new Client(token.name(), token.access() == Access.ADMIN ? secret : null);
+        known = new Known(given, tokens, token, client);
       }
-      return checked(known.token(), needed);
+      check(known.token(), needed);
+      return known.client();
     }
   }
 
-  private static TokenFile.Token find(
-      @Nullable String authorization, List<TokenFile.Token> tokens) {
+  private static String secret(@Nullable String authorization) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new VarveException(
           ErrorCode.UNAUTHORIZED, "the header \"Authorization: Bearer TOKEN\" is missing");
     }
-    TokenFile.Token token =
-        TokenFile.find(tokens, authorization.substring(SCHEME.length()).strip());
+    return authorization.substring(SCHEME.length()).strip();
+  }
+
+  private static TokenFile.Token find(String secret, List<TokenFile.Token> tokens) {
+    TokenFile.Token token = TokenFile.find(tokens, secret);
     if (token == null) {
       throw new VarveException(ErrorCode.UNAUTHORIZED, "the token is unknown or has been revoked");
     }
     return token;
   }
 
-  private static String checked(TokenFile.Token token, Access needed) {
+  private static void check(TokenFile.Token token, Access needed) {
     if (!token.access().includes(needed)) {
       throw new VarveException(
           ErrorCode.FORBIDDEN,
           "the token %s has the role %s, and this call needs %s"
               .formatted(token.name(), token.access().label(), needed.label()));
     }
-    return token.name();
   }
 }

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,11 @@ final class Request {
 
   private final Map<String, @Nullable Object> fields = new HashMap<>();
   private final Route route;
-  private final @Nullable String client;
+  private final @Nullable Client client;
   private final long startNs;
   private final Duration timeout;
 
-  Request(Route route, Map<?, ?> given, @Nullable String client, long startNs) {
+  Request(Route route, Map<?, ?> given, @Nullable Client client, long startNs) {
     given.forEach((key, value) -> {
       String name = name(key);
       if (!route.fields().contains(name)) {
@@ -66,9 +67,9 @@ final class Request {
     return fields.get("with") == null ? saved : saved.with(TxRequest.of(list("with"))).after();
   }
 
-  /** Returns the name of the caller's token. */
-  @Nullable String client() {
-    return client;
+  /** Returns the caller of a call that needs a token. */
+  Client client() {
+    return Objects.requireNonNull(client);
   }
 
   Duration timeout() {

@@ -73,11 +73,13 @@ class PipelineTest {
     Set<String> outcomes = new TreeSet<>();
     for (int seed = 0; seed < 30; seed++) {
       Rig racing = new Rig(seed, false, TransactorConfig.defaults());
-      racing.a.commit("many", "[:db/add :claim/count :db/cardinality :many]");
+      racing.world.await(
+          racing.a.send(
+              racing.admin, "many", "[:db/add :claim/count :db/cardinality :many]", null));
       racing.world.network().delay(Duration.ZERO, Duration.ofNanos(1000));
       racing.world.network().reorder(true);
       CompletableFuture<TxResult> one =
-          racing.a.send("one", "[:db/add :claim/count :db/cardinality :one]");
+          racing.a.send(racing.admin, "one", "[:db/add :claim/count :db/cardinality :one]", null);
       CompletableFuture<TxResult> two = racing.a.send("two", "{:claim/count [1 2]}");
       outcomes.add(racing.outcome(one) + " " + racing.outcome(two));
     }

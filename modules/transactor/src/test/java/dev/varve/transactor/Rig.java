@@ -93,7 +93,7 @@ final class Rig {
   private final MemorySegments segments = new MemorySegments();
   final Cluster cluster = new Cluster(new UUID(0, 1), List.of(node("a"), node("b")));
   private final TransactorConfig config;
-  private final SimHost admin;
+  final SimHost admin;
 
   Rig() {
     this(1, false, TransactorConfig.defaults());

@@ -222,6 +222,7 @@ public final class TxRules {
             tempids);
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions);
+      SchemaRights.check(db, toSchema, stamp.author());
       rules.check(toSchema);
       // Every node will fold these facts into its schema. If that can fail, it must fail here.
       Limits.check(db.schema().size(), db.schema().with(datoms(changes, t)).size());

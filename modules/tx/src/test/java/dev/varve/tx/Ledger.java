@@ -49,6 +49,7 @@ final class Ledger {
   final TxRules rules;
   final RecentChanges recent = new RecentChanges(8);
   final LiveDb live;
+  Author author = new Author("ann", true);
   Position position;
   TxResult last;
   boolean asRehearsed;
@@ -88,7 +89,7 @@ final class Ledger {
 
   Frame commit(Plan plan) {
     TxRules.Outcome outcome =
-        rules.apply(db(), plan, new Stamp("ann", position, NOW_MICROS), recent);
+        rules.apply(db(), plan, new Stamp(author, position, NOW_MICROS), recent);
     Frame frame = outcome.frame();
     live.append(frame);
     position = new Position(frame.t(), frame.instantMicros(), position.live());

@@ -83,7 +83,8 @@ final class Rig {
       running.put(name, Nodes.start(host, setup.cluster(), node.role(), setup.nodes()));
       return;
     }
-    SimHost host = world.host(name, Role.PEER);
+    // One peer may change the schema, and the others are refused.
+    SimHost host = world.host(name, name.equals("p3") ? Role.ADMIN : Role.PEER);
     hosts.put(name, host);
     spawn(
         host,

@@ -158,6 +158,9 @@ final class Writers {
           write.settle(write.savedT == 0 ? unknownBefore : 0);
         }
         case UNAVAILABLE, OVERLOADED -> {}
+        case FORBIDDEN ->
+            referee.require(
+                NO_INTERNAL_ERROR, e.getMessage().contains("db/index"), "%s failed: %s", write, e);
         default -> referee.require(NO_INTERNAL_ERROR, false, "%s failed: %s", write, e);
       }
       write.callsInDoubt--;

@@ -90,7 +90,7 @@ final class ShrunkCluster {
 
   private Connection startPeer(int index) {
     return Peer.start(
-        world.host("peer-" + index, Role.PEER),
+        world.host("peer-" + index, Role.ADMIN),
         cluster,
         new PeerConfig(db(), runs(), feed(), Duration.ofSeconds(60)));
   }

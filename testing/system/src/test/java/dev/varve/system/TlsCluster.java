@@ -53,7 +53,7 @@ final class TlsCluster implements AutoCloseable {
   }
 
   Peer connect(String name, PeerConfig peerConfig) {
-    Host host = host(name, Role.PEER, null, null);
+    Host host = host(name, name.equals("writer") ? Role.ADMIN : Role.PEER, null, null);
     Peer peer = Peer.start(host, cluster, peerConfig);
     processes.put(name, new Started(host, peer::close));
     return peer;
