@@ -35,6 +35,19 @@ for them it is the signer's word again. What it would add is that the signer com
   A moved component's rows are in no transaction of that number, so the earlier assertion is looked for instead. A test forges a run.
 - **The notary does not follow the feed.** It catches up from storage when asked, so an idle one costs nothing.
 
+## Figures
+
+Over HTTP, on a `varve up` cluster of 400,000 facts, on a shared 32-core machine at a load of about 60. The second figure is the median of six
+further calls. The old export was not timed on this store.
+
+| Claim | Whole transactions | Excerpts | ms, first and later | Size |
+| --- | --- | --- | --- | --- |
+| In ten small shared transactions | 0 | 10 | 282, 66 | 1.8 kB |
+| In twenty transactions of 20,000 claims | 0 | 20 | 184, 78 | 2.9 kB |
+| Revised 1,000 times | 990 | 10 | 222, 146 | 628 kB |
+
+No code on a commit's path changed.
+
 ## What is weak
 
 A run that hides a fact would make the signer leave it out. That is for `verify` to catch.
