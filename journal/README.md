@@ -13,6 +13,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
 | [The commit path](commit-path.md) | The collector's pauses, thread hops, and what a commit's tail is made of |
 | [Failover](failover.md) | A standby that rehearses, what it tells storage, and why overload keeps a short queue |
+| [What an import has saved](import-order.md) | Inserted transactions and renamed files |
 | [Bulk import](bulk-import.md) | Ordered batches and drafts, sharing the indexing, the collapse of a cold writer, and what limits it now |
 | [The writer's present](present.md) | Keeping current values in place of histories, so that the writer's memory does not follow the store |
 | [Making a refusal final](final-refusals.md) | Tickets, so that no attempt that was held up commits after its key was told of a conflict |
@@ -25,6 +26,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | --- | --- |
 | [The format of runs](run-format.md) | Block size, compression, sorting and filters for the four indexes |
 | [Tiering](tiering.md) | Which runs to merge, and why four at a time |
+| [Room to grow](growth.md) | Merging large runs and narrowing filters, at the shape of 50 billion facts |
 | [Runs or one tree](one-tree.md) | Both built and given the standard load: what each writes, and what a read costs |
 | [The sealed log](sealed-log.md) | Keeping every transaction and its proof for ever, under a catalog of a few KB |
 | [Knowing that storage has recovered](recovery.md) | Why a count from the last repair pass lost data, what replaced it, and rebuilding from the log |
@@ -41,6 +43,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Many peers on few cores](crowded-peers.md) | What a message costs, reading through a relay, the collector, and a cache that turned new claims away |
 | [The full size](full-size.md) | 5 billion facts and 500 peers: histories shared by a relay, homes for lists, a fallback that made overload permanent, and why the p99 was missed |
 | [The fetch storm](fetch-storm.md) | New roots and cold starts at full scale, a comparison that misled, and reading around |
+| [One budget for a heap](heap-budget.md) | What ran nodes out of memory, a compact schema, and caches that give way |
 | [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
 | [The history of a whole claim](whole-history.md) | Who changed what when components move, and answers that came back empty |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |

@@ -16,7 +16,7 @@ Flushes also vary by a factor of a million between a quiet night and an import.
 - A piece counts in the highest tier of itself and everything newer. Without that, small runs just
   before a burst would sit between larger ones for ever, never having enough like neighbours.
 - A run of 200 million datoms is final, and a merge stops taking runs once it reaches that, so none
-  reaches 400 million.
+  reaches 400 million. Such runs were later [merged on](growth.md).
 - Sizes are datoms, not bytes. Merging compresses, so in bytes a full tier could merge and still land
   in the same tier.
 

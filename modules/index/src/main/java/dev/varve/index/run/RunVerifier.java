@@ -116,8 +116,9 @@ final class RunVerifier {
     }
   }
 
-  /** The two sections take turns, so a filter is kept once it has been read. */
+  /** The two sections take turns, so the last few filters are kept. All could take gigabytes. */
   private ValueFilter filterOf(AttributeStats stats) {
+    filters.keySet().removeIf(a -> a < stats.a() && filters.size() > 2);
     return filters.computeIfAbsent(stats.a(), _ -> ValueFilter.read(run, stats));
   }
 
