@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>a hash table of the whole attribute, if that is small;
  *   <li>holding the rows back in a {@link Sorter} until the last has come, and then merging.
  * </ol>
+ *
+ * <p>A rule's rows cannot be held back. They are sought in the database's index or, if it has none,
+ * in a {@link ScratchIndex}.
  */
 final class BulkJoin {
   private static final int ENTRY_BYTES = 80;
@@ -52,6 +55,10 @@ final class BulkJoin {
   private long heldRows;
   private long heldBytes;
   private boolean narrow;
+  private @Nullable ScratchIndex index;
+
+  /** The batches that could not be held back, and have no index. Sorting costs several scans. */
+  private long scans;
 
   BulkJoin(
       PatternJoin join, Budget budget, Attribute attribute, JoinKey key, @Nullable BitSet live) {
@@ -85,6 +92,8 @@ final class BulkJoin {
       joinByTable(probes, out);
     } else if (live != null) {
       holdBack(probes, live);
+    } else if (!batch.getFirst().isNarrow() && ++scans > Step.SORT_COST) {
+      joinByIndex(probes, out);
     } else {
       join.joinBatch(probes, out);
     }
@@ -108,7 +117,11 @@ final class BulkJoin {
         join.joinBatch(nextBatch(rows), out);
       }
     } else {
-      mergeWithSortedDatoms(rows, out);
+      join.ran("sort");
+      while (rows.hasNext()) {
+        joinByIndex(nextBatch(rows), out);
+      }
+      Objects.requireNonNull(index).close();
     }
     held.close();
   }
@@ -190,42 +203,20 @@ final class BulkJoin {
     return join.probes(rows);
   }
 
-  /** One key may have any number of datoms, so even those wait in a sorter. */
-  private void mergeWithSortedDatoms(Iterator<@Nullable Object[]> rows, Rows.Out out) {
-    join.ran("sort, merge join with sorted AEVT");
-    try (Sorter byKey = new Sorter(budget, BulkJoin::compareKeys, null)) {
-      join.walk(all)
-          .forEachRemaining(datom ->
-              byKey.add(
-                  new Object[] {datom.e(), datom.v(), datom.t(), datom.added(), key.of(datom)}));
-      Iterator<@Nullable Object[]> sorted = byKey.finish().iterator();
-      @Nullable Object[] ahead = Rows.poll(sorted);
-      Sorter same = new Sorter(budget, (_, _) -> 0, null);
-      Iterable<@Nullable Object[]> matches = List.of();
-      Object current = null;
-      while (rows.hasNext()) {
-        for (Probe probe : nextBatch(rows)) {
-          Object wanted = join.key(key, probe);
-          if (Values.compare(wanted, current) != 0) {
-            current = wanted;
-            same.close();
-            same = new Sorter(budget, (_, _) -> 0, null);
-            for (int order;
-                ahead != null && (order = Values.compare(ahead[ahead.length - 1], wanted)) <= 0;
-                ahead = Rows.poll(sorted)) {
-              budget.tick();
-              if (order == 0) {
-                same.add(ahead);
-              }
-            }
-            matches = same.finish();
-          }
-          for (@Nullable Object[] parts : matches) {
-            join.match(probe, datom(parts), out);
-          }
-        }
+  private void joinByIndex(List<Probe> probes, Rows.Out out) {
+    if (index == null) {
+      join.ran("temporary index of AEVT");
+      try (Sorter byKey = new Sorter(budget, BulkJoin::compareKeys, null)) {
+        join.walk(all)
+            .forEachRemaining(datom ->
+                byKey.add(
+                    new Object[] {datom.e(), datom.v(), datom.t(), datom.added(), key.of(datom)}));
+        index = new ScratchIndex(budget, byKey.finish());
       }
-      same.close();
+    }
+    probes.sort((a, b) -> Values.compare(join.key(key, a), join.key(key, b)));
+    for (Probe probe : probes) {
+      index.seek(join.key(key, probe), parts -> join.match(probe, datom(parts), out));
     }
   }
 

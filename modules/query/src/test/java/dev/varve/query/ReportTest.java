@@ -151,8 +151,17 @@ class ReportTest {
             by(Part::days, some -> List.of((long) some.size())).stream()
                 .filter(row -> (Long) row.getFirst() < DESKS)
                 .toList());
-    assertThat(answer.plan().toString()).contains("merge join with sorted AEVT");
+    assertThat(answer.plan().toString()).contains("temporary index");
     assertThat(desk.segments.bytesRead() - before).isLessThan(8 * scan);
+  }
+
+  @Test
+  void aNegationByAValueWithNoIndexMakesOneOfItsOwn() {
+    String query = "[:find (count ?c) . :where [?c :claim/number ?n] (not [_ :claim/days ?n])]";
+    Answer answer = Desk.ask(datalog, db, LITTLE_BYTES, true, query);
+    assertThat(answer.toList())
+        .containsExactly(CLAIMS - parts.stream().map(Part::days).distinct().count());
+    assertThat(answer.plan().toString()).contains("temporary index");
   }
 
   @Test
