@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class BulkJoin {
   private static final int ENTRY_BYTES = 80;
 
+  /** What a temporary index of an attribute costs, in scans of it. */
+  private static final int INDEX_COST = 12;
+
   /** So many rows that a sweep leaves, and a sixteenth of the batch, are simply sought. */
   private static final int STRAY_ROWS = 20;
 
@@ -57,7 +60,7 @@ final class BulkJoin {
   private boolean narrow;
   private @Nullable ScratchIndex index;
 
-  /** The batches that could not be held back, and have no index. Sorting costs several scans. */
+  /** The batches that could not be held back, and have no index. */
   private long scans;
 
   BulkJoin(
@@ -78,8 +81,9 @@ final class BulkJoin {
 
   void join(List<Probe> batch, Rows.Out out) {
     List<Probe> probes = batch;
-    if (table == null && held == null && key == JoinKey.ENTITY) {
-      if (!sweep.hasPassed(probes)
+    if (table == null && key == JoinKey.ENTITY && (held == null || sweep.suits(probes))) {
+      if (held != null
+          || !sweep.hasPassed(probes)
           || (!makeTable() && (live == null || sweep.wastesAtMost(Step.SORT_COST)))) {
         probes = sweep(probes, out);
         if (probes.size() <= batch.size() / 16 + STRAY_ROWS) {
@@ -92,7 +96,7 @@ final class BulkJoin {
       joinByTable(probes, out);
     } else if (live != null) {
       holdBack(probes, live);
-    } else if (!batch.getFirst().isNarrow() && ++scans > Step.SORT_COST) {
+    } else if (!batch.getFirst().isNarrow() && ++scans > INDEX_COST) {
       joinByIndex(probes, out);
     } else {
       join.joinBatch(probes, out);
@@ -112,9 +116,13 @@ final class BulkJoin {
       while (rows.hasNext()) {
         join.joinBatch(sweep(nextBatch(rows), out), out);
       }
-    } else if (narrow ? heldRows * Step.COLD_SEEK_COST < datoms * Step.SORT_COST : isOneBatch()) {
+    } else if (narrow && heldRows * Step.COLD_SEEK_COST < datoms * INDEX_COST) {
       while (rows.hasNext()) {
         join.joinBatch(nextBatch(rows), out);
+      }
+    } else if (!narrow && heldBytes <= INDEX_COST * budget.bufferBytes() / 2) {
+      while (rows.hasNext()) {
+        join.joinBatch(next(rows, Integer.MAX_VALUE, budget.bufferBytes() / 2), out);
       }
     } else {
       join.ran("sort");
@@ -186,13 +194,13 @@ final class BulkJoin {
     heldRows += probes.size();
   }
 
-  private boolean isOneBatch() {
-    return heldRows <= Rows.BATCH && heldBytes <= budget.batchBytes();
+  private List<Probe> nextBatch(Iterator<@Nullable Object[]> sorted) {
+    return next(sorted, Rows.BATCH, budget.batchBytes());
   }
 
-  private List<Probe> nextBatch(Iterator<@Nullable Object[]> sorted) {
+  private List<Probe> next(Iterator<@Nullable Object[]> sorted, int maxRows, long maxBytes) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    for (long bytes = 0; rows.size() < Rows.BATCH && bytes < budget.batchBytes(); ) {
+    for (long bytes = 0; rows.size() < maxRows && bytes < maxBytes; ) {
       @Nullable Object[] row = Rows.poll(sorted);
       if (row == null) {
         break;

@@ -1,5 +1,8 @@
 package dev.varve.query;
 
+import dev.varve.model.Attribute;
+import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -73,7 +76,7 @@ final class Planner {
     }
     Priced best = selective;
     for (Priced plain : whole) {
-      Priced scan = withBackwardJoins(plain, whole, left);
+      Priced scan = withBackwardJoins(plain, whole, left, sample);
       boolean unrelated =
           selective != null
               && !narrowing(selective.option().clause()).intersects(scan.option().clause().slots());
@@ -118,10 +121,11 @@ final class Planner {
   }
 
   /**
-   * A long scan that nothing filters, and whose entities other patterns refer to, leads to a seek
-   * for each entity or a sort. Starting from the referrers needs neither.
+   * A long scan that nothing filters, and whose entities other patterns refer to, finds those out
+   * of order, by a seek for each entity or a sort. Starting from the referrers needs neither.
    */
-  private static Priced withBackwardJoins(Priced scan, List<Priced> whole, List<Clause> left) {
+  private static Priced withBackwardJoins(
+      Priced scan, List<Priced> whole, List<Clause> left, List<@Nullable Object[]> sample) {
     Clause own = scan.option().clause();
     if (scan.estimate().rows() < MANY_ROWS
         || !(own instanceof Clause.Pattern pattern
@@ -134,14 +138,25 @@ final class Planner {
     double work = 0;
     for (Priced other : whole) {
       if (other.option().clause() instanceof Clause.Pattern referring
-          && referring.at(Probe.V).equals(entity)) {
+          && referring.at(Probe.V).equals(entity)
+          && other.option().step() instanceof PatternJoin join) {
+        double rows = scan.estimate().rows();
+        double referrers = other.estimate().rows();
         work +=
-            Math.min(
-                scan.estimate().rows() * Step.COLD_SEEK_COST,
-                other.estimate().rows() * Step.SORT_COST);
+            Math.min(rows * Step.COLD_SEEK_COST, referrers * Step.SORT_COST)
+                + Math.min(rows * usualReferrers(join, sample), referrers) * Step.SORT_COST;
       }
     }
     return new Priced(scan.option(), scan.estimate(), scan.cost() + work * PatternJoin.SEEK_COST);
+  }
+
+  /** Guesses how many entities refer to one that is not known yet. */
+  private static long usualReferrers(PatternJoin join, List<@Nullable Object[]> sample) {
+    List<Probe> probes = join.probes(sample);
+    Attribute attribute = probes.isEmpty() ? null : probes.getFirst().attribute();
+    return attribute == null || !attribute.isRef()
+        ? 0
+        : join.estimate(Scan.refsTo(Ids.FIRST_TRANSACTION - 1, attribute.id()));
   }
 
   /**

@@ -61,6 +61,19 @@ final class Sweep {
     return position != Ids.LIMIT && probes.get(probes.size() / 2).e() < tailFrom;
   }
 
+  /** Tells whether a batch lies so close together that it is worth a walk, whatever came before. */
+  boolean suits(List<Probe> probes) {
+    long lowest = Long.MAX_VALUE;
+    long highest = 0;
+    for (int i = 0; i < probes.size(); i++) {
+      lowest = Math.min(lowest, family(probes, i));
+      highest = Math.max(highest, family(probes, i));
+    }
+    boolean goesOn = !hasPassed(probes) && Math.abs(lowest - Ids.family(position)) <= NEAR_FAMILIES;
+    return highest - lowest <= (long) Step.SORT_COST * probes.size()
+        && (goesOn || probes.size() * Step.SORT_COST >= OPENING_COST);
+  }
+
   /** Tells whether it has walked past at most so many datoms for each row. */
   boolean wastesAtMost(int datomsPerRow) {
     return wasted <= rows * datomsPerRow;

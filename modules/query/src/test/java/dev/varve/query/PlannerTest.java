@@ -41,6 +41,19 @@ class PlannerTest {
   }
 
   @Test
+  void aReportStartsFromItsClaimsAndNotFromTheFewDesksThatTheyReferTo() {
+    add(300, i -> "{:desk/number " + i + "}");
+    add(90_000, i -> "{:claim/days %d :claim/adjuster [:desk/number %d]}".formatted(i, i % 300));
+    desk.index();
+    Answer answer =
+        ask(
+            "[:find ?n (sum ?k) :with ?c"
+                + " :where [?d :desk/number ?n] [?c :claim/adjuster ?d] [?c :claim/days ?k]]");
+    assertThat(answer.size()).isEqualTo(300);
+    assertThat(answer.plan().getFirst()).startsWith("[?c ");
+  }
+
+  @Test
   void aRuleThatEndsInItselfFollowsALongChainInLittleMemory() {
     addChain(5000);
     assertThat(
