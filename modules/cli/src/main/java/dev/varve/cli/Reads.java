@@ -234,7 +234,7 @@ final class Reads {
       put("limit", limit);
       while (true) {
         Client.Answer page = get(client, "/v1/log");
-        Object reply = options.format().read(page.body()).getFirst();
+        Object reply = options.format().readEnvelope(page.body());
         Object next = Client.field(reply, "next");
         if (next == null) {
           return page;

@@ -50,6 +50,11 @@ public enum Format {
     return this == JSON ? Json.parseAll(text, eachValue) : Edn.parseAll(text, eachValue);
   }
 
+  /** Reads a reply for its plain fields, such as {@code next}. Its result may be left out. */
+  public Object readEnvelope(byte[] reply) {
+    return this == JSON ? Json.parseScalars(reply) : read(reply).getFirst();
+  }
+
   /** Writes data as one line of UTF-8. */
   public void write(Object data, OutputStream out) {
     writeLines(List.of(data), out);

@@ -69,6 +69,23 @@ final class Json {
     }
   }
 
+  /** Reads an object that a server wrote, passing over the arrays and objects in it. */
+  static Map<String, @Nullable Object> parseScalars(byte[] object) {
+    try (JsonParser in = FACTORY.createParser(ObjectReadContext.empty(), object)) {
+      Json reader = new Json(in, () -> {});
+      Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+      in.nextToken();
+      for (String key = in.nextName(); key != null; key = in.nextName()) {
+        if (in.nextToken().isStructStart()) {
+          in.skipChildren();
+        } else {
+          fields.put(key, reader.read());
+        }
+      }
+      return fields;
+    }
+  }
+
   private @Nullable Object read() {
     eachValue.run();
     return switch (in.currentToken()) {
