@@ -46,6 +46,25 @@ over 20, so each figure is the median of four alternating runs, with their range
 
 The ranges overlap, though the large claim may take 5 µs more. A cold one is still one fetch, which a test holds.
 
+## Pages of a giant
+
+Facts are stored by entity and a history is listed by time, so every page walked the whole claim. For 200,000 notes (600,000 rows) in
+pages of 50,000, that took 3.5 to 5.0 s with warm caches, against 0.1 s for a pull. The times here are from a machine with a load of 70.
+
+| Option | Verdict |
+| --- | --- |
+| Pass over members that join after the page's last row | Kept, as it serves the first page. Alone it can only halve the total |
+| Keep a list of which members changed in which transaction | Not built. The root holds a third of the rows, and every page would still read it |
+| Sort on disk | Not built, for the size of it |
+| Keep the rows beyond the page, up to a quarter of the memory for reads | Kept: 0.85 s in all, and about the same in pages of 5,000 |
+
+Rows are read ahead only once a caller has come back for a second page, and they give way to any read that needs the room. The total is
+still a walk for each 20 MiB of rows, which the limit of 500,000 members keeps to a few for ordinary notes. Passing over members has a trap: a walk that
+meets a member twice hears rows twice, and so cuts off too early. It then finds all the members again before it makes the rows.
+
+Authors are fetched 2,048 transactions at a time, not 256. That takes 8,000 of them from 32 fetches in a row to 4, but on loopback the
+gain was within the noise: each author decodes its block from the start, and that is the larger cost.
+
 ## Answers that came back empty
 
 A stored keyword in an entity's place matched nothing. Taking it as an ident, as Datomic does, makes the answer depend on which clause runs
