@@ -92,3 +92,14 @@ if it is unused, and works out upserts itself, so the two replies match only whe
 - **A log read failed at once while storage restarted**, though segment reads waited. It now waits too.
 - **The model was wrong once.** It read a name given after the basis as absent. The engine resolves
   today's names on any date, as it should.
+
+## What the driver itself costs
+
+With 160 reads/s a peer and one answer in 16 retold, the driver's own code had 15% of the samples in a reading process's Java threads, by
+the JDK's processor-time sampler on a shared machine. No part had more than 2%. Run in a tight loop at the density test's scale,
+drawing a read and working out its right answer take 13 µs, two thirds of it retelling. The rest of the cost is code that is never warm.
+
+| Change | Share of samples | Verdict |
+| --- | --- | --- |
+| The workers' loop body as a method of its own, so that it is compiled | 2.0% to about 0.9% | Kept. The whole went from 15% to 13% |
+| The words of made-up prose packed in one array | 1.9% to 1.9% for retelling | Dropped |
