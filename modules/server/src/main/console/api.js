@@ -19,6 +19,16 @@ const TIMEOUT_MS = 30_000;
 const PATIENCE_MS = 2 * TIMEOUT_MS;
 const EDN = "application/edn";
 
+/** What someone who has only this page can do about each refusal. @type {Record<string, string>} */
+const ADVICE = {
+  unauthorized: 'Ask an operator for a token, and paste all of it, from "varve_" on.',
+  forbidden: "Sign out, and sign in with an admin's token.",
+  "lost-history": "This link is from before a restore. Find the record again, and type a date.",
+  "not-ready": 'Try again in a few seconds, or type an earlier date or "now".',
+  timeout: 'Ask for less: add a clause such as [?claim :claim/number "C-1001"] to a query.',
+  "too-large": "Ask for less: add a clause that narrows a query, or compare two closer dates.",
+};
+
 /** @type {string | undefined} */
 let database;
 
@@ -31,7 +41,7 @@ export function identity() {
 export class Refusal extends Error {
   /** @param {{code: string, message: string}} error */
   constructor({ code, message }) {
-    super(message);
+    super(Object.hasOwn(ADVICE, code) ? `${message}. ${ADVICE[code]}` : message);
     this.code = code;
   }
 }
@@ -75,7 +85,7 @@ export function parseExactly(text, keep) {
  * limit on the wait shows that it has stopped.
  * @param {string} path
  * @param {object} [body]
- * @param {{edn?: boolean, patienceMs?: number}} options
+ * @param {{edn?: boolean, patienceMs?: number, instant?: (text: string) => unknown}} options
  */
 export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS } = {}) {
   const request = new Request(path, {
@@ -106,7 +116,7 @@ export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS }
  */
 export async function call(path, body, options = {}) {
   const text = await (await send(path, body, options)).text();
-  return options.edn ? parseEdn(text) : parseExactly(text, String);
+  return options.edn ? parseEdn(text, options.instant) : parseExactly(text, String);
 }
 
 /**

@@ -2,11 +2,19 @@
 
 /** @import { View } from "./entity.js" */
 import { call } from "./api.js";
-import { changesCsv } from "./csv.js";
 import { count, form, h, labelled, saveButton, table } from "./dom.js";
 import { elsewhereNotices } from "./holders.js";
-import { causeCell, momentInput, onlyChanges, readRows, recordRow, resolve } from "./record.js";
+import {
+  causeCell,
+  momentInput,
+  onlyChanges,
+  pin,
+  readRows,
+  recordRow,
+  resolve,
+} from "./record.js";
 import { differences } from "./rows.js";
+import { namedChangesCsv } from "./values.js";
 
 /** @type {View["controls"]} */
 function controls({ steps }, params, submit) {
@@ -45,8 +53,9 @@ async function body({ story, newest, shared, name }, params) {
         {},
         `${count(changed, "difference")}, after ${count(between, "transaction")} in between`,
       ),
+      pin(later, "to"),
       saveButton("Differences as CSV", `${name}-t${earlier.t}-t${later.t}.csv`, async () =>
-        changesCsv((await call("v1/diff", diff)).result, later.attributes),
+        namedChangesCsv((await call("v1/diff", diff)).result, later),
       ),
     ),
     elsewhereNotices(shared, e, earlier.t, "the earlier moment"),
@@ -62,6 +71,7 @@ async function body({ story, newest, shared, name }, params) {
           side(after(row), row.changed && "ins"),
           causeCell(story, row.changed ? story.cause(row, later.t) : undefined, true),
         ),
+      (row) => row.changed,
     ),
   );
 }

@@ -2,16 +2,29 @@
 
 /** @import { Attribute, Change, Value } from "./api.js" */
 import { Numeral } from "./edn.js";
+import { formatWithOffset } from "./moments.js";
 
-/** @typedef {Value | Numeral} Cell a string is text, whatever it looks like */
+/** @typedef {Value | Numeral | Time} Cell a string is text, whatever it looks like */
 
 const SPREADSHEET_DIGITS = 15;
-const EXACT_TYPES = ["long", "ref", "bigint", "bigdec"];
+const EXACT_TYPES = ["long", "bigint", "bigdec"];
 const FLOATING_TYPES = ["double", "float"];
 
 // The apostrophe is here so that one leading apostrophe can always be taken off again.
 const FORMULA = /^(['\t\r\n]|[\s\p{C}]*[=+\-@＝＋－＠])/u;
 const CONSTANT = /^\s*(true|false|#[A-Z/\d]+[!?]?)\s*$/i;
+
+/** An instant in a zone. Its offset keeps spreadsheets from taking it for a local time. */
+export class Time {
+  /** @param {string} instant @param {string} zone */
+  constructor(instant, zone) {
+    this.text = formatWithOffset(instant, zone);
+  }
+
+  toJSON() {
+    return this.text;
+  }
+}
 
 /** The words that may stand in a date or a time, in English and in the browser's language. */
 const DATE_WORDS = new Set([
@@ -46,6 +59,9 @@ function cell(value) {
   if (typeof value === "number") {
     return cell(new Numeral(String(value), true));
   }
+  if (value instanceof Time) {
+    return `"${value.text}"`;
+  }
   if (value instanceof Numeral) {
     return isTooLong(value) ? `"'${value.text}"` : value.text;
   }
@@ -61,19 +77,36 @@ export function csv(rows) {
   return new Blob(["\uFEFF", ...lines], { type: "text/csv" });
 }
 
-/** @param {Change[]} changes @param {Map<string, Attribute>} attributes */
-export function changesCsv(changes, attributes) {
-  /** @param {string} a @param {Value} v */
-  function typed(a, v) {
+/**
+ * Writes records by name where they have one, with their ids in the last two columns.
+ * @param {Change[]} changes @param {Map<string, Attribute>} attributes
+ * @param {(e: number, t: number) => string | undefined} name @param {string} zone
+ */
+export function changesCsv(changes, attributes, name, zone) {
+  /** @param {Change} change */
+  function typed({ a, v, t }) {
     const type = attributes.get(a)?.type ?? "";
+    if (type === "ref") {
+      return name(Number(v), t) ?? v;
+    }
+    if (type === "instant") {
+      return new Time(String(v), zone);
+    }
     const exact = EXACT_TYPES.includes(type);
     return exact || FLOATING_TYPES.includes(type) ? new Numeral(String(v), exact) : v;
   }
   return csv([
-    ["t", "instant", "entity", "attribute", "value", "change", "author", "user", "reason"],
-    ...changes.map(({ t, instant, e, a, v, added, author, user, reason }) => [
-      ...[t, instant, e, a, typed(a, v), added ? "added" : "retracted"],
-      ...[author, user, reason],
-    ]),
+    [
+      ...["t", "instant", "entity", "attribute", "value", "change", "author", "user", "reason"],
+      ...["entity id", "value id"],
+    ],
+    ...changes.map((change) => {
+      const { t, instant, e, a, v, added, author, user, reason } = change;
+      return [
+        ...[t, new Time(instant, zone), name(e, t) ?? e, a, typed(change)],
+        ...[added ? "added" : "retracted", author, user, reason],
+        ...[e, attributes.get(a)?.type === "ref" ? v : null],
+      ];
+    }),
   ]);
 }

@@ -85,8 +85,9 @@ const STEP_ROWS = 500;
  * @param {(Child | Child[])[]} headings
  * @param {T[]} items
  * @param {(item: T) => Node} row
+ * @param {(item: T) => boolean} marked the first such item is drawn at once, however far down
  */
-export function table(kind, headings, items, row) {
+export function table(kind, headings, items, row, marked = () => false) {
   const body = h("tbody");
   const more = h("button", { type: "button", class: "more", click: grow });
   function grow() {
@@ -94,7 +95,11 @@ export function table(kind, headings, items, row) {
     more.textContent = `Show more (${count(items.length - body.rows.length, "row")} left)`;
     more.hidden = body.rows.length === items.length;
   }
-  grow();
+  const first = items.findIndex(marked);
+  do {
+    grow();
+  } while (body.rows.length <= first);
+  body.rows[first]?.classList.add("marked");
   const head = h(
     "tr",
     {},

@@ -17,13 +17,20 @@ export class Numeral {
   }
 }
 
-/** Gives what the same reply in JSON would, but with numerals. @param {string} edn */
-export function parseEdn(edn) {
-  return items(edn.matchAll(TOKENS))[0];
+/**
+ * Gives what the same reply in JSON would, but with numerals.
+ * @param {string} edn @param {(text: string) => unknown} instant makes the value of an instant
+ */
+export function parseEdn(edn, instant = String) {
+  return items(edn.matchAll(TOKENS), instant)[0];
 }
 
-/** Reads up to a closing bracket. @param {Iterator<RegExpMatchArray>} tokens @returns {any[]} */
-function items(tokens) {
+/**
+ * Reads up to a closing bracket.
+ * @param {Iterator<RegExpMatchArray>} tokens @param {(text: string) => unknown} instant
+ * @returns {any[]}
+ */
+function items(tokens, instant) {
   const found = [];
   for (let next = tokens.next(); !next.done; next = tokens.next()) {
     const [token] = next.value;
@@ -31,12 +38,14 @@ function items(tokens) {
       break;
     }
     if (token === "{") {
-      const flat = items(tokens);
+      const flat = items(tokens, instant);
       found.push(Object.fromEntries(flat.flatMap((key, i) => (i % 2 ? [] : [[key, flat[i + 1]]]))));
     } else if (["[", "(", "#{"].includes(token)) {
-      found.push(items(tokens));
+      found.push(items(tokens, instant));
+    } else if (token === "#inst") {
+      found.push(instant(JSON.parse(tokens.next().value[0])));
     } else if (!token.startsWith("#")) {
-      // Every tag is followed by the text that JSON would have.
+      // Every other tag is followed by the text that JSON would have.
       found.push(atom(token));
     }
   }

@@ -3,13 +3,12 @@
 /** @import { Basis } from "./api.js" */
 /** @import { SharedValue } from "./holders.js" */
 import { basis, send } from "./api.js";
-import { changesCsv } from "./csv.js";
 import { count, h, problem, saveButton } from "./dom.js";
 import { holdersNotice, holds, sharedValues, tenureBy } from "./holders.js";
 import { parseMoment } from "./moments.js";
 import { go, link, zone } from "./place.js";
 import { resolve, Story } from "./record.js";
-import { names, text } from "./values.js";
+import { namedChangesCsv, names, text } from "./values.js";
 
 /**
  * @typedef {{story: Story, newest: Basis, shared: SharedValue[], name: string}} Subject
@@ -27,7 +26,9 @@ const TABS = { timeline: "Timeline", compare: "Compare two dates" };
 export async function entityPage(view, params) {
   const e = Number(params.e);
   if (!Number.isSafeInteger(e)) {
-    throw new Error(`"${params.e}" is not an entity id.`);
+    throw new Error(
+      `"${params.e ?? ""}" is not an entity id. Choose Find, and type the claim number there.`,
+    );
   }
   const newest = await basis();
   if ((params.db ?? newest.db) !== newest.db) {
@@ -36,7 +37,9 @@ export async function entityPage(view, params) {
   }
   const story = await Story.of(e, newest);
   if (story.steps.length === 0) {
-    throw new Error(`Entity ${e} has never had any facts.`);
+    throw new Error(
+      `Entity ${e} has never had any facts. Choose Find, and type the claim number there.`,
+    );
   }
   const name = (await names([e], newest)).get(e) ?? (await lastName(story));
   const title = name?.text ?? `Entity ${e}`;
@@ -60,8 +63,8 @@ export async function entityPage(view, params) {
         h("h1", {}, text(title)),
         h("p", { class: "quiet" }, summary.filter(Boolean).join(" · ")),
       ),
-      saveButton("History as CSV", `${file}.csv`, async () =>
-        changesCsv(story.changes, story.basis.attributes),
+      saveButton("History as CSV", `${file}.csv`, () =>
+        namedChangesCsv(story.changes, story.basis),
       ),
       saveButton("History with proofs", `${file}.export.json`, () =>
         send("v1/export", { entity: e, asOf: newest.t, db: newest.db }),
@@ -73,6 +76,7 @@ export async function entityPage(view, params) {
       Object.entries(TABS).map(([page, label]) =>
         h("a", { href: link(page, { e }), "aria-current": page === view.page && "page" }, label),
       ),
+      h("a", { href: link("reads", { id: e, name: name?.text }) }, "Who read it"),
     ),
     ...shared.map((value) => holdersNotice(value, e)),
     view.controls(story, params, submit),

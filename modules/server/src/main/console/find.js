@@ -68,7 +68,11 @@ async function search(q, only, unique, newest, at, db) {
         const e = await holder(ident, type, value, newest, t).catch((error) => {
           const otherType =
             error instanceof SyntaxError || (error instanceof Refusal && error.code === "invalid");
-          return otherType && !only ? undefined : Promise.reject(error);
+          if (otherType && only) {
+            const advice = `Type a value that it can hold, or choose "Any unique attribute".`;
+            throw new Error(`"${value}" is no ${type}, as ${ident} needs. ${advice}`);
+          }
+          return otherType ? undefined : Promise.reject(error);
         });
         if (e !== undefined) {
           return [{ ident, e }];

@@ -9,6 +9,7 @@ import { entityPage } from "./entity.js";
 import { findPage } from "./find.js";
 import { chooseZone, here, link, refresh, zone } from "./place.js";
 import { queryPage } from "./query.js";
+import { readsPage } from "./reads.js";
 import { timeline } from "./timeline.js";
 
 /** @typedef {(params: Record<string, string>, left: AbortSignal) => Promise<Child[]>} Page */
@@ -19,12 +20,16 @@ const PAGES = {
   timeline: (params) => entityPage(timeline, params),
   compare: (params) => entityPage(compare, params),
   query: queryPage,
+  reads: readsPage,
   cluster: clusterPage,
 };
-const MENU = { find: "Find", query: "Query", cluster: "Cluster" };
+const MENU = { find: "Find", query: "Query", reads: "Reads", cluster: "Cluster" };
 
 const [header, main] = document.body.children;
 let visit = new AbortController();
+
+/** What had been typed and not sent when the zone changed, by field. @type {[string, string][]} */
+let drafts = [];
 
 async function show() {
   const token = /^#token=([\w.~+/=-]+)$/.exec(location.hash);
@@ -45,6 +50,17 @@ async function show() {
   const focused = document.activeElement?.id;
   header.replaceChildren(...menu(page));
   main.replaceChildren(h("div", {}, content));
+  for (const [id, typed] of drafts.splice(0)) {
+    Object.assign(document.getElementById(id) ?? {}, { value: typed });
+  }
+  const pinned = main.querySelector(".pin")?.getAttribute("href");
+  if (pinned) {
+    history.replaceState(null, "", pinned);
+  }
+  const marked = main.querySelector(".marked");
+  if (marked && marked.getBoundingClientRect().bottom > innerHeight) {
+    marked.scrollIntoView({ block: "center" });
+  }
   main.ariaBusy = "false";
   document.title = `${main.querySelector("h1")?.textContent ?? "Console"} · Varve`;
   const steps = main.querySelector(".steps");
@@ -114,7 +130,7 @@ function menu(current) {
   const zones = new Set(["UTC", ...Intl.supportedValuesOf("timeZone"), zone()]);
   const zonePicker = h(
     "select",
-    { id: "zone", change: () => chooseZone(zonePicker.value) },
+    { id: "zone", change: () => changeZone(zonePicker.value) },
     [...zones].map((name) => h("option", { selected: name === zone() }, name)),
   );
   const signOut = () => {
@@ -133,6 +149,14 @@ function menu(current) {
     labelled("Dates and times in", zonePicker),
     h("button", { type: "button", click: signOut }, "Sign out"),
   ];
+}
+
+/** @param {string} name */
+function changeZone(name) {
+  drafts = [...main.querySelectorAll("input"), ...main.querySelectorAll("textarea")]
+    .filter((field) => field.value !== field.defaultValue && field.type !== "checkbox")
+    .map((field) => [field.id, field.value]);
+  chooseZone(name);
 }
 
 addEventListener("hashchange", show);

@@ -62,9 +62,7 @@ export function parseMoment(typed, zone, nowMs = Date.now()) {
   const reading = `${date}T${time ?? "23:59"}${seconds ?? (exact ? ":00" : ":59")}`;
   const readingMs = Date.parse(`${reading}Z`);
   if (Number.isNaN(readingMs) || !new Date(readingMs).toISOString().startsWith(reading)) {
-    throw new Error(
-      `"${text}" is not a date or a transaction number. Write 2024-05-20, 2024-05-20 14:30 or 42.`,
-    );
+    throw new Error(`"${text}" is not a date or a transaction number. ${whatToType(text)}`);
   }
   const ms = offset
     ? Date.parse(
@@ -80,6 +78,20 @@ export function parseMoment(typed, zone, nowMs = Date.now()) {
     : { asOf, meaning };
 }
 
+/** Offers the readings of a date whose year comes last. @param {string} text */
+function whatToType(text) {
+  const [, first, second, year] = /^(\d\d?)[/.-](\d\d?)[/.-](\d{4})$/.exec(text) ?? [];
+  const readings = [
+    [second, first],
+    [first, second],
+  ]
+    .map(([month = "", day = ""]) => `${year}-${month.padStart(2, "0")}-${day.padStart(2, "0")}`)
+    .filter((date) => new Date(date).toJSON()?.startsWith(date));
+  return readings.length > 0
+    ? `Type the year, the month and the day: ${[...new Set(readings)].join(" or ")}.`
+    : "Type a date as 2024-05-20, a time as 2024-05-20 14:30, or a number such as 42.";
+}
+
 /** Writes an instant as a zone's clocks showed it. @param {string} instant @param {string} zone */
 export function formatInstant(instant, zone) {
   const ms = Date.parse(instant);
@@ -89,4 +101,13 @@ export function formatInstant(instant, zone) {
 /** As `formatInstant`, with any fraction of a second. @param {string} instant @param {string} zone */
 export function formatExactly(instant, zone) {
   return formatInstant(instant, zone) + (/\.\d*[1-9]\d*/.exec(instant)?.[0] ?? "");
+}
+
+/** Writes the same instant in ISO 8601, with a zone's offset. @param {string} instant @param {string} zone */
+export function formatWithOffset(instant, zone) {
+  const offset = offsetMs(Date.parse(instant), zone);
+  const size = new Date(Math.abs(offset)).toISOString().slice(11, 19).replace(/:00$/, "");
+  const fraction = /\.\d+/.exec(instant)?.[0] ?? "";
+  const reading = formatInstant(instant, zone).replace(" ", "T");
+  return `${reading}${fraction}${offset < 0 ? "-" : "+"}${size}`;
 }

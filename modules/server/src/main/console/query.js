@@ -1,15 +1,17 @@
 // Runs Datalog at any moment.
 
-/** @import { Basis } from "./api.js" */
+/** @import { Basis, Value } from "./api.js" */
 import { allPages, basis, call, parseExactly } from "./api.js";
-import { csv } from "./csv.js";
+import { csv, Time } from "./csv.js";
 import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
-import { go, link } from "./place.js";
-import { momentInput, resolve } from "./record.js";
+import { formatExactly } from "./moments.js";
+import { go, link, zone } from "./place.js";
+import { momentInput, pin, resolve } from "./record.js";
 import { findShape, tabulate } from "./shape.js";
-import { asText, text } from "./values.js";
+import { asText, entityLink, names, text } from "./values.js";
 
 const SHOWN_ROWS = 5000;
+const ENTITY = "entity";
 
 /** @param {Record<string, string>} params */
 export async function queryPage(params) {
@@ -80,10 +82,21 @@ function example(newest) {
 async function run({ q, args = "", at, db }, newest) {
   const moment = await resolve(at, newest, db);
   const request = { query: q, args: parseArguments(args), asOf: moment.t, db: moment.db };
-  const { result, next } = await call("v1/query", { ...request, limit: SHOWN_ROWS });
+  const { result, next } = await call(
+    "v1/query",
+    { ...request, limit: SHOWN_ROWS },
+    { edn: true, instant: (instant) => formatExactly(instant, zone()) },
+  );
   const shape = findShape(q);
   const { columns, rows } = tabulate(shape, result);
   const targets = columns.map((column) => target(q, column, moment));
+  const entities = columns.flatMap((_, i) => (targets[i] === ENTITY ? [i] : []));
+  const namesIn = (/** @type {Value[][]} */ some) =>
+    names(
+      some.flatMap((row) => entities.map((i) => idOf(row[i]))).filter(Number.isSafeInteger),
+      moment,
+    );
+  const known = await namesIn(rows);
   const size = next ? `The first ${count(rows.length, "row")}` : count(rows.length, "row");
   return h(
     "section",
@@ -92,11 +105,23 @@ async function run({ q, args = "", at, db }, newest) {
       "div",
       { class: "stepper" },
       h("h2", {}, `${size} · ${moment.note}`),
+      pin(moment, "at"),
       saveButton("All rows as CSV", `query-t${moment.t}.csv`, async () => {
-        const all = shape.single
-          ? (await call("v1/query", request, { edn: true })).result
-          : await allPages("v1/query", request, { edn: true });
-        return csv([columns, ...tabulate(shape, all).rows]);
+        const options = { edn: true, instant: (/** @type {string} */ at) => new Time(at, zone()) };
+        const answer = shape.single
+          ? (await call("v1/query", request, options)).result
+          : await allPages("v1/query", request, options);
+        const all = tabulate(shape, answer).rows;
+        const named = await namesIn(all);
+        return csv([
+          [...columns, ...entities.map((i) => `${columns[i]} id`)],
+          ...all.map((row) => [
+            ...row.map((value, i) =>
+              targets[i] === ENTITY ? (named.get(idOf(value))?.text ?? value) : value,
+            ),
+            ...entities.map((i) => row[i]),
+          ]),
+        ]);
       }),
     ),
     table("list", columns.map(text), rows, (row) =>
@@ -106,6 +131,9 @@ async function run({ q, args = "", at, db }, newest) {
         row.map((value, i) => {
           const shown = value !== null && text(asText(value));
           const to = targets[i];
+          if (to === ENTITY) {
+            return h("td", {}, shown && entityLink(idOf(value), known, moment.t));
+          }
           return h("td", {}, shown && to ? h("a", { href: to(asText(value)) }, shown) : shown);
         }),
       ),
@@ -113,27 +141,35 @@ async function run({ q, args = "", at, db }, newest) {
   );
 }
 
+/** @param {Value} value */
+function idOf(value) {
+  return Number(asText(value));
+}
+
 /** Numbers go to the peer digit for digit. @param {string} typed */
 function parseArguments(typed) {
   try {
     return parseExactly(`[${typed}]`, Reflect.get(JSON, "rawJSON"));
   } catch (cause) {
-    throw new Error('The arguments are not JSON. Write, for example: "C-1001", 5000', { cause });
+    throw new Error(
+      'The arguments are not JSON. Put text and dates in double quotes, with commas between: "C-1001", 5000, "2024-05-20T00:00:00Z"',
+      { cause },
+    );
   }
 }
 
 /**
- * Makes links for a column that the query uses as an entity, or as a unique attribute's value.
+ * Tells whether the query uses a column as an entity, or else makes links for a unique value.
  * @param {string} query @param {string} column @param {Basis} moment
- * @returns {((value: string) => string) | undefined}
+ * @returns {typeof ENTITY | ((value: string) => string) | undefined}
  */
 function target(query, column, { attributes, t }) {
   for (const [, e, a, v] of query.matchAll(/\[\s*(\S+)\s+:([^\s\]]+)\s*([^\s\]]*)/g)) {
     const attribute = attributes.get(a);
     if (attribute && (e === column || (v === column && attribute.type === "ref"))) {
-      return (value) => link("timeline", { e: value, at: t });
+      return ENTITY;
     }
-    if (v === column && attribute?.unique) {
+    if (v === column && attribute?.unique && attribute.type !== "instant") {
       return (value) => link("find", { q: value, a, at: t });
     }
   }

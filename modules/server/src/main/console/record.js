@@ -5,7 +5,7 @@
 import { allPages, basis, call } from "./api.js";
 import { h } from "./dom.js";
 import { parseMoment } from "./moments.js";
-import { link, zone } from "./place.js";
+import { here, link, zone } from "./place.js";
 import { align } from "./rows.js";
 import { names, text, valueNode, when, who } from "./values.js";
 
@@ -69,12 +69,24 @@ export class Story {
 export async function resolve(typed, newest, from) {
   const { asOf, meaning } = parseMoment(typed ?? "", zone());
   if (typeof asOf === "number" && asOf > newest.t && (from ?? newest.db) === newest.db) {
-    throw new Error(`This peer has no transaction ${asOf}: its newest is ${newest.t}.`);
+    throw new Error(
+      `This peer has no transaction ${asOf}: its newest is ${newest.t}. For a date, type the year, the month and the day, as in 2024-12-31.`,
+    );
   }
   const fixed =
     asOf === undefined ? newest : await basis(asOf, typeof asOf === "number" ? from : undefined);
   const note = typeof asOf === "number" ? meaning : `${meaning} · after transaction ${fixed.t}`;
-  return { ...fixed, note };
+  return { ...fixed, note, moving: asOf === undefined };
+}
+
+/**
+ * Returns a link to this page with "now" fixed as a number. It also becomes the page's URL.
+ * @param {Basis & {moving: boolean}} moment @param {string} field
+ */
+export function pin({ moving, t, db }, field) {
+  const { page, params } = here();
+  const href = link(page, { ...params, [field]: t, db });
+  return moving && h("a", { class: "pin", href }, "Link to this moment");
 }
 
 /** @param {string} name @param {string | undefined} value */

@@ -6,7 +6,15 @@ import { basis } from "./api.js";
 import { count, form, h, labelled, table } from "./dom.js";
 import { elsewhereNotices } from "./holders.js";
 import { here, link } from "./place.js";
-import { causeCell, momentInput, onlyChanges, readRows, recordRow, resolve } from "./record.js";
+import {
+  causeCell,
+  momentInput,
+  onlyChanges,
+  pin,
+  readRows,
+  recordRow,
+  resolve,
+} from "./record.js";
 import { differences } from "./rows.js";
 import { text, when, who } from "./values.js";
 
@@ -34,6 +42,7 @@ export const timeline = {
       "div",
       { class: "stepper" },
       h("h2", {}, moment.note),
+      pin(moment, "at"),
       stepLink(story, index - 1, "← Earlier", "ArrowLeft"),
       stepLink(story, index + 1, "Later →", "ArrowRight"),
     );
@@ -75,6 +84,7 @@ export const timeline = {
           ),
           causeCell(story, story.cause(row, moment.t), false),
         ),
+      (row) => row.changed,
     );
     const notice = h(
       "p",

@@ -1,12 +1,68 @@
 // How values, entities and authors appear.
 
-/** @import { Attribute, Basis, Stamp, Tree, Value } from "./api.js" */
-import { call } from "./api.js";
+/** @import { Attribute, Basis, Change, Stamp, Tree, Value } from "./api.js" */
+import { allPages, call } from "./api.js";
+import { changesCsv } from "./csv.js";
 import { h } from "./dom.js";
-import { formatExactly, formatInstant } from "./moments.js";
+import { Numeral } from "./edn.js";
+import { formatExactly, formatInstant, formatWithOffset } from "./moments.js";
 import { link, zone } from "./place.js";
 
 /** @typedef {Map<number, {attribute: string, text: string}>} Names */
+
+const BATCH = 5000;
+const FIRST_TRANSACTION = 2 ** 52;
+
+/** Lists the attributes that can name an entity, best first. @param {Basis} basis */
+function naming(basis) {
+  const single = [...basis.attributes.values()].filter((a) => !a.many && a.type !== "ref");
+  return [
+    ...new Set([
+      ...single.filter((a) => a.type === "string" && /\/(name|title)$/.test(a.ident)),
+      ...single.filter((a) => a.unique && a.type === "string"),
+      ...single.filter((a) => a.unique),
+    ]),
+  ];
+}
+
+/** @param {number[]} entities */
+function batches(entities) {
+  const distinct = [...new Set(entities)];
+  return Array.from({ length: Math.ceil(distinct.length / BATCH) }, (_, i) =>
+    distinct.slice(i * BATCH, (i + 1) * BATCH),
+  );
+}
+
+/**
+ * Makes the CSV of some changes. Each row names a record as it was called then, or last before.
+ * @param {Change[]} changes @param {Basis} basis
+ */
+export async function namedChangesCsv(changes, basis) {
+  const ids = naming(basis).map((a) => a.id);
+  const refs = changes.filter(({ a }) => basis.attributes.get(a)?.type === "ref");
+  /** @type {Map<number, {rank: number, t: number, text: string}[]>} */
+  const given = new Map();
+  for (const batch of batches([...changes.map(({ e }) => e), ...refs.map(({ v }) => Number(v))])) {
+    /** @type {[number, number, Value, number][]} */
+    const rows = await allPages("v1/query", {
+      query: "[:find ?e ?a ?v ?tx :in $ [?e ...] [?a ...] :where [?e ?a ?v ?tx true]]",
+      args: [batch, ids],
+      history: true,
+      asOf: basis.t,
+      db: basis.db,
+    });
+    for (const [e, a, v, tx] of rows) {
+      const name = { rank: ids.indexOf(a), t: tx - FIRST_TRANSACTION, text: asText(v) };
+      given.set(e, [...(given.get(e) ?? []), name]);
+    }
+  }
+  for (const all of given.values()) {
+    all.sort((x, y) => x.rank - y.rank || y.t - x.t);
+  }
+  const nameAt = (/** @type {number} */ e, /** @type {number} */ t) =>
+    given.get(e)?.find((name) => name.t <= t)?.text;
+  return changesCsv(changes, basis.attributes, nameAt, zone());
+}
 
 /**
  * Finds what entities were called at a basis: by a name or title, or else by a unique value.
@@ -15,20 +71,18 @@ import { link, zone } from "./place.js";
  * @returns {Promise<Names>}
  */
 export async function names(entities, basis) {
-  const single = [...basis.attributes.values()].filter((a) => !a.many && a.type !== "ref");
-  const naming = [
-    ...single.filter((a) => a.type === "string" && /\/(name|title)$/.test(a.ident)),
-    ...single.filter((a) => a.unique && a.type === "string"),
-    ...single.filter((a) => a.unique),
-  ];
-  const pattern = [...new Set(["db/id", ...naming.map((a) => a.ident)])];
-  /** @type {{result: (Tree | null)[]}} */
-  const { result } = await call("v1/query", {
-    query: "[:find [(pull ?e pattern) ...] :in $ [?e ...] pattern]",
-    args: [[...new Set(entities)], pattern],
-    asOf: basis.t,
-    db: basis.db,
-  });
+  const pattern = ["db/id", ...naming(basis).map((a) => a.ident)];
+  /** @type {(Tree | null)[]} */
+  const result = [];
+  for (const batch of batches(entities)) {
+    const reply = await call("v1/query", {
+      query: "[:find [(pull ?e pattern) ...] :in $ [?e ...] pattern]",
+      args: [batch, pattern],
+      asOf: basis.t,
+      db: basis.db,
+    });
+    result.push(...reply.result);
+  }
   /** @type {Names} */
   const found = new Map();
   for (const tree of result) {
@@ -40,8 +94,11 @@ export async function names(entities, basis) {
   return found;
 }
 
-/** @param {Value} value */
+/** @param {Value | Numeral} value */
 export function asText(value) {
+  if (value instanceof Numeral) {
+    return value.text;
+  }
   return typeof value === "object" ? JSON.stringify(value) : String(value);
 }
 
@@ -66,7 +123,11 @@ export function valueNode(value, attribute, known, t) {
     case "ref":
       return entityLink(Number(value), known, t);
     case "instant":
-      return h("time", { title: String(value) }, formatExactly(String(value), zone()));
+      return h(
+        "time",
+        { title: formatWithOffset(String(value), zone()) },
+        formatExactly(String(value), zone()),
+      );
     default:
       return text(asText(value));
   }
@@ -74,7 +135,7 @@ export function valueNode(value, attribute, known, t) {
 
 /** @param {{instant: string}} stamp */
 export function when({ instant }) {
-  return h("time", { title: instant }, formatInstant(instant, zone()));
+  return h("time", { title: formatWithOffset(instant, zone()) }, formatInstant(instant, zone()));
 }
 
 /** The author is authenticated. The user is that author's word. @param {Stamp} stamp */

@@ -150,7 +150,9 @@ test("a date means the end of that day in the zone on screen", async () => {
   await see("in Europe/London");
   for (const [typed, answer] of [
     ["2020-01-01", "Nothing had been recorded yet"],
-    ["28/05/2024", "is not a date"],
+    ["28/05/2024", "Type the year, the month and the day: 2024-05-28."],
+    ["05/06/2024", "2024-06-05 or 2024-05-06"],
+    ["2024", "For a date, type"],
     ["9999-01-01", "may yet change"],
   ]) {
     await page.getByLabel("As it stood on").fill(typed);
@@ -176,7 +178,11 @@ test("two dates stand side by side, and their differences export", async () => {
   await page.getByText("claim/lossDate").waitFor({ state: "detached" });
   assert.match(
     readFileSync(await saved("Differences as CSV"), "utf8"),
-    /^4,"2024-05-28T15:30:00.000Z",\d+,"claim\/reserve",4000.00,"retracted","peer-1\/admin","property-desk",/m,
+    /^4,"2024-05-28T16:30:00.000\+01:00","C-1001","claim\/reserve",4000.00,"retracted","peer-1\/admin","property-desk",/m,
+  );
+  assert.match(
+    readFileSync(await saved("History as CSV"), "utf8"),
+    /"C-1001","claim\/adjuster","Large loss desk","added",.*,\d+,\d+\r$/m,
   );
 });
 
@@ -203,6 +209,38 @@ test("a query runs at a date and leads to its records", async () => {
   );
   await follow("C-1002");
   await see("A stone cracked the windscreen.");
+});
+
+test("a query shows names and dates in the zone, and its draft outlives a change of zone", async () => {
+  await follow("Query");
+  await see("Attributes");
+  await page.getByLabel("Datalog").fill(`[:find ?c ?a ?when :where [?c :claim/number "C-1001"]
+ [?c :claim/adjuster ?a ?tx] [?tx :db/txInstant ?when]]`);
+  await page.getByLabel("Dates and times in").selectOption("Asia/Tokyo");
+  await page.locator("a[href*='Tokyo']").first().waitFor();
+  assert.deepEqual(await texts("tbody tr"), []);
+  await press("Run");
+  await see("1 row");
+  assert.deepEqual(await texts("tbody td"), ["C-1001", "Large loss desk", "2024-05-29 00:30:00"]);
+  assert.match(
+    readFileSync(await saved("All rows as CSV"), "utf8"),
+    /"\?c id","\?a id"\r\n"C-1001","Large loss desk","2024-05-29T00:30:00.000\+09:00",\d+,\d+\r\n$/,
+  );
+  await page.getByLabel("Dates and times in").selectOption("Europe/London");
+  await see("2024-05-28 16:30:00");
+});
+
+test("the URL of now keeps its moment", async () => {
+  await transact({ data: [{ "claim/number": "C-moving", "claim/reserve": "1.00" }] });
+  await find("C-moving");
+  await see("Link to this moment");
+  const copied = page.url();
+  await transact({ data: [{ "claim/number": "C-moving", "claim/reserve": "2.00" }] });
+  await find("C-moving");
+  await see("2.00");
+  await page.goto(copied);
+  await page.getByRole("heading", { name: /^After transaction/ }).waitFor();
+  assert.deepEqual(await texts("ins"), ["C-moving", "1.00"]);
 });
 
 test("stored text stays text, and numbers stay exact", async () => {
@@ -339,6 +377,17 @@ test("a long history is drawn in parts", async () => {
   assert.deepEqual(await texts("tbody th"), ["claim/notes", "note/body"]);
 });
 
+test("a change far down a long claim is brought into view", async () => {
+  const notes = Array.from({ length: 400 }, (_, i) => ({ "note/body": `Note ${i}` }));
+  await transact({ data: [{ "claim/number": "C-deep", "claim/notes": notes }] });
+  await transact({
+    data: [{ "claim/number": "C-deep", "claim/notes": [{ "note/body": "Deep" }] }],
+  });
+  await find("C-deep");
+  const box = await page.locator("ins", { hasText: "Deep" }).boundingBox();
+  assert.ok(box && box.y > 0 && box.y < WINDOW.height, JSON.stringify(box));
+});
+
 test("printing draws every row", async () => {
   const notes = Array.from({ length: 300 }, (_, i) => ({ "note/body": `Note ${i}` }));
   await transact({ data: [{ "claim/number": "C-long", "claim/notes": notes }] });
@@ -378,6 +427,32 @@ test("the cluster page plots commits and reports a stopped node", {
   await see("Down or failing: 1 of 10 nodes.");
   assert.deepEqual(await texts("figure h2"), ["Commit rate", "Unindexed facts", "Peer lag"]);
   await shoot("cluster");
+});
+
+test("an admin sees who read a claim, on every peer", async () => {
+  await find("C-1001");
+  await follow("Who read it");
+  await see("sign in with an admin's token");
+  const reads = page.url();
+  const other = JSON.parse(varve("status", "--json")).nodes.find(
+    (/** @type {{name: string}} */ node) => node.name === "peer-2",
+  );
+  const admin = readFileSync(join(dir, "token"), "utf8").trim();
+  await fetch(`${other.url}/v1/pull`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${admin}` },
+    body: JSON.stringify({ entity: ["claim/number", "C-1001"], pattern: ["claim/status"] }),
+  });
+  await page.goto(`${start.origin}/#token=${admin}`);
+  await see("Latest transactions");
+  await page.goto(reads);
+  await page.locator("tr", { hasText: "claim/status" }).filter({ hasText: "peer-2" }).waitFor();
+  assert.ok((await texts("tbody td:nth-child(2)")).includes("demo-console"));
+  await shoot("reads");
+  await page.goto(start.href);
+  await see("Latest transactions");
+  await follow("Query");
+  await see("Attributes");
 });
 
 test("a revoked token is signed out", async () => {

@@ -46,6 +46,7 @@ final class WebConsole {
           "place.js",
           "plot.js",
           "query.js",
+          "reads.js",
           "record.js",
           "rows.js",
           "shape.js",

@@ -1,0 +1,99 @@
+// Who read what, from the read logs of the listed peers.
+
+/** @import { Tree } from "./api.js" */
+import { call } from "./api.js";
+import { csv, Time } from "./csv.js";
+import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
+import { parseMoment } from "./moments.js";
+import { go, link, zone } from "./place.js";
+import { momentInput } from "./record.js";
+import { text, when } from "./values.js";
+
+/**
+ * @typedef {{at: string, peer: string, client?: string, call?: string, request?: Tree, t?: number,
+ *   error?: string, lost?: number}} Read
+ * @typedef {{result: Read[], next?: string, missing: {peer: string, problem: string}[]}} Found
+ */
+
+const PLUMBING = ["db", "timeoutMs", "limit", "cursor"];
+
+/** @param {Record<string, string>} params */
+export async function readsPage(params) {
+  /** @param {string} name */
+  const input = (name) => h("input", { id: name, name, value: params[name], autocomplete: "off" });
+  return [
+    h("h1", {}, "Who read what"),
+    form(
+      { class: "controls" },
+      (fields) => go("reads", fields),
+      labelled("Token's name", input("client")),
+      labelled("Naming this value", input("name")),
+      labelled("Or this entity id", input("id")),
+      labelled("Before", momentInput("before", params.before)),
+      h("button", { class: "primary" }, "Search"),
+    ),
+    await search(params).catch(problem),
+  ];
+}
+
+/** @param {Record<string, string>} params */
+async function search(params) {
+  const { asOf } = parseMoment(params.before ?? "", zone());
+  if (typeof asOf === "number") {
+    throw new Error("Reads are found by time. Type a date as 2024-05-20, or 2024-05-20 14:30.");
+  }
+  const request = {
+    client: params.client?.trim() || undefined,
+    mentions: [params.name, params.id].map((value) => value?.trim()).filter(Boolean),
+    before: asOf,
+  };
+  /** @type {Found} */
+  const { result, next, missing } = await call("v1/reads", request);
+  return h(
+    "section",
+    {},
+    h(
+      "div",
+      { class: "stepper" },
+      h("h2", {}, `${count(result.length, "read")}${next ? ", and older ones to search" : ""}`),
+      next &&
+        h("a", { class: "button", href: link("reads", { ...params, before: next }) }, "Older"),
+      saveButton("These as CSV", "reads.csv", async () =>
+        csv([
+          ["at", "token", "call", "request", "outcome", "peer"],
+          ...result.map((read) => [
+            ...[new Time(read.at, zone()), read.client ?? null, read.call ?? null],
+            ...[asked(read), outcome(read), read.peer],
+          ]),
+        ]),
+      ),
+    ),
+    missing.map((one) => problem(`The reads of ${one.peer} are missing: ${one.problem}`)),
+    table("list", ["When", "Token", "Call", "Asked for", "Outcome", "Peer"], result, (read) =>
+      h(
+        "tr",
+        {},
+        h("td", {}, when({ instant: read.at })),
+        [read.client, read.call, asked(read), outcome(read), read.peer].map((value) =>
+          h("td", {}, value && text(value)),
+        ),
+      ),
+    ),
+  );
+}
+
+/** @param {Read} read */
+function asked({ request = {} }) {
+  return Object.entries(request)
+    .filter(([name]) => !PLUMBING.includes(name))
+    .map(([name, value]) => `${name}: ${JSON.stringify(value)}`)
+    .join(", ");
+}
+
+/** @param {Read} read */
+function outcome({ t, error, lost }) {
+  if (lost !== undefined) {
+    return `${count(lost, "read")} before this could not be logged`;
+  }
+  return error ? `Refused: ${error}` : `Answered${t === undefined ? "" : ` at transaction ${t}`}`;
+}
