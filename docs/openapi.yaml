@@ -236,6 +236,54 @@ paths:
             application/json: { schema: { $ref: "#/components/schemas/Export" } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/reads:
+    post:
+      operationId: reads
+      summary: Say who read what through the listed peers, newest first. Needs an admin token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                client: { type: string, description: A token's name. }
+                mentions: { type: array, maxItems: 10, items: { type: [string, integer] } }
+                before: { $ref: "#/components/schemas/Instant" }
+                limit: { type: integer, minimum: 1, maximum: 10000, default: 200 }
+                local: { type: boolean }
+                timeoutMs: { type: integer }
+            example:
+              mentions: [C-1]
+      responses:
+        "200":
+          description: A page of reads.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result, missing]
+                properties:
+                  result:
+                    type: array
+                    items:
+                      type: object
+                      required: [at, peer]
+                      properties:
+                        at: { $ref: "#/components/schemas/Instant" }
+                        peer: { type: string }
+                        client: { type: string }
+                        call: { type: string }
+                        request: { type: object }
+                        t: { $ref: "#/components/schemas/T" }
+                        error: { type: string }
+                        lost: { type: integer, description: How many reads could not be logged. }
+                  next: { $ref: "#/components/schemas/Instant" }
+                  missing:
+                    type: array
+                    description: The peers that did not answer, each with peer and problem.
+        default: { $ref: "#/components/responses/Error" }
+
   /health:
     get:
       operationId: health

@@ -249,7 +249,8 @@ final class Client {
         }
       }
       try {
-        Answer answer = send(node, path, body, reply, timeout.plus(REPLY_MARGIN), reader);
+        Answer answer =
+            send(node, path, body, this::token, reply, timeout.plus(REPLY_MARGIN), reader);
         peer = node;
         return answer;
       } catch (IOException e) {
@@ -272,8 +273,18 @@ final class Client {
                 dir.root(), peers.isEmpty() ? "none is listed" : String.join("; ", problems)));
   }
 
+  /** Makes a call on one node, with a token of the caller's. */
+  Answer post(
+      Cluster.Node node, String path, Map<String, ?> body, String token, Duration patience) {
+    try {
+      return send(node, path, body, () -> token, Format.JSON, patience, InputStream::readAllBytes);
+    } catch (IOException e) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, silence(node, e), e);
+    }
+  }
+
   private Answer get(Cluster.Node node, String path, Duration patience) throws IOException {
-    return send(node, path, null, Format.JSON, patience, InputStream::readAllBytes);
+    return send(node, path, null, this::token, Format.JSON, patience, InputStream::readAllBytes);
   }
 
   /** The body goes as EDN, which keeps apart every kind of value that either format can hold. */
@@ -281,6 +292,7 @@ final class Client {
       Cluster.Node node,
       String path,
       @Nullable Map<String, ?> body,
+      Supplier<String> token,
       Format reply,
       Duration patience,
       Reader reader)
@@ -296,7 +308,7 @@ final class Client {
     http.setReadTimeout((int) Math.min(Integer.MAX_VALUE, patience.toMillis()));
     http.setRequestProperty("Accept", reply.mediaType());
     if (path.startsWith("/v1/")) {
-      http.setRequestProperty("Authorization", "Bearer " + token());
+      http.setRequestProperty("Authorization", "Bearer " + token.get());
     }
     if (body != null) {
       http.setDoOutput(true);

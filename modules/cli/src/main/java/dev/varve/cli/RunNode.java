@@ -18,6 +18,8 @@ import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SystemHost;
 import dev.varve.server.AcceptedTokens;
+import dev.varve.server.ReadLog;
+import dev.varve.server.ReadsCall;
 import dev.varve.server.Server;
 import dev.varve.server.ServerConfig;
 import dev.varve.server.TokenFile;
@@ -136,6 +138,19 @@ class RunNode implements Callable<Integer> {
   private @Nullable Path tokens;
 
   @Option(
+      names = "--read-log",
+      paramLabel = "DIR",
+      description =
+          "Where a peer logs who read what. Default: logs/NAME-reads, beside the cluster file.")
+  private @Nullable Path readLog;
+
+  @Option(
+      names = "--read-log-size",
+      paramLabel = "MIB",
+      description = "How much of that log to keep. Default: 2048.")
+  private int readLogMib = 2048;
+
+  @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
       description = "Where other nodes call. Default: as listed.")
@@ -249,6 +264,8 @@ class RunNode implements Callable<Integer> {
       // Calls that come at once would otherwise be refused for want of the tokens.
       host.awaitAtMost(AccessWatch.PACE, access.answered());
     }
+    ReadsCall reads =
+        role == Role.PEER ? new ReadsCall(openReadLog(beside, host), survey.peersBut(self)) : null;
     Server server =
         keep(
             Server.start(
@@ -256,6 +273,7 @@ class RunNode implements Callable<Integer> {
                 httpAddress,
                 () -> tls(credentials),
                 new AcceptedTokens(access, tokenFile, beside.revokedTokens()),
+                reads,
                 ServerConfig.defaults()));
     if (role == Role.PEER) {
       Connection peer = connect(host, cluster);
@@ -265,6 +283,15 @@ class RunNode implements Callable<Integer> {
       keep(server).serve(peer);
     }
     log().info("{} is up at {}", self, Server.url(httpAddress));
+  }
+
+  private ReadLog openReadLog(ClusterDir beside, Host host) {
+    if (readLogMib < 1) {
+      throw VarveException.invalid("--read-log-size must be at least 1");
+    }
+    Path folder =
+        readLog != null ? readLog : beside.log(host.name()).resolveSibling(host.name() + "-reads");
+    return keep(new ReadLog(folder, host.name(), (long) readLogMib << 20, host.metrics()));
   }
 
   /** A peer waits for storage however long that takes, and says every so often why. */

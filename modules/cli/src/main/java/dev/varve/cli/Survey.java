@@ -1,9 +1,15 @@
 package dev.varve.cli;
 
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Role;
+import dev.varve.server.Format;
+import dev.varve.server.ReadsCall;
 import dev.varve.server.Server;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Asks the listed nodes how they are doing. Those who want to know together share one round. */
@@ -33,5 +39,23 @@ final class Survey {
       lastNs = System.nanoTime();
     }
     return last;
+  }
+
+  /** Returns the way to the read logs of the listed peers, but for one. */
+  ReadsCall.Others peersBut(String self) {
+    return (body, token, limit) -> {
+      Map<String, CompletableFuture<Map<?, ?>>> replies = new LinkedHashMap<>();
+      for (Cluster.Node node : nodes.get()) {
+        if (node.role() == Role.PEER && !node.name().equals(self)) {
+          Supplier<Map<?, ?>> call =
+              () -> {
+                byte[] reply = client.post(node, ReadsCall.PATH, body, token, limit).body();
+                return (Map<?, ?>) Format.JSON.read(reply).getFirst();
+              };
+          replies.put(node.name(), CompletableFuture.supplyAsync(call, Thread::startVirtualThread));
+        }
+      }
+      return replies;
+    };
   }
 }

@@ -72,6 +72,11 @@ final class Request {
     return Objects.requireNonNull(client);
   }
 
+  /** Returns the fields as they were given. */
+  Map<String, @Nullable Object> fields() {
+    return fields;
+  }
+
   Duration timeout() {
     return timeout;
   }

@@ -68,14 +68,16 @@ public final class Server implements AutoCloseable {
    * Starts listening. A peer's calls wait until it is given a connection.
    *
    * @param tls used only off loopback, where it is required
+   * @param reads a peer's read log, or null on any other node
    */
   public static Server start(
       Node node,
       Address listen,
       Supplier<SslContext> tls,
       Supplier<List<TokenFile.Token>> tokens,
+      @Nullable ReadsCall reads,
       ServerConfig config) {
-    return new Server(node, listen, tls, tokens, config);
+    return new Server(node, listen, tls, tokens, reads, config);
   }
 
   /** Tells whether a server at this address speaks plain HTTP. */
@@ -94,13 +96,17 @@ public final class Server implements AutoCloseable {
       Address listen,
       Supplier<SslContext> tls,
       Supplier<List<TokenFile.Token>> tokens,
+      @Nullable ReadsCall reads,
       ServerConfig config) {
     this.calls = new Calls(config, node.metrics());
     boolean loopback = isLoopback(listen);
     this.startup = new Startup(node.name());
     Monitor monitor = new Monitor(node, startup::connection);
-    if (node.role() == Role.PEER) {
-      add(new Api(startup::connection).routes().stream().map(startup::delay).toList());
+    if (reads != null) {
+      add(
+          new Api(startup::connection)
+              .routes().stream().map(startup::delay).map(reads.log()::watch).toList());
+      add(List.of(reads.log().watch(reads.route())));
       add(List.of(monitor.cluster()));
       add(WebConsole.routes());
     }

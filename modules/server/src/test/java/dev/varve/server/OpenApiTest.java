@@ -27,6 +27,7 @@ class OpenApiTest {
   void everyCallIsDescribedAndItsExampleWorks(@TempDir Path dir) {
     try (Connection connection = Embedded.open(dir.resolve("db"));
         TestServer http = new TestServer(dir, connection, ServerConfig.defaults())) {
+      http.token = http.addToken("chief", Access.ADMIN);
       http.ok("transact", TestServer.SCHEMA);
       List<Route> routes =
           http.server.routes().stream()

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** A peer's server on a free port, and a client for it. */
@@ -58,13 +59,16 @@ final class TestServer implements AutoCloseable {
   }
 
   volatile List<TokenFile.Token> tokens = List.of();
+  volatile Map<String, CompletableFuture<Map<?, ?>>> others = Map.of();
+  final ReadLog readLog;
   final Server server;
-  final String token;
+  String token;
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   TestServer(Path dir, Connection connection, ServerConfig config) {
     token = addToken("tester", Access.WRITE);
+    readLog = new ReadLog(dir.resolve("reads"), "peer-1", 1 << 20, new Metrics());
     server =
         Server.start(
             new Server.Node(
@@ -72,6 +76,7 @@ final class TestServer implements AutoCloseable {
             new Address("127.0.0.1", 0),
             () -> null,
             () -> tokens,
+            new ReadsCall(readLog, (_, _, _) -> others),
             config);
     if (connection != null) {
       server.serve(connection);
@@ -143,5 +148,6 @@ final class TestServer implements AutoCloseable {
   public void close() {
     client.shutdownNow();
     server.close();
+    readLog.close();
   }
 }

@@ -1,0 +1,134 @@
+package dev.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Connection;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.node.Embedded;
+import dev.varve.server.TestServer.Answer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReadLogTest {
+  @TempDir private Path dir;
+  private Connection connection;
+  private TestServer http;
+  private String[] admin;
+
+  @BeforeEach
+  void start() {
+    connection = Embedded.open(dir.resolve("db"));
+    serve();
+    http.ok("transact", TestServer.SCHEMA);
+  }
+
+  @AfterEach
+  void stop() {
+    http.close();
+    connection.close();
+  }
+
+  @Test
+  void everyReadIsLoggedWithItsReaderAndOutcome() {
+    String[] auditor = {"Authorization", "Bearer " + http.addToken("auditor", Access.READ)};
+    pull("C-1", auditor);
+    pull("C-10");
+    http.post("history", "{'entity': ['no/such', 'C-1']}", auditor);
+    assertThat(http.post("reads", "{}", auditor).outcome()).isEqualTo("403 forbidden");
+
+    Answer found = http.ok("reads", "{'mentions': ['C-1']}", admin);
+    assertThat(found.column("call")).containsExactly("/v1/history", "/v1/pull");
+    assertThat(found.column("client")).containsOnly("auditor");
+    assertThat(found.column("error")).containsExactly("invalid", null);
+    assertThat(found.at("result", 1, "t")).isEqualTo(1L);
+    assertThat(found.at("result", 1, "request", "entity", 1)).isEqualTo("C-1");
+    assertThat(http.ok("reads", "{'client': 'chief'}", admin).column("call"))
+        .containsExactly("/v1/reads");
+  }
+
+  @Test
+  void pagesMissNothingAcrossARestartAndATornLine() throws IOException {
+    for (int i = 0; i < 12; i++) {
+      pull("C-" + i);
+      if (i == 6) {
+        http.close();
+        Files.writeString(files().getLast(), "{\"at\":\"20", StandardOpenOption.APPEND);
+        serve();
+      }
+    }
+    List<Object> seen = new ArrayList<>();
+    for (Object before = "9999-01-01T00:00:00Z"; before != null; ) {
+      Answer page =
+          http.ok("reads", "{'client': 'tester', 'limit': 5, 'before': '" + before + "'}", admin);
+      seen.addAll(page.column("request"));
+      before = page.at("next");
+    }
+    assertThat(seen).hasSize(12).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void otherPeersAreMergedInOrNamedAsMissing() {
+    String old = "2020-01-01T00:00:00.000Z";
+    http.others =
+        Map.of(
+            "peer-2",
+            CompletableFuture.completedFuture(
+                Map.of("result", List.of(Map.of("at", old, "peer", "peer-2")), "next", old)),
+            "peer-3",
+            CompletableFuture.failedFuture(new VarveException(ErrorCode.UNAVAILABLE, "silent")));
+    pull("C-1");
+    Answer found = http.ok("reads", "{}", admin);
+    assertThat(found.column("peer")).containsExactly("peer-1", "peer-2");
+    assertThat(found.at("next")).isEqualTo(old);
+    assertThat(found.at("missing", 0, "peer")).isEqualTo("peer-3");
+  }
+
+  @Test
+  void theOldestFilesGoWhenItIsFull() throws IOException {
+    for (int i = 0; i < 30; i++) {
+      http.post("pull", "{'entity': '" + "x".repeat(140_000) + "', 'pattern': ['*']}");
+      http.ok("reads", "{'limit': 1, 'client': 'chief'}", admin);
+    }
+    assertThat(files().stream().mapToLong(file -> file.toFile().length()).sum())
+        .isBetween(800_000L, 1_400_000L);
+  }
+
+  @Test
+  void readsGoOnWhileItCannotBeWrittenAndTheGapIsLogged() throws IOException {
+    Path away = Files.move(dir.resolve("reads"), dir.resolve("away"));
+    pull("C-1");
+    pull("C-2");
+    assertThat(http.post("reads", "{}", admin).status()).isEqualTo(500);
+    Files.move(away, dir.resolve("reads"));
+    assertThat(http.ok("reads", "{'client': 'tester'}", admin).column("lost"))
+        .singleElement()
+        .isIn(2L, 3L);
+  }
+
+  private void serve() {
+    http = new TestServer(dir, connection, ServerConfig.defaults());
+    admin = new String[] {"Authorization", "Bearer " + http.addToken("chief", Access.ADMIN)};
+  }
+
+  private void pull(String claim, String... headers) {
+    http.ok("pull", "{'entity': ['claim/number', '" + claim + "'], 'pattern': ['*']}", headers);
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> files = Files.list(dir.resolve("reads"))) {
+      return files.sorted().toList();
+    }
+  }
+}
