@@ -58,6 +58,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Whole and private exports](whole-exports.md) | Signing a claim's own history, against a tree of facts or of entities |
 | [Revocation and health](revocation.md) | Tokens and revocations through the log group, how a peer knows that it is current, and renewing keys |
 | [Schema rights](schema-rights.md) | Why the transactor checks an admin's token itself, and only when it is needed |
+| [The read log](read-log.md) | Where to record who read what, and what that costs a read |
 | [Backup and restore](backup.md) | What to copy, and why a restored database is a new one |
 | [The HTTP server](http-server.md) | Whole replies and bounded memory on a small heap |
 | [What a read over HTTP costs](http-speed.md) | The floor under a round trip, and ten remedies with their figures |

@@ -69,7 +69,7 @@ async function search(params) {
       ),
     ),
     missing.map((one) => problem(`The reads of ${one.peer} are missing: ${one.problem}`)),
-    table("list", ["When", "Token", "Call", "Asked for", "Outcome", "Peer"], result, (read) =>
+    table("list reads", ["When", "Token", "Call", "Asked for", "Outcome", "Peer"], result, (read) =>
       h(
         "tr",
         {},
