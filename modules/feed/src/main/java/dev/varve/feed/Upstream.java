@@ -52,6 +52,13 @@ public final class Upstream {
   private final Map<Integer, CompletableFuture<FeedProtocol.News>> unanswered = new TreeMap<>();
   private int current;
   private int failuresInARow;
+
+  /**
+   * No server answered, and the log's reply was about full. Waiting for a frozen server before each
+   * further one would make catching up slower than the writer.
+   */
+  private boolean logHasMore;
+
   private long quietSinceNs;
   private long lastReturnNs;
   private volatile boolean firstChoiceAnswered;
@@ -105,7 +112,7 @@ public final class Upstream {
    * @param interruption ends the wait early
    */
   Batch next(Position after, CompletableFuture<Unit> interruption) {
-    Batch offered = servers.isEmpty() ? null : poll(after, interruption);
+    Batch offered = servers.isEmpty() || logHasMore ? null : poll(after, interruption);
     if (interruption.isDone()) {
       return Batch.watermark(after);
     }
@@ -119,7 +126,8 @@ public final class Upstream {
     }
     if (offered == null && failuresInARow >= servers.size()) {
       Batch logged = fromLog(after, interruption);
-      if (logged.size() < config.replyBytes()) {
+      logHasMore = logged.size() >= config.replyBytes() / 2;
+      if (!logHasMore) {
         host.awaitAtMost(IDLE, interruption);
       }
       return logged;

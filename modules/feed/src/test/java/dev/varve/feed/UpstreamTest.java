@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Batch;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
 import dev.varve.model.Frame;
+import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Host;
@@ -63,6 +66,25 @@ class UpstreamTest {
   @Test
   void readsTheLogWhenNoServerAnswers() {
     logged = FIRST;
+    assertThat(firstNews()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void readsOnInTheLogWithoutWaitingForFrozenServersAgain() {
+    answer(0, Duration.ofHours(1), FIRST);
+    answer(1, Duration.ofHours(1), FIRST);
+    Datom large = new Datom(Ids.of(1, 0), BuiltIns.DOC, "x".repeat(900_000), 1, true);
+    logged = new Batch(List.of(Frame.of(1, 10, List.of(large), Map.of(), 0)), FIRST.end());
+    firstNews();
+    Duration before = world.elapsed();
+    for (int reply = 0; reply < 10; reply++) {
+      assertThat(firstNews().end()).isEqualTo(FIRST.end());
+    }
+    assertThat(world.elapsed().minus(before)).isLessThan(FeedConfig.defaults().patience());
+
+    logged = Batch.watermark(START);
+    answer(0, Duration.ZERO, FIRST);
+    answer(1, Duration.ZERO, FIRST);
     assertThat(firstNews()).isEqualTo(FIRST);
   }
 
