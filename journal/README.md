@@ -47,6 +47,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
 | [The history of a whole claim](whole-history.md) | Who changed what when components move, and answers that came back empty |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |
+| [Reports](reports.md) | One sorter that spills, joins that follow families, four threads, and rules without tables |
 | [Lists](lists.md) | Worklists at full size: bitmaps and spans of common values, single values, stopping at a full page, and lists made by the relay |
 
 ## Auditing and operating

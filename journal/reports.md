@@ -1,0 +1,71 @@
+# Reports
+
+Figures are from a shared 32-core virtual machine at a load average of 18 to 65, where one query's time moves by a third between
+runs. Unless it says otherwise the store has 10 million facts: 200,000 claims and 1.5 million payments, from `testing/bench/reports.py`.
+
+## The problem
+
+At 400,000 payments a four-row total by accident year was refused as too large. A query's rows are a set, so an aggregate has to know
+that no two are the same, and it kept them all unless the schema proved that. It cannot prove it for a component, which may have two
+parents. Groups had to fit in memory too, a streamed answer [ran its query again](streaming.md) for each part, and a join by a value with no index scanned
+its attribute for each batch of rows.
+
+## One sorter for everything
+
+Repeated rows, groups, medians, the answer's order and the joins that need it all go through one external sort. A hash partition would
+avoid comparing, but every answer is sorted anyway, and rows mostly arrive nearly in order. Such rows make one run, with no merge, and a
+slot that repeats the row before takes a byte.
+
+Finding repeats that way is about a quarter of a loss run. The alternative was to assume that there are none, watch the ids, and start again on seeing
+one out of order. One moved component would then double the time, so it was not built.
+
+## Joins
+
+A claim's components share its family, so rows that start from a scan of claims reach each later attribute in entity order. A join keeps
+one scan open and merges. It uses no estimate to decide whether that pays: the estimate of a range counts all of an attribute's unindexed facts, and one
+moved component stretches a batch's range over the whole store. Each row earns a seek's worth of walking instead, and rows for which the credit runs out go to a hash table or a sort.
+
+Wrong guesses on the way:
+
+- **A sort was priced at 16 datoms a row.** So the top ten payees walked 50,000 payees again for each batch, and took 4.4 s. At 6 it sorts, and takes 1.1 s.
+- **The smallest scan goes first.** That is the adjusters or the payees, from which claims come back in no order. Pricing the seeks mended
+  it at 10 million facts. At 100 million the same 4,000 seeks looked cheap again, and the loss run took 33 s. With the sort that
+  follows them priced too, it took 11 s.
+- **Once a join had to sort, it always would.** A few scattered batches early on made every later step sort 15 million rows that were in order.
+- **Sorting both sides suits any join by value.** It needs the end of the rows, which a step inside `not` never sees. A B-tree in a scratch file serves both
+  cases. But it costs 12 to 20 scans: 47,000 rows against 15 million amounts took 35 s with it, and 14 s with a few scans.
+
+## Threads
+
+On one thread the loss run took 1.6 s, the triangle 1.6 s, and PostgreSQL with three processes 2.0 and 1.6 to 1.9 s. The profile was flat, with a third in
+the scans, so threads that only read ahead could not have doubled the speed. Four ranges of the first scan now each run the whole plan. A tuple could be found by two of them, so each
+sorts its own, and they make groups side by side only if their ranges of tuples do not overlap.
+
+Four parts first used twice the processor time of one. They are virtual threads, and gave way every 1,024 steps with a deep stack. At 16,384 steps
+the loss run's processor time fell from 2.8 s to 2.3 s, against 1.6 s on one thread.
+
+Each part makes its own hash tables and temporary indexes, and scans a dimension for itself. Sharing those was not tried.
+
+## Beside other reads
+
+A loss run allocates 1.6 GB, and each young collection stops the peer for 5 to 8 ms. The existing [rule for resting](datalog.md) holds claim reads' p99 to 1.3 to 1.6 times its
+value alone, and the report then takes 6 to 16 s in place of 1. [Spilling ordered rows early](experiments/early-spill), to leave the collector less to copy, gave
+mean pauses of 6.7 and 7.9 ms against 8.5 and 5.2 ms, and was dropped. What would help is rows as columns of primitives, from the block decoder up.
+
+## Rules
+
+- A rule of one body is copied into its caller when the query is parsed. A better estimate for rules came too, but only copying lets a filter run between a rule's clauses.
+- Other rules that are not recursive pass their answers on and keep none, so `or` may have any number.
+- A right-recursive closure kept every link's answers, half a million for a chain of 1,000. A rule that ends in itself now carries on with the same goal. The price is
+  that many starts on one long chain each walk it, as left recursion always did.
+- Rules in one query shared a table of goals. Rows that came out of one rule and into another then all waited for the first to finish. The test of random plans found that once it ran in 48 KB.
+
+## Small queries
+
+The first version made the totals of one claim slower: 23 µs and 57 KB against 19 µs and 49 KB. A rule built a table that it did not use, and a new check of joins ran
+every time. With those gone, and no pricing of whole scans beside a read of a known entity, it is 15 µs and 36 KB against 22 µs and 49 KB in the same minute.
+
+## Retracting what is not there
+
+Datomic lets `db/retractEntity` of a lookup ref that finds nothing succeed. Here it stays a conflict, like every other lookup ref in a transaction: an
+acknowledgment would tell the caller that a claim with a mistyped number was deleted.
