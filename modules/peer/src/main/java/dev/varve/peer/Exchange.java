@@ -42,9 +42,11 @@ final class Exchange<R> {
   /** The attempt did nothing, and may be made again at once. */
   record Again<R>() implements Reply<R> {}
 
-  private static final Duration FIRST_REST = Duration.ofMillis(50);
+  private static final Duration FIRST_REST = Duration.ofMillis(200);
   private static final Duration LONGEST_REST = Duration.ofSeconds(1);
-  private static final Duration MIN_ATTEMPT = Duration.ofSeconds(1);
+
+  /** A busy writer still has the first attempt, so only a very patient caller sends it a second. */
+  private static final Duration MIN_ATTEMPT = Duration.ofSeconds(5);
 
   private final Host host;
   private final WriterSearch search;

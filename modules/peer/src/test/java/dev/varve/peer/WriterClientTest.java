@@ -67,10 +67,10 @@ class WriterClientTest {
   void afterAnUnansweredAttemptNoRefusalSaysNotSaved() {
     for (ErrorCode code : List.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.INVALID)) {
       int before = keys.size();
-      Supplier<CompletableFuture<TxResult>> silentThenRefusing =
-          () -> keys.size() == before + 1 ? new CompletableFuture<>() : refusal(code);
-      answer("a", silentThenRefusing, true);
-      answer("b", silentThenRefusing, true);
+      Supplier<CompletableFuture<TxResult>> inDoubtThenRefusing =
+          () -> keys.size() == before + 1 ? refusal(ErrorCode.UNKNOWN_OUTCOME) : refusal(code);
+      answer("a", inDoubtThenRefusing, true);
+      answer("b", inDoubtThenRefusing, true);
       assertFails(ErrorCode.UNKNOWN_OUTCOME);
     }
   }
@@ -84,7 +84,9 @@ class WriterClientTest {
     answer(
         "a",
         () ->
-            keys.size() == 1 ? new CompletableFuture<>() : CompletableFuture.failedFuture(conflict),
+            keys.size() == 1
+                ? refusal(ErrorCode.UNKNOWN_OUTCOME)
+                : CompletableFuture.failedFuture(conflict),
         true);
     assertFails(ErrorCode.CONFLICT);
   }
@@ -99,6 +101,13 @@ class WriterClientTest {
     }
     world.runFor(Duration.ofSeconds(1));
     assertThat(keys).isEqualTo(sent);
+  }
+
+  @Test
+  void aSlowWriterIsSentARequestOnce() {
+    answer("a", CompletableFuture::new, true);
+    assertFails(ErrorCode.UNKNOWN_OUTCOME);
+    assertThat(keys).hasSize(1);
   }
 
   @Test

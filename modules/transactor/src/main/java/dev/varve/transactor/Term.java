@@ -50,6 +50,13 @@ final class Term {
   /** Enough to hide two round trips to storage at the highest rate. */
   private static final int PREPARED_AT_ONCE = 128;
 
+  /** More would take the processors from the file that is about to make fetching needless. */
+  private static final int FETCHED_WHILE_WARMING = 4;
+
+  /** One serves all, since stack traces would be much of what a refusal costs. */
+  private static final VarveException BEHIND =
+      new VarveException(ErrorCode.OVERLOADED, "the transactor is behind with its requests");
+
   private static final List<Object> KEY_NAMES =
       Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
 
@@ -88,8 +95,9 @@ final class Term {
       TransactorConfig config) {
     this.host = host;
     this.epoch = epoch;
-    this.planning = new Turnstile(PREPARED_AT_ONCE, host::nowNs);
-    this.fetching = new Turnstile(PREPARED_AT_ONCE, host::nowNs, isAlmostWarm);
+    this.planning = new Turnstile(PREPARED_AT_ONCE, PREPARED_AT_ONCE, host::nowNs, isAlmostWarm);
+    this.fetching =
+        new Turnstile(PREPARED_AT_ONCE, FETCHED_WHILE_WARMING, host::nowNs, isAlmostWarm);
     this.live = live;
     this.preparation = new Preparation(host, live, rules, applier);
     this.retries = retries;
@@ -353,14 +361,14 @@ final class Term {
     turnstile.enter(late -> {
       if (late && attempt.refusal == null) {
         notAdmitted.increment();
-        attempt.refusal =
-            new VarveException(ErrorCode.OVERLOADED, "the transactor is behind with its requests");
+        attempt.refusal = BEHIND;
       }
       if (attempt.reply.isDone()) {
         return Unit.done();
       }
-      if (attempt.refusal != null && preparation.isCertainlyUnsaved(attempt)) {
-        applier.offer(attempt);
+      VarveException refusal = attempt.refusal;
+      if (refusal != null && isBackPressure(refusal, attempt)) {
+        attempt.reply.completeExceptionally(refusal);
         return Unit.done();
       }
       return preparation
@@ -372,6 +380,11 @@ final class Term {
             return Unit.UNIT;
           });
     });
+  }
+
+  /** Tells whether a refusal says nothing of the database, and so need not wait for storage. */
+  private boolean isBackPressure(VarveException refusal, Attempt attempt) {
+    return refusal.code() == ErrorCode.OVERLOADED && preparation.isCertainlyUnsaved(attempt);
   }
 
   /** Finds lookup refs on keys without the schema, which may itself be still in flight. */

@@ -14,13 +14,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A cold writer would otherwise share storage among every request that it holds, so that all of
  * them outlast their senders' patience, and none commits.
  *
- * <p>A burst may queue for as long as senders wait. A queue that does not empty in that time is
- * overload, and is then kept short, so that what is let through is answered before it is resent.
+ * <p>A burst may queue for a second. A queue that does not empty in that time is overload, and is
+ * then kept short, so that what is let through is answered soon.
  */
 final class Turnstile {
   private static final long BURST_NS = Duration.ofSeconds(1).toNanos();
   private static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
-  private static final int PLACES_WHILE_PAUSED = 4;
 
   /** Work that does not block, and that holds its place until its future completes. */
   interface Work {
@@ -33,6 +32,7 @@ final class Turnstile {
   private final LongSupplier clockNs;
   private final BooleanSupplier isPaused;
   private final int places;
+  private final int placesWhilePaused;
   private final Deque<Waiter> waiting = new ArrayDeque<>();
   private int taken;
   private volatile long formedNs;
@@ -40,12 +40,13 @@ final class Turnstile {
   /** When it was last seen to be paused. Waits count from then. */
   private volatile long pausedNs;
 
-  Turnstile(int places, LongSupplier clockNs) {
-    this(places, clockNs, () -> false);
-  }
-
-  /** Takes a test of whether waiting will soon make the work cheap, so that little should start. */
-  Turnstile(int places, LongSupplier clockNs, BooleanSupplier isPaused) {
+  /**
+   * Makes one that nobody has entered.
+   *
+   * @param isPaused whether the work will soon be cheap. Nothing is late meanwhile
+   */
+  Turnstile(int places, int placesWhilePaused, LongSupplier clockNs, BooleanSupplier isPaused) {
+    this.placesWhilePaused = placesWhilePaused;
     this.places = places;
     this.clockNs = clockNs;
     this.isPaused = isPaused;
@@ -85,7 +86,7 @@ final class Turnstile {
     if (paused) {
       pausedNs = clockNs.getAsLong();
     }
-    if (waiting.isEmpty() || taken >= (paused ? Math.min(places, PLACES_WHILE_PAUSED) : places)) {
+    if (waiting.isEmpty() || taken >= (paused ? placesWhilePaused : places)) {
       return null;
     }
     taken++;

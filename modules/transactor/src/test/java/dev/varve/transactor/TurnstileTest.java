@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class TurnstileTest {
   private long nowMs;
   private boolean paused;
-  private final Turnstile turnstile = new Turnstile(1, () -> nowMs * 1_000_000, () -> paused);
+  private final Turnstile turnstile = new Turnstile(1, 1, () -> nowMs * 1_000_000, () -> paused);
   private final List<Long> waitsMs = new ArrayList<>();
   private CompletableFuture<Unit> running = Unit.done();
   private int refused;
