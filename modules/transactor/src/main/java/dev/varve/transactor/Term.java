@@ -53,10 +53,6 @@ final class Term {
   /** More would take the processors from the file that is about to make fetching needless. */
   private static final int FETCHED_WHILE_WARMING = 4;
 
-  /** One serves all, since stack traces would be much of what a refusal costs. */
-  private static final VarveException BEHIND =
-      new VarveException(ErrorCode.OVERLOADED, "the transactor is behind with its requests");
-
   private static final List<Object> KEY_NAMES =
       Arrays.asList("db/txKey", ":db/txKey", new Keyword("db/txKey"));
 
@@ -75,6 +71,10 @@ final class Term {
   private final Turnstile planning;
   private final Turnstile fetching;
   private final AtomicLong arrivals = new AtomicLong();
+
+  /** One serves all, since stack traces would be much of what a refusal costs. */
+  private final VarveException behind =
+      new VarveException(ErrorCode.OVERLOADED, "the transactor is behind with its requests");
 
   // Guarded by this.
   private final Map<CompletableFuture<?>, Function<String, VarveException>> unanswered =
@@ -361,7 +361,7 @@ final class Term {
     turnstile.enter(late -> {
       if (late && attempt.refusal == null) {
         notAdmitted.increment();
-        attempt.refusal = BEHIND;
+        attempt.refusal = behind;
       }
       if (attempt.reply.isDone()) {
         return Unit.done();
