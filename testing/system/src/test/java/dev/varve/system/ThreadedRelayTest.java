@@ -76,6 +76,10 @@ class ThreadedRelayTest {
       """;
 
   private final List<Transaction> log = new CopyOnWriteArrayList<>();
+
+  /** What holds at each t. It is added to before the log is. */
+  private final List<Replayed> states = new CopyOnWriteArrayList<>(List.of(Replayed.EMPTY));
+
   private final List<Future<?>> readers = new ArrayList<>();
   private final AtomicInteger asked = new AtomicInteger();
   private final AtomicInteger sieved = new AtomicInteger();
@@ -145,7 +149,7 @@ class ThreadedRelayTest {
   }
 
   private String transaction(int step, Random random) {
-    Replayed now = new Replayed(log);
+    Replayed now = states.getLast();
     return switch (step) {
       case 100 -> "[[:db/add :c/queue :db/cardinality :db.cardinality/many]]";
       case 350, 530 -> "[[:db/retract :c/tags :db/index true]]";
@@ -159,7 +163,10 @@ class ThreadedRelayTest {
 
   private void transact(Connection writer, String edn) {
     long t = writer.transact(edn).t();
-    writer.log(t, t).forEach(log::add);
+    for (Transaction transaction : writer.log(t, t)) {
+      states.add(states.getLast().after(transaction));
+      log.add(transaction);
+    }
     assertThat(log).hasSize((int) t);
   }
 
@@ -174,13 +181,17 @@ class ThreadedRelayTest {
         return;
       }
       List<Transaction> past = List.copyOf(log).subList(0, t);
-      Replayed expected = new Replayed(past);
+      Replayed expected = states.get(t);
       if (basis >= 8) {
         db = db.asOf(past.getLast().provenance().instant());
       } else if (basis >= 6) {
         db = db.asOf(t);
       } else if (basis == 5) {
-        db = speculate(db, expected, random);
+        List<Long> passed =
+            expected.holders("status", 0L).stream().filter(_ -> random.nextInt(8) == 0).toList();
+        List<?> data = passed.stream().map(e -> List.of("db/add", e, "c/status", 1L)).toList();
+        db = db.with(TxRequest.of(data)).after();
+        expected = expected.replacing(passed, "status", 0L, 1L);
       }
       switch (random.nextInt(4)) {
         case 0 -> checkClaim(db, expected, random);
@@ -193,18 +204,6 @@ class ThreadedRelayTest {
       }
       asked.incrementAndGet();
     }
-  }
-
-  private static Database speculate(Database db, Replayed expected, Random random) {
-    List<List<Object>> data = new ArrayList<>();
-    for (long e : expected.holders("status", 0L)) {
-      if (random.nextInt(8) == 0) {
-        data.add(List.of("db/add", e, "c/status", 1L));
-        expected.of(e, "status").clear();
-        expected.of(e, "status").add(1L);
-      }
-    }
-    return db.with(TxRequest.of(data)).after();
   }
 
   private static void checkClaim(Database db, Replayed expected, Random random) {
