@@ -22,7 +22,9 @@ build() {
   fi
   cp "$home/modules/cli/target/varve.jar" "$next/"
   # Record the classes that a whole cluster loads. Without the record, processes only start slower.
+  # It leaves out method profiles, by which every peer would first compile the code of starting up.
   timeout 120 "$JAVA_HOME/bin/java" "@$home/conf/all.options" -Xmx1g "-XX:AOTCacheOutput=$next/varve.aot" \
+    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining \
     -cp "$next/varve.jar" dev.varve.cli.Main rehearse --dir "$next/rehearsal" >"$next/rehearsal.log" 2>&1 ||
     rm -f "$next"/varve.aot*
   rm -rf "$next/rehearsal"

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * frames. Most dates that are asked about are recent, and these then cost no fetch. One thread
  * appends, and any may read.
  */
-final class RecentInstants {
+public final class RecentInstants {
   private static final int PAGE_BITS = 12;
   private static final int PAGE = 1 << PAGE_BITS;
   private static final int MOST_PAGES = 256;
@@ -24,7 +24,7 @@ final class RecentInstants {
   private volatile long lastT;
 
   /** Forgets what it had unless this is the next transaction. */
-  void append(long t, long instantMicros) {
+  public void append(long t, long instantMicros) {
     Pages now = t == lastT + 1 ? pages : new Pages(t, new long[0][]);
     if (t - now.firstT == (long) now.micros.length * PAGE) {
       int dropped = now.micros.length == MOST_PAGES ? 1 : 0;
@@ -39,7 +39,7 @@ final class RecentInstants {
   }
 
   /** Finds the last transaction up to t that is at or before an instant, or returns -1. */
-  long tAt(long instantMicros, long upToT) {
+  public long tAt(long instantMicros, long upToT) {
     // Pages that are read after this hold everything from their first t up to it.
     if (upToT > lastT) {
       return -1;
@@ -48,5 +48,16 @@ final class RecentInstants {
     int count = (int) Math.max(0, upToT - held.firstT + 1);
     int earlier = Search.first(count, place -> held.at(place) > instantMicros);
     return earlier == 0 ? -1 : held.firstT + earlier - 1;
+  }
+
+  /** Returns the instants in ({@code afterT}, {@code upToT}], or none unless it has them all. */
+  long[] between(long afterT, long upToT) {
+    if (upToT > lastT) {
+      return new long[0];
+    }
+    Pages held = pages;
+    long[] micros = new long[afterT + 1 < held.firstT ? 0 : (int) Math.max(0, upToT - afterT)];
+    Arrays.setAll(micros, i -> held.at((int) (afterT + 1 + i - held.firstT)));
+    return micros;
   }
 }

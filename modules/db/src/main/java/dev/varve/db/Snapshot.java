@@ -9,6 +9,7 @@ import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -307,7 +308,7 @@ final class Snapshot implements Db {
 
   /** Fetches these scans together and holds them, in place of those held before. */
   void pin(List<Scan> scans) {
-    source.await(hold(scans, new int[0], Fields.spanManyFamilies(scans)));
+    Outlined.run(() -> source.await(hold(scans, new int[0], Fields.spanManyFamilies(scans))));
   }
 
   /**
@@ -454,7 +455,7 @@ final class Snapshot implements Db {
       history = source.peek(key, baseT);
     }
     if (history == null && fetch) {
-      history = source.await(source.load(List.of(key), baseT)).get(key);
+      history = Outlined.call(() -> source.await(source.load(List.of(key), baseT))).get(key);
     }
     return history == null ? null : imagined.join(key, history);
   }

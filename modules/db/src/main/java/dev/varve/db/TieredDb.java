@@ -309,6 +309,11 @@ public final class TieredDb implements LiveDb, Backend {
     return readMemory;
   }
 
+  /** Returns the instants in ({@code afterT}, {@code upToT}], or none unless all are recent. */
+  public long[] instants(long afterT, long upToT) {
+    return instants.between(afterT, upToT);
+  }
+
   /** Returns the newest runs, which reach {@link #indexedT} at least. */
   public Runs runs() {
     return runs.get();

@@ -10,6 +10,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
+import dev.varve.model.codec.ValueCodec;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * reached a call's t gives an equivalent answer.
  *
  * <p>{@link #READ} is the main one. Its reply also tells the peer how far the database has got and
- * which keys have changed, so a busy peer needs no feed of its own.
+ * which keys have changed, so a busy peer needs no feed of its own. The frequent calls have codecs
+ * written out, since derived ones are slow until they have been compiled.
  */
 public final class RelayProtocol {
   /**
@@ -72,8 +74,10 @@ public final class RelayProtocol {
    * @param schema the datoms that shaped the schema
    * @param changed the hashes of the keys that changed in the peer's topics, or null if the relay
    *     cannot list them
+   * @param instants those of the last transactions up to the position, which may be none
    */
-  public record News(Status status, List<Datom> schema, long @Nullable [] changed) {}
+  public record News(
+      Status status, List<Datom> schema, long @Nullable [] changed, long[] instants) {}
 
   /**
    * A key's datoms in ({@code afterT}, {@code coversT}]. {@code afterT} is at most the {@code
@@ -102,10 +106,6 @@ public final class RelayProtocol {
   /** Of the entities asked about, by place: those that may hold the value, and those that do. */
   public record Verdicts(BitSet possible, BitSet certain) {}
 
-  private static final Codec<Position> POSITION = Codec.of(Position.class);
-  private static final Codec<Status> STATUS = Codec.of(Status.class);
-  private static final Codec<Datom> DATOM = Codec.of(Datom.class);
-
   public static final Rpc<Unit, DatabaseInfo> OPEN =
       Rpc.open("relay.open", Unit.class, DatabaseInfo.class);
 
@@ -116,7 +116,11 @@ public final class RelayProtocol {
           Codec.of(RelayProtocol::writeReply, RelayProtocol::readReply));
 
   public static final Rpc<Values, Datoms> VALUES =
-      Rpc.open("relay.values", Values.class, Datoms.class);
+      open(
+          "relay.values",
+          Codec.of(RelayProtocol::writeValues, RelayProtocol::readValues),
+          Codec.of(
+              (out, reply) -> writeDatoms(out, reply.datoms), in -> new Datoms(readDatoms(in))));
 
   public static final Rpc<Holders, Verdicts> HOLDERS =
       open(
@@ -141,7 +145,7 @@ public final class RelayProtocol {
   private static void writeRead(ByteWriter out, Read read) {
     out.writeVarLong(read.heard.t).writeVarLong(read.heard.schemaT);
     out.writeBytes(read.heard.topics.toByteArray());
-    POSITION.write(out, read.until.goal);
+    writePosition(out, read.until.goal);
     out.writeVarLong(read.until.holdMs).writeByte(read.until.urgent ? 1 : 0);
     out.writeVarLong(read.wants.size());
     for (Want want : read.wants) {
@@ -157,15 +161,14 @@ public final class RelayProtocol {
   private static Read readRead(ByteReader in) {
     return new Read(
         new Heard(in.readVarLong(), in.readVarLong(), BitSet.valueOf(in.readBytes())),
-        new Wait(POSITION.read(in), in.readVarInt(), in.readByte() != 0),
+        new Wait(readPosition(in), in.readVarInt(), in.readByte() != 0),
         readList(in, _ -> new Want(Key.read(in), in.readSigned())),
         in.readByte() == 0 ? null : new Date(in.readSigned(), in.readVarLong()));
   }
 
   private static void writeReply(ByteWriter out, Reply reply) {
-    STATUS.write(out, reply.news.status);
-    out.writeVarLong(reply.news.schema.size());
-    reply.news.schema.forEach(datom -> DATOM.write(out, datom));
+    writeStatus(out, reply.news.status);
+    writeDatoms(out, reply.news.schema);
     long[] changed = reply.news.changed;
     out.writeByte(changed == null ? 0 : 1);
     if (changed != null) {
@@ -174,6 +177,7 @@ public final class RelayProtocol {
         out.writeLong(hash);
       }
     }
+    writeDeltas(out, reply.news.instants);
     out.writeVarLong(reply.found.size());
     for (Found found : reply.found) {
       found.key.write(out);
@@ -183,36 +187,110 @@ public final class RelayProtocol {
   }
 
   private static Reply readReply(ByteReader in) {
-    Status status = STATUS.read(in);
-    List<Datom> schema = readList(in, DATOM::read);
+    Status status = readStatus(in);
+    List<Datom> schema = readDatoms(in);
     long[] changed = in.readByte() == 0 ? null : new long[in.readLength()];
     for (int i = 0; changed != null && i < changed.length; i++) {
       changed[i] = in.readLong();
     }
+    long[] instants = readDeltas(in);
     List<Found> found =
         readList(
             in, _ -> new Found(Key.read(in), in.readSigned(), in.readVarLong(), History.read(in)));
-    return new Reply(new News(status, schema, changed), found, in.readSigned());
+    return new Reply(new News(status, schema, changed, instants), found, in.readSigned());
+  }
+
+  private static void writeStatus(ByteWriter out, Status status) {
+    writePosition(out, status.position);
+    out.writeVarLong(status.lastFamily)
+        .writeVarLong(status.indexedT)
+        .writeVarLong(status.noveltyDatoms);
+    out.writeByte(status.writer == null ? 0 : 1);
+    if (status.writer != null) {
+      out.writeString(status.writer.name()).writeVarLong(status.writer.epoch());
+    }
+    out.writeByte(status.warm ? 1 : 0);
+  }
+
+  private static Status readStatus(ByteReader in) {
+    return new Status(
+        readPosition(in),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readByte() == 0 ? null : new FeedWriter(in.readString(), in.readVarLong()),
+        in.readByte() != 0);
+  }
+
+  private static void writePosition(ByteWriter out, Position position) {
+    out.writeVarLong(position.t())
+        .writeLong(position.settledMicros())
+        .writeByte(position.live() ? 1 : 0);
+  }
+
+  private static Position readPosition(ByteReader in) {
+    return new Position(in.readVarLong(), in.readLong(), in.readByte() != 0);
+  }
+
+  private static void writeValues(ByteWriter out, Values values) {
+    out.writeVarLong(values.fields.size());
+    for (Field field : values.fields) {
+      out.writeVarLong(field.e()).writeVarLong(field.a());
+    }
+    out.writeVarLong(values.soon.size());
+    values.soon.forEach(out::writeVarLong);
+    out.writeVarLong(values.t);
+  }
+
+  private static Values readValues(ByteReader in) {
+    return new Values(
+        readList(in, _ -> new Field(in.readVarLong(), in.readVarInt())),
+        readList(in, ByteReader::readVarInt),
+        in.readVarLong());
+  }
+
+  private static void writeDatoms(ByteWriter out, List<Datom> datoms) {
+    out.writeVarLong(datoms.size());
+    for (Datom datom : datoms) {
+      ValueCodec.write(out.writeVarLong(datom.e()).writeVarLong(datom.a()), datom.v());
+      out.writeVarLong(datom.t()).writeByte(datom.added() ? 1 : 0);
+    }
+  }
+
+  private static List<Datom> readDatoms(ByteReader in) {
+    return readList(
+        in,
+        _ ->
+            new Datom(
+                in.readVarLong(),
+                in.readVarInt(),
+                ValueCodec.read(in),
+                in.readVarLong(),
+                in.readByte() != 0));
   }
 
   private static void writeHolders(ByteWriter out, Holders holders) {
     holders.value.write(out);
-    out.writeVarLong(holders.t).writeVarLong(holders.entities.length);
-    long last = 0;
-    for (long e : holders.entities) {
-      out.writeSigned(e - last);
-      last = e;
-    }
+    writeDeltas(out.writeVarLong(holders.t), holders.entities);
   }
 
   private static Holders readHolders(ByteReader in) {
-    Holders holders = new Holders(Key.read(in), in.readVarLong(), new long[in.readLength()]);
-    long e = 0;
-    for (int i = 0; i < holders.entities.length; i++) {
-      e += in.readSigned();
-      holders.entities[i] = e;
+    return new Holders(Key.read(in), in.readVarLong(), readDeltas(in));
+  }
+
+  private static void writeDeltas(ByteWriter out, long[] numbers) {
+    out.writeVarLong(numbers.length);
+    for (int i = 0; i < numbers.length; i++) {
+      out.writeSigned(numbers[i] - (i == 0 ? 0 : numbers[i - 1]));
     }
-    return holders;
+  }
+
+  private static long[] readDeltas(ByteReader in) {
+    long[] numbers = new long[in.readLength()];
+    for (int i = 0; i < numbers.length; i++) {
+      numbers[i] = in.readSigned() + (i == 0 ? 0 : numbers[i - 1]);
+    }
+    return numbers;
   }
 
   private static <T> List<T> readList(ByteReader in, Function<ByteReader, T> item) {

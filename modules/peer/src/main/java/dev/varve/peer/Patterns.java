@@ -17,15 +17,44 @@ final class Patterns {
   private final Cache<String, PullPattern> parsed = cache();
   private final Cache<String, PullPattern> spelled = cache();
 
+  /** A pattern that cannot change, so that it is known by its identity. */
+  private record Constant(Object data, PullPattern parsed) {}
+
+  private volatile @Nullable Constant last;
+
   /** Takes EDN text, lists and maps, or a pattern that is already parsed. */
+  @SuppressWarnings("ReferenceEquality")
   PullPattern parse(Object pattern) {
     if (pattern instanceof String edn) {
       return parsed.get(edn, PullPattern::parse);
     }
+    Constant known = last;
+    if (known != null && known.data == pattern) {
+      return known.parsed;
+    }
     StringBuilder key = new StringBuilder(256);
-    return spell(pattern, key, 0)
-        ? spelled.get(key.toString(), _ -> PullPattern.parse(pattern))
-        : PullPattern.parse(pattern);
+    if (!spell(pattern, key, 0)) {
+      return PullPattern.parse(pattern);
+    }
+    PullPattern result = spelled.get(key.toString(), _ -> PullPattern.parse(pattern));
+    if (isConstant(pattern)) {
+      last = new Constant(pattern, result);
+    }
+    return result;
+  }
+
+  /** Takes data that could be spelled. The JDK's copies return an unmodifiable argument itself. */
+  @SuppressWarnings({"ReferenceEquality", "UndefinedEquals"})
+  private static boolean isConstant(Object data) {
+    return switch (data) {
+      case List<?> items ->
+          List.copyOf(items) == items && items.stream().allMatch(Patterns::isConstant);
+      case Map<?, ?> map ->
+          Map.copyOf(map) == map
+              && map.keySet().stream().allMatch(Patterns::isConstant)
+              && map.values().stream().allMatch(Patterns::isConstant);
+      default -> true;
+    };
   }
 
   /**

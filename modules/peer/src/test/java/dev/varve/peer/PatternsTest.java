@@ -2,6 +2,7 @@ package dev.varve.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.db.PullPattern;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,5 +27,15 @@ class PatternsTest {
     List<Object> pattern = List.of(List.of("claim/tags", "default", new ArrayList<>()));
 
     assertThat(patterns.parse(pattern)).isNotSameAs(patterns.parse(pattern));
+  }
+
+  @Test
+  void aListThatChangesInsideAnUnmodifiableOneIsReadAgain() {
+    Patterns patterns = new Patterns();
+    List<Object> nested = new ArrayList<>(List.of("note/body"));
+    List<Object> pattern = List.of(Map.of("claim/notes", nested));
+    PullPattern first = patterns.parse(pattern);
+    nested.add("note/author");
+    assertThat(patterns.parse(pattern)).isNotSameAs(first);
   }
 }

@@ -7,6 +7,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Hurry;
+import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Pauses;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
@@ -217,7 +218,7 @@ final class Budget implements AutoCloseable {
 
   /** Fetches together what some short scans need, and returns the value to read them from. */
   Db fetch(Db db, List<Scan> scans, int... soon) {
-    CompletableFuture<Db> fetched = db.pinned(scans, soon, allowance);
+    CompletableFuture<Db> fetched = Outlined.call(() -> db.pinned(scans, soon, allowance));
     if (fetched.isDone()) {
       return host.await(fetched);
     }

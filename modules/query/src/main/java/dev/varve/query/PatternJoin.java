@@ -9,6 +9,7 @@ import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.ValueType;
 import dev.varve.model.Values;
+import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Unit;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -340,21 +341,26 @@ final class PatternJoin implements Step {
     Db near = budget.fetch(db, scans, soon(probes));
     for (int i = 0; i < scans.size(); i++) {
       Probe probe = probes.get(i);
+      Scan scan = scans.get(i);
       if (probe.e() != Ids.NONE && !history) {
-        for (Datom datom : near.facts(probe.e(), scans.get(i).a())) {
+        for (Datom datom : near.facts(probe.e(), scan.a())) {
           match(probe, datom, out);
         }
-        continue;
+      } else {
+        Outlined.run(() -> matchAll(near, scan, probe, sieve, out));
       }
-      for (Iterator<Datom> datoms =
-              read(near, scans.get(i), sieve, pattern.at(Probe.TX).in(probe.row()));
-          datoms.hasNext(); ) {
-        Datom datom = datoms.next();
-        if (sieve.admits(datom.e())) {
-          match(probe, datom, out);
-        } else {
-          budget.tick();
-        }
+    }
+  }
+
+  private void matchAll(Db near, Scan scan, Probe probe, Sieve sieve, Rows.Out out) {
+    Iterator<Datom> datoms =
+        Outlined.call(() -> read(near, scan, sieve, pattern.at(Probe.TX).in(probe.row())));
+    while (datoms.hasNext()) {
+      Datom datom = datoms.next();
+      if (sieve.admits(datom.e())) {
+        match(probe, datom, out);
+      } else {
+        budget.tick();
       }
     }
   }

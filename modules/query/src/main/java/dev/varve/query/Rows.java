@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import dev.varve.model.Bytes;
 import dev.varve.model.Keyword;
+import dev.varve.runtime.Outlined;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -60,7 +61,7 @@ final class Rows {
         rows = new ArrayList<>();
         bytes = 0;
         budget.hold(held);
-        next.accept(batch);
+        Outlined.run(() -> next.accept(batch));
         budget.hold(-held);
       }
     }

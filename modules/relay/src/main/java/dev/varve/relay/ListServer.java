@@ -16,13 +16,13 @@ import dev.varve.model.Position;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Hurry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Answers what a query asks about a list of entities: which hold a common value, and single values
@@ -31,6 +31,9 @@ import java.util.function.Function;
 final class ListServer {
   /** How long a relay that is a little behind its peer may take to catch up. */
   private static final Duration CATCH_UP = Duration.ofMillis(400);
+
+  /** So many entities are sieved quickly enough for a network thread. */
+  private static final int FEW_ENTITIES = 4096;
 
   private final Host host;
   private final RelayDb db;
@@ -45,14 +48,25 @@ final class ListServer {
   }
 
   CompletableFuture<Datoms> values(Values request) {
-    return at(request.t(), newest -> values(request, newest.schema().asOf(request.t())));
+    return reach(request.t())
+        .thenCompose(newest -> values(request, newest.schema().asOf(request.t())));
   }
 
   CompletableFuture<Verdicts> holders(Holders request) {
-    return at(request.t(), _ -> verdicts(request));
+    return reach(request.t())
+        .thenCompose(_ -> {
+          Verdicts quick =
+              request.entities().length <= FEW_ENTITIES
+                  ? Hurry.attempt(() -> verdicts(request))
+                  : null;
+          return quick != null
+              ? CompletableFuture.completedFuture(quick)
+              : batches.spawn(() -> verdicts(request));
+        });
   }
 
-  private Datoms values(Values request, Schema schema) {
+  /** Reads the families in memory on this thread, and leaves the rest to another. */
+  private CompletableFuture<Datoms> values(Values request, Schema schema) {
     List<Datom> datoms = new ArrayList<>();
     List<Field> absent = new ArrayList<>();
     History entity = null;
@@ -68,12 +82,15 @@ final class ListServer {
         datoms.addAll(entity.facts(field.e(), field.a(), request.t(), schema));
       }
     }
-    if (!absent.isEmpty()) {
+    if (absent.isEmpty()) {
+      return CompletableFuture.completedFuture(new Datoms(datoms));
+    }
+    return batches.spawn(() -> {
       int[] soon = request.soon().stream().mapToInt(a -> a).toArray();
       Map<Field, List<Datom>> searched = host.await(db.tiered.values(absent, soon, request.t()));
       absent.forEach(field -> datoms.addAll(searched.getOrDefault(field, List.of())));
-    }
-    return new Datoms(datoms);
+      return new Datoms(datoms);
+    });
   }
 
   private Verdicts verdicts(Holders request) {
@@ -89,18 +106,18 @@ final class ListServer {
     return verdicts;
   }
 
-  /** Does work that may block, once the relay has reached t. */
-  private <T> CompletableFuture<T> at(long t, Function<Db, T> work) {
+  /** Completes with the newest value, once that has reached t. */
+  private CompletableFuture<Db> reach(long t) {
     return follower
         .within(new Position(t, Position.NEVER, false), CATCH_UP, true)
-        .thenCompose(_ -> {
+        .thenApply(_ -> {
           Db newest = follower.view().db();
           if (newest.t() < t) {
             throw new VarveException(
                 ErrorCode.NOT_READY,
                 host.name() + " is at transaction " + newest.t() + ", and lacks " + t);
           }
-          return batches.spawn(() -> work.apply(newest));
+          return newest;
         });
   }
 }

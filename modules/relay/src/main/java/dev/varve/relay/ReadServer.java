@@ -82,7 +82,12 @@ final class ReadServer {
     return schemaLog
         .after(heard.schemaT(), view.db())
         .thenCompose(schema -> {
-          News news = new News(status, schema, changed);
+          News news =
+              new News(
+                  status,
+                  schema,
+                  changed,
+                  changed == null ? new long[0] : db.tiered.instants(heard.t(), t));
           if (t < request.until().goal().t()
               || (request.wants().isEmpty() && request.date() == null)) {
             return CompletableFuture.completedFuture(new Reply(news, List.of(), -1));

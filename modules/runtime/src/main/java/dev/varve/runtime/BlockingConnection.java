@@ -7,15 +7,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.UUID;
@@ -23,17 +20,19 @@ import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calling end of a connection on which the calling thread itself sends a request and waits for
- * the reply. It speaks the protocol of {@link Wire}, one call at a time. For one thread at a time.
+ * the reply. It speaks the protocol of {@link Wire}, one call at a time. For one thread at a time,
+ * but for {@link #abortIfUnwanted}.
+ *
+ * <p>A call is one write and, usually, one read that blocks. All buffers are direct, so TLS and the
+ * socket use them in place.
  */
 final class BlockingConnection implements AutoCloseable {
   /** A request of up to this size fits the socket's buffer, so that sending it cannot block. */
   static final int MAX_REQUEST_BYTES = 12 << 10;
-
-  /** How often a wait checks whether it is still wanted. */
-  static final Duration SLICE = Duration.ofMillis(25);
 
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
   private static final int RECEIVE_BYTES = 64 << 10;
@@ -49,48 +48,61 @@ final class BlockingConnection implements AutoCloseable {
 
   private static final long MOST_CALLS = 1 << 22;
 
-  private final Socket socket;
+  private final SocketChannel channel;
   private final SSLEngine tls;
-  private final InputStream in;
-  private final OutputStream out;
-  private final ByteBuffer received = ByteBuffer.allocate(RECEIVE_BYTES).flip();
+  private final ByteBuffer received = ByteBuffer.allocateDirect(RECEIVE_BYTES).flip();
   private final ByteBuffer plain;
+  private final ByteBuffer unsent;
   private final ByteBuffer sending;
   private final ByteWriter message = new ByteWriter(256);
   private BigInteger serial = BigInteger.ZERO;
-  private BooleanSupplier wanted = () -> true;
+  private volatile @Nullable BooleanSupplier wanted;
+  private volatile boolean aborted;
   private long calls;
   private long bytes;
 
-  private BlockingConnection(Socket socket, SSLEngine tls) throws IOException {
-    this.socket = socket;
-    this.tls = tls;
-    this.in = socket.getInputStream();
-    this.out = socket.getOutputStream();
-    this.plain = ByteBuffer.allocate(tls.getSession().getApplicationBufferSize() * 2).flip();
-    this.sending = ByteBuffer.allocate(tls.getSession().getPacketBufferSize() * 2);
+  BlockingConnection(SslContext context) throws IOException {
+    channel = SocketChannel.open();
+    tls = context.newEngine(ByteBufAllocator.DEFAULT);
+    plain = ByteBuffer.allocateDirect(tls.getSession().getApplicationBufferSize() * 2).flip();
+    unsent = ByteBuffer.allocateDirect(tls.getSession().getApplicationBufferSize());
+    sending = ByteBuffer.allocateDirect(tls.getSession().getPacketBufferSize() * 2);
   }
 
   /** Connects, and checks that the node meant has answered and belongs to the database. Blocks. */
-  static BlockingConnection open(
-      Address to, InetAddress ip, int timeoutMs, SslContext context, UUID database)
-      throws IOException {
-    Socket socket = new Socket(Proxy.NO_PROXY);
-    SSLEngine tls = context.newEngine(ByteBufAllocator.DEFAULT);
-    try {
-      socket.setTcpNoDelay(true);
-      socket.setKeepAlive(true);
-      socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
-      socket.setSoTimeout((int) SLICE.toMillis());
-      socket.connect(new InetSocketAddress(ip, to.port()), timeoutMs);
-      BlockingConnection connection = new BlockingConnection(socket, tls);
-      connection.greet(to, database);
-      return connection;
-    } catch (IOException | RuntimeException e) {
-      ReferenceCountUtil.release(tls);
-      socket.close();
-      throw e;
+  void open(Address to, InetAddress ip, UUID database) throws IOException {
+    long deadlineNs = System.nanoTime() + HANDSHAKE_TIMEOUT.toNanos();
+    wanted = () -> System.nanoTime() - deadlineNs < 0;
+    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+    channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
+    channel.connect(new InetSocketAddress(ip, to.port()));
+    greet(to, database);
+    wanted = null;
+  }
+
+  /**
+   * Ends a wait that is no longer wanted, by closing the socket under it. Any thread may call this.
+   */
+  void abortIfUnwanted() {
+    BooleanSupplier stillWanted = wanted;
+    if (stillWanted != null && !stillWanted.getAsBoolean()) {
+      abort();
     }
+  }
+
+  /** Closes the socket, which ends any wait. Any thread may call this. */
+  void abort() {
+    aborted = true;
+    try {
+      channel.close();
+    } catch (IOException _) {
+      // Nothing is left to send or to receive.
+    }
+  }
+
+  boolean wasAborted() {
+    return aborted;
   }
 
   /** Returns the serial number of the other end's certificate. */
@@ -99,13 +111,11 @@ final class BlockingConnection implements AutoCloseable {
   }
 
   boolean isWornOut() {
-    return bytes > MOST_BYTES || calls > MOST_CALLS;
+    return aborted || bytes > MOST_BYTES || calls > MOST_CALLS;
   }
 
   /**
    * Makes a call, and returns its encoded outcome. After a failure the connection must be closed.
-   *
-   * @throws SocketTimeoutException once the call is no longer wanted
    */
   ByteReader call(String rpc, byte[] request, BooleanSupplier stillWanted) throws IOException {
     wanted = stillWanted;
@@ -113,6 +123,7 @@ final class BlockingConnection implements AutoCloseable {
     message.truncate(0);
     send(message.writeInt(0).writeVarLong(id).writeString(rpc).writeRaw(request));
     ByteReader reply = receive();
+    wanted = null;
     if (reply.readVarLong() != id) {
       throw new IOException("the reply is to another call");
     }
@@ -121,21 +132,15 @@ final class BlockingConnection implements AutoCloseable {
 
   @Override
   public void close() {
+    abort();
     ReferenceCountUtil.release(tls);
-    try {
-      socket.close();
-    } catch (IOException _) {
-      // Nothing is left to send or to receive.
-    }
   }
 
   private void greet(Address to, UUID database) throws IOException {
-    long deadlineNs = System.nanoTime() + HANDSHAKE_TIMEOUT.toNanos();
-    wanted = () -> System.nanoTime() - deadlineNs < 0;
     tls.beginHandshake();
     for (boolean done = false; !done; ) {
       switch (tls.getHandshakeStatus()) {
-        case NEED_WRAP -> encrypt(ByteBuffer.allocate(0));
+        case NEED_WRAP -> encrypt(unsent.limit(0));
         case NEED_UNWRAP, NEED_UNWRAP_AGAIN -> decrypt();
         case NEED_TASK -> tls.getDelegatedTask().run();
         case FINISHED, NOT_HANDSHAKING -> done = true;
@@ -150,10 +155,13 @@ final class BlockingConnection implements AutoCloseable {
 
   /** Takes a message whose first four bytes are left for its length. */
   private void send(ByteWriter framed) throws IOException {
-    ByteBuffer source = ByteBuffer.wrap(framed.buffer(), 0, framed.size());
-    source.putInt(0, framed.size() - Integer.BYTES);
-    while (source.hasRemaining()) {
-      encrypt(source);
+    unsent
+        .clear()
+        .put(framed.buffer(), 0, framed.size())
+        .putInt(0, framed.size() - Integer.BYTES)
+        .flip();
+    while (unsent.hasRemaining()) {
+      encrypt(unsent);
     }
   }
 
@@ -182,7 +190,9 @@ final class BlockingConnection implements AutoCloseable {
 
   private void encrypt(ByteBuffer source) throws IOException {
     requireOpen(tls.wrap(source, sending.clear()));
-    out.write(sending.array(), 0, sending.position());
+    for (sending.flip(); sending.hasRemaining(); ) {
+      channel.write(sending);
+    }
   }
 
   /** Decrypts one record, or else reads more of it. */
@@ -198,20 +208,10 @@ final class BlockingConnection implements AutoCloseable {
   }
 
   private void fill() throws IOException {
-    received.compact();
-    while (true) {
-      try {
-        int count = in.read(received.array(), received.position(), received.remaining());
-        if (count < 0) {
-          throw new EOFException("the connection closed");
-        }
-        received.position(received.position() + count).flip();
-        return;
-      } catch (SocketTimeoutException e) {
-        if (!wanted.getAsBoolean()) {
-          throw e;
-        }
-      }
+    int count = channel.read(received.compact());
+    received.flip();
+    if (count < 0) {
+      throw new EOFException("the connection closed");
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that one node may ask of the world: time, chance, threads, network and disk.
@@ -91,20 +92,21 @@ public interface Host extends AutoCloseable {
    * itself writes to the socket and reads from it, which saves two hand-offs. It fails as {@link
    * Network#call} does, and is sent again only if its connection broke.
    *
-   * @param stillWanted is asked now and then while no reply comes, and ends the wait by saying no
+   * @param stillWanted is asked now and then, on any thread, while no reply comes, and ends the
+   *     wait by saying no
    */
   default <Q, R> R exchange(
       Address to, Rpc<Q, R> rpc, Q request, Duration timeout, BooleanSupplier stillWanted) {
     Hurry.beforeSlowWork();
     long deadlineNs = nowNs() + TimeUnit.NANOSECONDS.convert(timeout);
     BooleanSupplier waits = () -> nowNs() - deadlineNs < 0 && stillWanted.getAsBoolean();
-    R reply = network().tryExchange(to, rpc, request, waits);
+    R reply = Outlined.<@Nullable R>call(() -> network().tryExchange(to, rpc, request, waits));
     if (reply != null) {
       return reply;
     }
     CompletableFuture<R> call = network().call(to, rpc, request, timeout);
     while (!call.isDone()) {
-      awaitAtMost(BlockingConnection.SLICE, call);
+      awaitAtMost(Duration.ofMillis(25), call);
       if (!call.isDone() && !stillWanted.getAsBoolean()) {
         throw Dispatcher.noReply(to, rpc, "the caller has given up on it");
       }

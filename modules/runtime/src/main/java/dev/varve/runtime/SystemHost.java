@@ -13,6 +13,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -23,7 +24,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -316,10 +316,13 @@ public final class SystemHost implements Host, HeapBudget.Holder {
       if (limitNs == Long.MAX_VALUE) {
         wait.get();
       } else {
-        wait.get(limitNs, TimeUnit.NANOSECONDS);
+        // A timed get would build an exception, with its stack, each time that it runs out.
+        CountDownLatch done = new CountDownLatch(1);
+        wait.whenComplete((_, _) -> done.countDown());
+        var _ = done.await(limitNs, TimeUnit.NANOSECONDS);
       }
       return wait;
-    } catch (ExecutionException | TimeoutException _) {
+    } catch (ExecutionException _) {
       return wait;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -22,7 +22,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
-import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,20 +153,15 @@ final class TlsNetwork implements SystemHost.Link {
     if (connection == null) {
       return null;
     }
-    Thread caller = Thread.currentThread();
     ByteReader outcome = null;
     try {
       if (!revoked.contains(connection.serial())) {
-        outcome =
-            connection.call(
-                rpc.name(),
-                bytes,
-                () -> !closed && !caller.isInterrupted() && stillWanted.getAsBoolean());
+        outcome = connection.call(rpc.name(), bytes, stillWanted);
       }
     } catch (IOException e) {
-      if (caller.isInterrupted()) {
+      if (Thread.currentThread().isInterrupted()) {
         throw new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e);
-      } else if (e instanceof SocketTimeoutException) {
+      } else if (connection.wasAborted() && !stillWanted.getAsBoolean()) {
         throw Dispatcher.noReply(to, rpc, "nothing came in time");
       }
       // An idle connection may have broken long ago, which says nothing about the node now.
@@ -191,13 +185,8 @@ final class TlsNetwork implements SystemHost.Link {
   private BlockingPool newPool(Address to) {
     return new BlockingPool(
         host,
-        () ->
-            BlockingConnection.open(
-                to,
-                host.await(resolver.resolve(to.host())),
-                CONNECT_TIMEOUT_MS,
-                clientTls,
-                database));
+        clientTls,
+        connection -> connection.open(to, host.await(resolver.resolve(to.host())), database));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Hurry;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
@@ -250,6 +251,9 @@ public final class SimHost implements Host, HeapBudget.Holder {
   /** Called from the test's own thread, this runs the world until the future is done. */
   @Override
   public <T> T await(CompletableFuture<T> future) {
+    if (!future.isDone()) {
+      Hurry.beforeSlowWork();
+    }
     scheduler.block(future);
     try {
       return future.join();

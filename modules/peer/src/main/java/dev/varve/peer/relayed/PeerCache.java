@@ -4,6 +4,7 @@ import dev.varve.db.Backend;
 import dev.varve.db.Db;
 import dev.varve.db.History;
 import dev.varve.db.Key;
+import dev.varve.db.RecentInstants;
 import dev.varve.feed.Follower;
 import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.News;
@@ -72,6 +73,7 @@ final class PeerCache {
 
   private final Backend backend;
   private final FifoCache<Long, Entry> entries;
+  private final RecentInstants instants = new RecentInstants();
   private volatile State state;
   private volatile BitSet topics = new BitSet();
 
@@ -104,6 +106,11 @@ final class PeerCache {
         : new Held(entry.history, entry.coverage(now));
   }
 
+  /** Finds the last transaction up to t that is at or before a recent instant, or returns -1. */
+  long tAt(long instantMicros, long t) {
+    return instants.tAt(instantMicros, t);
+  }
+
   /** Returns what to tell a relay, so that its news covers these keys too from now on. */
   Heard heard(List<Want> wants) {
     for (Want want : wants) {
@@ -122,11 +129,20 @@ final class PeerCache {
   @SuppressWarnings("ReferenceEquality") // A set of topics is replaced, never changed.
   synchronized void apply(Heard heard, News news) {
     if (heard.topics() == topics) {
+      appendInstants(news);
       // An attribute without an index has no changed keys, so entries cannot outlive a schema.
       advance(
           news.status(),
           state.view.db().schema().with(news.schema()),
           news.schema().isEmpty() ? news.changed() : null);
+    }
+  }
+
+  private void appendInstants(News news) {
+    long[] micros = news.instants();
+    long firstT = news.status().position().t() - micros.length + 1;
+    for (long t = Math.max(firstT, state.view.db().t() + 1); t < firstT + micros.length; t++) {
+      instants.append(t, micros[(int) (t - firstT)]);
     }
   }
 

@@ -202,15 +202,13 @@ public final class RelayFollower implements Following {
     direct.closeIfIdle();
   }
 
-  /** Polls on the shared connection, which no read that is stuck can be holding. */
   private void poll(int place, boolean urgent) {
     Read poll = db.poll(new Wait(justAfter(position()), (int) config.hold().toMillis(), urgent));
     Duration patience = place == answeringPlace ? config.patience() : FIRST_POLL_PATIENCE;
     long heardNs = db.heardNs();
     try {
       db.hear(
-          poll,
-          host.await(host.network().call(relays.at(place), RelayProtocol.READ, poll, patience)));
+          poll, host.exchange(relays.at(place), RelayProtocol.READ, poll, patience, () -> !closed));
       answeringPlace = place;
     } catch (VarveException e) {
       if (db.heardNs() == heardNs) {

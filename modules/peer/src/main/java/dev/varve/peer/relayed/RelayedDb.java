@@ -20,6 +20,8 @@ import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
@@ -140,7 +142,7 @@ final class RelayedDb implements Backend {
       return held.history();
     }
     TieredDb own = relays.current() < relays.size() ? null : direct.ifReaching(t);
-    return own == null || !own.canLoad(key) ? null : own.peek(key, t);
+    return own == null ? null : own.peek(key, t);
   }
 
   @Override
@@ -172,6 +174,10 @@ final class RelayedDb implements Backend {
 
   @Override
   public CompletableFuture<Long> tAt(long instantMicros, long t, Collection<Key> alongside) {
+    long recent = cache.tAt(instantMicros, t);
+    if (recent >= 0) {
+      return CompletableFuture.completedFuture(recent);
+    }
     Map<Key, Held> missing = new LinkedHashMap<>();
     alongside.forEach(key -> missing.put(key, cache.get(key)));
     return CompletableFuture.completedFuture(
@@ -203,6 +209,13 @@ final class RelayedDb implements Backend {
 
   @Override
   public long estimate(Scan scan, @Nullable Key key, long t) {
+    // The refs to an entity are about to be read, and are seldom many, so one call serves for both.
+    if (key != null
+        && scan.index() == Index.VAET
+        && scan.soleValue() instanceof Long target
+        && Ids.isOrdinary(target)) {
+      var _ = load(List.of(key), t);
+    }
     Held held = key == null || scan.soleValue() == null ? Held.NOTHING : cache.get(key);
     if (held.coversT() >= 0 && !held.history().isGiant()) {
       return held.history().datoms();

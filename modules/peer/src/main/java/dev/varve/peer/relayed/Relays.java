@@ -10,6 +10,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Rpc;
 import java.time.Duration;
 import java.util.Arrays;
@@ -110,6 +111,10 @@ final class Relays {
    * @param direct makes it without a relay
    */
   <R> R read(IntFunction<R> relayed, Supplier<R> direct) {
+    return Outlined.call(() -> readFromFirstThatAnswers(relayed, direct));
+  }
+
+  private <R> R readFromFirstThatAnswers(IntFunction<R> relayed, Supplier<R> direct) {
     int first = current;
     int end = Math.min(order.size(), first + TRIED_PER_READ);
     String why = "";

@@ -21,6 +21,7 @@ import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +66,7 @@ class PeerCacheTest {
   @Test
   void newsThatCannotListItsKeysLeavesNothingCurrent() {
     fetch(CLAIM, 1);
-    cache.apply(cache.heard(List.of()), new News(status(4), List.of(), null));
+    cache.apply(cache.heard(List.of()), new News(status(4), List.of(), null, new long[0]));
     hear(9);
     assertThat(cache.get(CLAIM).coversT()).isEqualTo(1);
   }
@@ -74,7 +75,7 @@ class PeerCacheTest {
   void aPollThatWasSentBeforeATopicWasAddedNeitherVouchesForItNorCostsTheCache() {
     Heard early = cache.heard(List.of());
     fetch(HOLDERS, 1);
-    cache.apply(early, new News(status(4), List.of(), new long[0]));
+    cache.apply(early, new News(status(4), List.of(), new long[0], new long[0]));
     assertThat(cache.get(HOLDERS).coversT()).isEqualTo(1);
     hear(9);
     assertThat(cache.get(HOLDERS).coversT()).isEqualTo(9);
@@ -98,14 +99,34 @@ class PeerCacheTest {
 
   private void hear(long t, Key... changed) {
     long[] hashes = Arrays.stream(changed).mapToLong(Key::hash).toArray();
-    cache.apply(cache.heard(List.of()), new News(status(t), List.of(), hashes));
+    cache.apply(cache.heard(List.of()), new News(status(t), List.of(), hashes, new long[0]));
   }
 
   private void hearSchema(long t, Datom... datoms) {
-    cache.apply(cache.heard(List.of()), new News(status(t), List.of(datoms), new long[0]));
+    cache.apply(
+        cache.heard(List.of()), new News(status(t), List.of(datoms), new long[0], new long[0]));
   }
 
   private static Status status(long t) {
     return new Status(new Position(t, t, true), 10, 0, 0, null, true);
+  }
+
+  @Test
+  void datesAreFoundAmongTheInstantsThatTheNewsBroughtWithoutAGap() {
+    hearInstants(102, 1000, 2000);
+    hearInstants(103, 2000, 3000);
+    assertThat(LongStream.of(999, 1000, 2500, 9000).map(micros -> cache.tAt(micros, 103)))
+        .containsExactly(-1L, 101L, 102L, 103L);
+    assertThat(cache.tAt(9000, 102)).isEqualTo(102);
+
+    hearInstants(105);
+    assertThat(cache.tAt(9000, 105)).isEqualTo(-1);
+    hearInstants(106, 6000);
+    assertThat(cache.tAt(5000, 106)).isEqualTo(-1);
+    assertThat(cache.tAt(6000, 106)).isEqualTo(106);
+  }
+
+  private void hearInstants(long t, long... micros) {
+    cache.apply(cache.heard(List.of()), new News(status(t), List.of(), new long[0], micros));
   }
 }
