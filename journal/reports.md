@@ -65,6 +65,12 @@ mean pauses of 6.7 and 7.9 ms against 8.5 and 5.2 ms, and was dropped. What woul
 The first version made the totals of one claim slower: 23 µs and 57 KB against 19 µs and 49 KB. A rule built a table that it did not use, and a new check of joins ran
 every time. With those gone, and no pricing of whole scans beside a read of a known entity, it is 15 µs and 36 KB against 22 µs and 49 KB in the same minute.
 
+## Whole scans beside Datomic
+
+On 300,000 entities, embedded, against Datomic in memory, as the best of 15 runs at a load average of about 200: a count took 36 ms against 137, a sum 31 against 212, and
+all pairs 132 against 174. Two are still slower. The 1,000 distinct values of an attribute take 94 ms against 41, as repeats are found by sorting, and a value
+with no index takes 38 against 13. Neither has an aggregate, so both run on one thread.
+
 ## Retracting what is not there
 
 Datomic lets `db/retractEntity` of a lookup ref that finds nothing succeed. Here it stays a conflict, like every other lookup ref in a transaction: an
