@@ -259,10 +259,14 @@ final class Lookout {
     }
   }
 
-  /** A writer with requests in hand is within reach of some peer, however slow it is. */
+  /**
+   * A writer with requests in hand is within reach of some peer, however slow it is. One whose
+   * lease has lapsed needs no complaint, which would only cut its grace short.
+   */
   private synchronized boolean isIdle(Other other) {
     Standing standing = other.standing;
-    return lookedNs - idleSinceNs > IDLE_NS
+    return !free
+        && lookedNs - idleSinceNs > IDLE_NS
         && host.nowNs() - lookedNs < IDLE_NS
         && !(standing != null && standing.busy() && isFresh(other));
   }

@@ -21,6 +21,9 @@ final class Turnstile {
   private static final long BURST_NS = Duration.ofSeconds(1).toNanos();
   private static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
 
+  /** By then a sender with the default timeout is about to give up. */
+  private static final long ABANDONED_NS = Duration.ofSeconds(4).toNanos();
+
   /** Work that does not block, and that holds its place until its future completes. */
   interface Work {
     /** Starts, and is told whether it has waited so long that it should be refused. */
@@ -43,7 +46,7 @@ final class Turnstile {
   /**
    * Makes one that nobody has entered.
    *
-   * @param isPaused whether the work will soon be cheap. Nothing is late meanwhile
+   * @param isPaused whether the work will soon be cheap. A long queue is no overload meanwhile
    */
   Turnstile(int places, int placesWhilePaused, LongSupplier clockNs, BooleanSupplier isPaused) {
     this.placesWhilePaused = placesWhilePaused;
@@ -56,8 +59,12 @@ final class Turnstile {
   void enter(Work work) {
     Waiter waiter = new Waiter(work, clockNs.getAsLong());
     synchronized (this) {
-      formedNs = waiting.isEmpty() ? waiter.sinceNs : formedNs;
       waiting.add(waiter);
+      if (waiting.size() > 1) {
+        // Work that finishes moves the queue. The caller may be a thread that renews the lease.
+        return;
+      }
+      formedNs = waiter.sinceNs;
     }
     pass();
   }
@@ -66,9 +73,8 @@ final class Turnstile {
   private void pass() {
     for (Waiter waiter = next(); waiter != null; waiter = next()) {
       long nowNs = clockNs.getAsLong();
-      boolean late =
-          nowNs - waiter.sinceNs > OVERLOAD_NS
-              && Math.min(nowNs - formedNs, nowNs - pausedNs) > BURST_NS;
+      boolean overloaded = Math.min(nowNs - formedNs, nowNs - pausedNs) > BURST_NS;
+      boolean late = nowNs - waiter.sinceNs > (overloaded ? OVERLOAD_NS : ABANDONED_NS);
       CompletableFuture<?> done = waiter.work.start(late);
       if (done.isDone()) {
         leave();

@@ -51,6 +51,16 @@ class TurnstileTest {
     assertThat(waitsMs).hasSize(400);
   }
 
+  @Test
+  void workThatItsSenderHasGivenUpOnIsRefusedEvenThen() {
+    paused = true;
+    for (int i = 0; i < 1000; i++) {
+      step(3);
+    }
+    assertThat(refused).isPositive();
+    assertThat(waitsMs).hasSize(1001).allMatch(ms -> ms <= 4000);
+  }
+
   private void step(int arrivals) {
     long arrivedMs = nowMs;
     for (int i = 0; i < arrivals; i++) {

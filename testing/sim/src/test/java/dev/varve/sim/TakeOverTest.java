@@ -74,6 +74,8 @@ class TakeOverTest {
       stage.network.hold(Stage.from(standby, "tx.present"));
       stage.rig.start(standby);
       stage.world.runFor(Duration.ofMillis(500));
+      stage.rig.host(writer).pause();
+      stage.send("p1", stage.setReserve(1));
       pause(stage, writer, Duration.ofSeconds(3));
 
       assertThat(stage.rig.figure(standby, "transactor_warm")).isZero();
