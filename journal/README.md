@@ -17,6 +17,8 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Bulk import](bulk-import.md) | Ordered batches and drafts, sharing the indexing, the collapse of a cold writer, and what limits it now |
 | [The writer's present](present.md) | Keeping current values in place of histories, so that the writer's memory does not follow the store |
 | [Making a refusal final](final-refusals.md) | Tickets, so that no attempt that was held up commits after its key was told of a conflict |
+| [A warm start from a file](warm-file.md) | Saving values that never stop changing, and retries that ate a cold writer |
+| [Taking over only when needed](takeovers.md) | Three ways to replace a live writer, and the evidence that a standby now needs |
 | [Warming up](warm-up.md) | What a new transactor fetches, and what is left in a commit's tail |
 | [The feed](feed.md) | Why peers pull new transactions |
 

@@ -1,5 +1,7 @@
 # Warming a transactor up
 
+This is now the last resort, after [a file](warm-file.md). It no longer rests while requests queue.
+
 ## The problem
 
 A transactor that has just started, or a standby that has only jumped through an import, knows nothing of [the present](present.md).
