@@ -19,12 +19,18 @@ public record RelayConfig(
    * it.
    */
   public static RelayConfig forHeap(long heapBytes) {
+    DbConfig peer = DbConfig.defaults();
+    DbConfig db =
+        new DbConfig(
+            heapBytes / 8,
+            peer.viewBytes(),
+            peer.maxFamilyDatoms(),
+            peer.maxLookupDatoms(),
+            peer.chunkLinks(),
+            peer.readBytes(),
+            heapBytes / 16);
     return new RelayConfig(
-        2 * heapBytes,
-        heapBytes / 12,
-        heapBytes / 8,
-        DbConfig.defaults().withCacheBytes(heapBytes / 8),
-        RunConfig.forRelay(heapBytes));
+        2 * heapBytes, heapBytes / 12, heapBytes / 8, db, RunConfig.forRelay(heapBytes));
   }
 
   public RelayConfig withCacheBytes(long bytes) {
