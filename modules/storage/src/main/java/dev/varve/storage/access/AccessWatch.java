@@ -4,6 +4,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.tail.TailClient;
@@ -26,6 +27,7 @@ public final class AccessWatch {
   private final Host host;
   private final TailClient tail;
   private final Revocations revoked;
+  private final boolean isStorage;
   private final CompletableFuture<Unit> answered = new CompletableFuture<>();
   private volatile @Nullable AccessList list;
   private volatile long version;
@@ -34,6 +36,8 @@ public final class AccessWatch {
     this.host = host;
     this.tail = new TailClient(host, cluster);
     this.revoked = revoked;
+    this.isStorage =
+        cluster.nodes(Role.STORAGE).stream().anyMatch(node -> node.name().equals(host.name()));
   }
 
   /** Starts following, and adds each revoked certificate to those that the host refuses. */
@@ -48,7 +52,7 @@ public final class AccessWatch {
     return watch;
   }
 
-  /** Completes once a member of the log group has answered. */
+  /** Completes once the log group has given a list that can be relied on. */
   public CompletableFuture<Unit> answered() {
     return answered;
   }
@@ -79,7 +83,20 @@ public final class AccessWatch {
         version = newer.version();
       }
     }
-    revoked.complete();
-    answered.complete(Unit.UNIT);
+    if (isReliable(answers)) {
+      revoked.complete();
+      answered.complete(Unit.UNIT);
+    }
+  }
+
+  /**
+   * A member that is alone may be on an old or empty disk, and so lack a revocation. Only storage
+   * takes its word, since an operator must be able to recover the last member.
+   */
+  private boolean isReliable(List<Glanced> answers) {
+    return isStorage
+        || answers.stream().anyMatch(Glanced::suffices)
+        || answers.stream()
+            .allMatch(answer -> 2 * answers.size() > answer.group().everyone().size());
   }
 }
