@@ -33,9 +33,19 @@ public final class Faults {
   int run(
       @Option(names = "--dir", required = true, description = "A new directory.") Path dir,
       @Option(names = "--rounds", defaultValue = "3", description = "Default: 3.") int rounds,
+      @Option(
+              names = "--spare-storage",
+              description = "Hurt only relays and the writer: no read at a known basis may fail.")
+          boolean spareStorage,
       @Mixin Pace pace)
       throws IOException, InterruptedException {
-    Audit audit = LocalRun.underFaults(dir, pace, rounds, Duration.ofSeconds(10));
+    Audit audit =
+        LocalRun.inRounds(
+            dir,
+            pace,
+            rounds,
+            Duration.ofSeconds(10),
+            spareStorage ? Checker.Faults.WRITERS_ONLY : Checker.Faults.ANY);
     System.out.println(audit.report());
     return audit.passed() ? 0 : 1;
   }

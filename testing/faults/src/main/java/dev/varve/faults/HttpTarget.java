@@ -55,9 +55,13 @@ final class HttpTarget implements Target {
   private final AtomicInteger calls = new AtomicInteger();
 
   HttpTarget(Cluster.Node peer, Path clusterDir) throws IOException {
+    this(peer, clusterDir, Files.readString(clusterDir.resolve("token")).strip());
+  }
+
+  HttpTarget(Cluster.Node peer, Path clusterDir, String token) throws IOException {
     name = peer.name();
     url = URI.create(Server.url(peer.http()));
-    token = Files.readString(clusterDir.resolve("token")).strip();
+    this.token = token;
     client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)

@@ -14,8 +14,10 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,6 +37,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** A cluster whose nodes are children of this process, so that no exit goes unseen. */
 final class LocalCluster implements Closeable {
   private static final String HOST = "127.0.0.1";
+  private static final String TOKENS = "token-hashes";
   private static final Path CONF =
       Path.of(Objects.requireNonNull(System.getProperty("varve.conf"), "varve.conf"));
 
@@ -61,7 +65,7 @@ final class LocalCluster implements Closeable {
         "--indexers",
         two,
         "--relays",
-        HOST,
+        two,
         "--peers",
         HOST);
     cluster = ClusterFile.read(clusterFile());
@@ -84,20 +88,14 @@ final class LocalCluster implements Closeable {
       listed.set(listed.indexOf(node), at(node, link.leadingTo(node.address()), node.http()));
     }
     for (Cluster.Node own : cluster.nodes(Role.TRANSACTOR)) {
-      List<Cluster.Node> seen = new ArrayList<>();
-      for (Cluster.Node node : listed) {
-        seen.add(
-            node.name().equals(own.name())
-                ? own
-                : at(node, link(own.name()).leadingTo(node.address()), node.http()));
-      }
-      ClusterFile.write(dir.resolve(own.name() + ".json"), new Cluster(cluster.database(), seen));
+      writeLinkedFile(own, listed);
     }
     list(listed);
   }
 
   /** Starts every node, and creates the database. */
   void boot() throws IOException {
+    copyTokensToPeers();
     for (Cluster.Node node : cluster.nodes()) {
       start(node.name());
     }
@@ -108,8 +106,24 @@ final class LocalCluster implements Closeable {
     return dir.resolve(name);
   }
 
-  Link link(String transactor) {
-    return Objects.requireNonNull(links.get(transactor));
+  /** Returns a transactor's link, or the one for the calls that a relay makes. */
+  Link link(String name) {
+    return Objects.requireNonNull(links.get(name));
+  }
+
+  /** Returns a client of a peer that presents a token. */
+  Target client(String peer, String token) throws IOException {
+    return new HttpTarget(cluster.node(peer), dir, token);
+  }
+
+  /** Gives each peer a copy of the directory's tokens, as an operator who sets up its host does. */
+  void copyTokensToPeers() throws IOException {
+    for (Cluster.Node peer : cluster.nodes(Role.PEER)) {
+      Files.copy(
+          dir.resolve(TOKENS),
+          ownFile(peer.name()).resolveSibling(TOKENS),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
   }
 
   List<String> running() {
@@ -137,10 +151,23 @@ final class LocalCluster implements Closeable {
         .isPresent();
   }
 
+  /** Sums a node's metrics whose names start with a prefix, if it answers and has any. */
+  OptionalDouble metric(String name, String prefix) {
+    return get(name, "/metrics").stream()
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith("varve_" + prefix))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .reduce(Double::sum);
+  }
+
   private Optional<JsonNode> health(String name) {
+    return get(name, "/health").map(JsonMapper.shared()::readTree);
+  }
+
+  private Optional<String> get(String name, String path) {
     try (InputStream in =
-        URI.create(Server.url(cluster.node(name).http()) + "/health").toURL().openStream()) {
-      return Optional.of(JsonMapper.shared().readTree(in));
+        URI.create(Server.url(cluster.node(name).http()) + path).toURL().openStream()) {
+      return Optional.of(new String(in.readAllBytes(), StandardCharsets.UTF_8));
     } catch (IOException _) {
       return Optional.empty();
     }
@@ -158,8 +185,8 @@ final class LocalCluster implements Closeable {
       command.add(command.indexOf("-cp"), "@" + CONF.resolve("pauseless.options"));
     }
     command.addAll(List.of("--pid-file", dir.resolve("run/" + name + ".pid").toString()));
-    if (links.containsKey(name)) {
-      command.addAll(List.of("--cluster", dir.resolve(name + ".json").toString()));
+    if (Files.exists(ownFile(name))) {
+      command.addAll(List.of("--cluster", ownFile(name).toString()));
     }
     Process process = launch(command, name);
     running.put(name, process);
@@ -207,7 +234,12 @@ final class LocalCluster implements Closeable {
     Path log = dir.resolve("logs/command.log");
     Files.deleteIfExists(log);
     boolean succeeded = launch(varve("command", words), "command").onExit().join().exitValue() == 0;
-    return succeeded ? Optional.of(Files.readString(log)) : Optional.empty();
+    return succeeded ? Optional.of(printed()) : Optional.empty();
+  }
+
+  /** Returns what the last command printed. */
+  String printed() throws IOException {
+    return Files.readString(dir.resolve("logs/command.log"));
   }
 
   @Override
@@ -221,8 +253,7 @@ final class LocalCluster implements Closeable {
 
   private void require(String... words) throws IOException {
     if (command(words).isEmpty()) {
-      throw new IOException(
-          "varve " + words[0] + " failed: " + Files.readString(dir.resolve("logs/command.log")));
+      throw new IOException("varve " + words[0] + " failed: " + printed());
     }
   }
 
@@ -265,9 +296,38 @@ final class LocalCluster implements Closeable {
     return dir.resolve("cluster.json");
   }
 
-  private void list(List<Cluster.Node> nodes) {
+  /** A node with a file of its own sees nothing else in the directory, as on another host. */
+  private Path ownFile(String name) {
+    return dir.resolve("hosts").resolve(name).resolve("cluster.json");
+  }
+
+  private void list(List<Cluster.Node> nodes) throws IOException {
     cluster = new Cluster(cluster.database(), nodes);
     ClusterFile.write(clusterFile(), cluster);
+    for (Cluster.Node relay : cluster.nodes(Role.RELAY)) {
+      writeLinkedFile(relay, nodes);
+    }
+    for (Cluster.Node peer : cluster.nodes(Role.PEER)) {
+      writeOwnFile(peer.name(), nodes);
+    }
+  }
+
+  /** Writes a file for one node, in which every other node's address is its link's. */
+  private void writeLinkedFile(Cluster.Node own, List<Cluster.Node> listed) throws IOException {
+    Link link = links.computeIfAbsent(own.name(), _ -> new Link());
+    List<Cluster.Node> seen = new ArrayList<>();
+    for (Cluster.Node node : listed) {
+      seen.add(
+          node.name().equals(own.name())
+              ? own
+              : at(node, link.leadingTo(node.address()), node.http()));
+    }
+    writeOwnFile(own.name(), seen);
+  }
+
+  private void writeOwnFile(String name, List<Cluster.Node> nodes) throws IOException {
+    Files.createDirectories(ownFile(name).getParent());
+    ClusterFile.write(ownFile(name), new Cluster(cluster.database(), nodes));
   }
 
   /** Stays below the ports of outgoing connections, which could take a dead node's. */

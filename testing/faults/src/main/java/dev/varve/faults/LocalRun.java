@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,17 +43,24 @@ final class LocalRun {
 
   static Audit underFaults(Path dir, Pace pace, int rounds, Duration longest)
       throws IOException, InterruptedException {
+    return inRounds(dir, pace, rounds, longest, Checker.Faults.ANY);
+  }
+
+  /** With {@code WRITERS_ONLY}, storage and peers are spared, and only relays are hurt besides. */
+  static Audit inRounds(Path dir, Pace pace, int rounds, Duration longest, Checker.Faults faults)
+      throws IOException, InterruptedException {
     try (LocalCluster cluster = new LocalCluster(dir)) {
       cluster.boot();
       List<String> failures = new ArrayList<>();
       try (Workload workload = new Workload(dir, pace, record(dir))) {
         Nemesis nemesis = new Nemesis(cluster, workload, pace.seed, longest);
         for (int i = 0; i < rounds && failures.isEmpty() && cluster.exits().isEmpty(); i++) {
-          failures.addAll(nemesis.round());
+          failures.addAll(faults == Checker.Faults.ANY ? nemesis.round() : nemesis.relayRound());
         }
         failures.addAll(workload.finish());
       }
-      return Audit.of(dir, record(dir), Checker.Faults.ANY).with(failures).with(cluster.exits());
+      failures.addAll(verify(cluster, record(dir)));
+      return Audit.of(dir, record(dir), faults).with(failures).with(cluster.exits());
     }
   }
 
@@ -115,6 +123,28 @@ final class LocalRun {
     Stall window = new Stall(fromNs, workload.nowNs());
     Thread.sleep(BETWEEN_TRIALS);
     return window;
+  }
+
+  /**
+   * Verifies every disk, and the checkpoints that were kept. A node mends a damaged segment when it
+   * is shown one, so the command may fail at first.
+   */
+  private static List<String> verify(LocalCluster cluster, Path record) throws IOException {
+    List<String> kept = Auditor.checkpoints(record);
+    if (kept.isEmpty()) {
+      return List.of("no checkpoint was signed");
+    }
+    String[] command =
+        Stream.concat(Stream.of("verify", "--checkpoint"), kept.stream()).toArray(String[]::new);
+    long deadlineNs = System.nanoTime() + Workload.RECOVERY.toNanos();
+    while (cluster.command(command).isEmpty()) {
+      LOG.info("varve verify failed: {}", cluster.printed());
+      if (System.nanoTime() - deadlineNs > 0) {
+        return List.of("varve verify keeps failing: see logs/command.log");
+      }
+    }
+    LOG.info("varve verify found nothing, with {} kept checkpoints", kept.size());
+    return List.of();
   }
 
   private static Path record(Path dir) {

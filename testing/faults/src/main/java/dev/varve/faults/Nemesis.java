@@ -1,5 +1,8 @@
 package dev.varve.faults;
 
+import dev.varve.api.Basis;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.oracle.Dice;
 import dev.varve.runtime.Role;
 import java.io.IOException;
@@ -29,6 +32,8 @@ final class Nemesis {
   private static final int FLIPPED_SEGMENTS = 20;
   private static final Duration MISSED_WRITES = Duration.ofSeconds(9);
   private static final Duration DELETION = Duration.ofSeconds(1);
+  private static final Duration TRYING = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
 
   private interface Fault {
     void inflict() throws IOException, InterruptedException;
@@ -45,6 +50,8 @@ final class Nemesis {
 
   /** The storage node whose disk is at risk. */
   private String weak;
+
+  private int revoked;
 
   /** Takes the longest time that a node is kept down or frozen. */
   Nemesis(LocalCluster cluster, Workload workload, long seed, Duration longest) {
@@ -65,21 +72,83 @@ final class Nemesis {
                 this::putBackOldDisk,
                 this::flipBytes,
                 this::killEverything,
-                this::replace));
+                this::replace,
+                this::forgetRevocation));
+    faults.addAll(relayFaults());
     int offset = dice.between(1, ROLES.size() - 1);
     for (int i = 0; i < ROLES.size(); i++) {
       Role killed = ROLES.get(i);
       Role paused = ROLES.get((i + offset) % ROLES.size());
       faults.add(() -> killAndPause(victim(killed), victim(paused)));
     }
+    return inflict(faults);
+  }
+
+  /** As {@link #round}, but hurts only relays and the writer. */
+  List<String> relayRound() throws IOException, InterruptedException {
+    return inflict(new ArrayList<>(relayFaults()));
+  }
+
+  private List<String> inflict(List<Fault> faults) throws IOException, InterruptedException {
     while (!faults.isEmpty()) {
       faults.remove(dice.index(faults.size())).inflict();
       List<String> stuck = workload.awaitRecovery();
       if (!stuck.isEmpty() || !cluster.exits().isEmpty()) {
         return stuck;
       }
+      if (!Workload.eventually(this::readsGoThroughRelays)) {
+        return List.of("reads do not go through the relays");
+      }
     }
     return List.of();
+  }
+
+  /** Says whether each listed peer is back with its first relay, and relays are reading claims. */
+  private boolean readsGoThroughRelays() {
+    List<Double> claims =
+        cluster.running(Role.RELAY).stream()
+            .map(relay -> cluster.metric(relay, "relay_entities_rounds").orElse(0))
+            .toList();
+    if (claims.stream().allMatch(count -> count == 0)
+        || cluster.running(Role.PEER).stream()
+            .anyMatch(peer -> cluster.metric(peer, "peer_relays_passed").orElse(1) > 0)) {
+      return false;
+    }
+    LOG.info("Requests for whole entities since each relay started: {}", claims);
+    return true;
+  }
+
+  /** Each relay is hurt in turn, since each peer has its own order of them. */
+  private List<Fault> relayFaults() {
+    return List.of(this::loseRelaysInTurn, this::strandRelaysInTurn);
+  }
+
+  /** Peers turn to the other relay, then to storage, and then to a relay that has slept. */
+  private void loseRelaysInTurn() throws IOException, InterruptedException {
+    List<String> relays = cluster.running(Role.RELAY);
+    for (List<String> pair : List.of(relays, relays.reversed())) {
+      LOG.info("Pausing {}, and then killing {}", pair.getFirst(), pair.getLast());
+      cluster.pause(pair.getFirst());
+      linger();
+      cluster.kill(List.of(pair.getLast()));
+      linger();
+      cluster.resume(pair.getFirst());
+      cluster.start(pair.getLast());
+      linger();
+    }
+  }
+
+  /** A relay still answers its peers, but hears nothing, not even that the writer has changed. */
+  private void strandRelaysInTurn() throws IOException, InterruptedException {
+    for (String relay : cluster.running(Role.RELAY)) {
+      LOG.info("Cutting {} off from all but its peers, and losing the writer", relay);
+      cluster.link(relay).cut();
+      linger();
+      loseWriter();
+      linger();
+      cluster.link(relay).heal();
+      linger();
+    }
   }
 
   private void killAndPause(String killed, String paused) throws IOException, InterruptedException {
@@ -152,22 +221,82 @@ final class Nemesis {
 
   private void putBackOldDisk() throws IOException, InterruptedException {
     LOG.info("Putting back an old disk of {}", weak);
-    Path copy = cluster.data(weak + ".old");
-    cluster.kill(List.of(weak));
-    Disks.copy(cluster.data(weak), copy);
-    cluster.start(weak);
-    awaitAllVoting();
+    copyWeakDisk();
     // With one of the others frozen, only the weak node and the third hold the newest commits.
     String behind =
         dice.pick(
             cluster.running(Role.STORAGE).stream().filter(name -> !name.equals(weak)).toList());
     cluster.pause(behind);
     linger();
-    cluster.kill(List.of(weak));
-    Disks.wipe(cluster.data(weak));
-    Files.move(copy, cluster.data(weak));
+    killWeakAndPutCopyBack();
     startWeakAndLoseWriter();
     cluster.resume(behind);
+  }
+
+  /** A peer starts while the only member that answers has a disk from before a revocation. */
+  private void forgetRevocation() throws IOException, InterruptedException {
+    String name = "leaked-" + ++revoked;
+    LOG.info("Revoking the token {}, and putting back an older disk of {}", name, weak);
+    awaitAllVoting();
+    String token =
+        cluster
+            .command("token", "add", name, "--role", "read")
+            .flatMap(printed -> printed.lines().filter(line -> line.matches("\\S+")).findFirst())
+            .orElseThrow(() -> new IOException("could not add a token: see logs/command.log"));
+    String peer = victim(Role.PEER);
+    try (Target holder = cluster.client(peer, token)) {
+      if (!Workload.eventually(() -> refusal(holder) == ErrorCode.INVALID)) {
+        throw new IOException(peer + " never accepted the token " + name);
+      }
+      cluster.copyTokensToPeers();
+      copyWeakDisk();
+      await("revoke " + name, _ -> true, "token", "revoke", name);
+      cluster.kill(List.of(peer));
+      killWeakAndPutCopyBack();
+      List<String> others = cluster.running(Role.STORAGE);
+      cluster.kill(others);
+      cluster.start(weak);
+      cluster.start(peer);
+      if (!Workload.eventually(
+          () ->
+              cluster.metric(weak, "log_member").isPresent()
+                  && refusal(holder) != ErrorCode.UNAVAILABLE)) {
+        throw new IOException(weak + " and " + peer + " did not both start");
+      }
+      long endNs = System.nanoTime() + TRYING.toNanos();
+      while (System.nanoTime() - endNs < 0) {
+        if (refusal(holder) == ErrorCode.INVALID) {
+          throw new IOException(peer + " accepted the revoked token " + name);
+        }
+        Thread.sleep(BETWEEN_TRIES);
+      }
+      for (String other : others) {
+        cluster.start(other);
+      }
+    }
+  }
+
+  /** Sends a malformed query, which needs no storage, and is invalid only if the token is taken. */
+  private static ErrorCode refusal(Target client) {
+    try {
+      client.query("[:find]", 0, Basis.NEWEST);
+      return ErrorCode.INTERNAL;
+    } catch (VarveException e) {
+      return e.code();
+    }
+  }
+
+  private void copyWeakDisk() throws IOException {
+    cluster.kill(List.of(weak));
+    Disks.copy(cluster.data(weak), cluster.data(weak + ".old"));
+    cluster.start(weak);
+    awaitAllVoting();
+  }
+
+  private void killWeakAndPutCopyBack() throws IOException {
+    cluster.kill(List.of(weak));
+    Disks.wipe(cluster.data(weak));
+    Files.move(cluster.data(weak + ".old"), cluster.data(weak));
   }
 
   private void flipBytes() throws IOException {
@@ -207,8 +336,12 @@ final class Nemesis {
 
   /** A new writer must then find every commit, whatever the weak node tells it. */
   private void startWeakAndLoseWriter() throws IOException {
-    String writer = victim(Role.TRANSACTOR);
     cluster.start(weak);
+    loseWriter();
+  }
+
+  private void loseWriter() throws IOException {
+    String writer = victim(Role.TRANSACTOR);
     cluster.kill(List.of(writer));
     cluster.start(writer);
   }

@@ -61,6 +61,7 @@ final class Workload implements AutoCloseable {
   private final Hangs hangs;
   private final Clients clients;
   private final Straggler straggler;
+  private final Auditor auditor;
   private final long seed;
   private final ExecutorService errands = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Thread> pacers = new ArrayList<>();
@@ -100,6 +101,7 @@ final class Workload implements AutoCloseable {
     straggler =
         new Straggler(
             clusterDir, Path.of(record + "-straggler.json"), targets.getFirst(), recorder);
+    auditor = new Auditor(clusterDir, record, setUp.t());
     List<String> stuck = awaitRecovery();
     if (!stuck.isEmpty()) {
       throw new IOException("before any fault, " + stuck);
@@ -108,6 +110,7 @@ final class Workload implements AutoCloseable {
     pace(pace.reads, n -> () -> clients.ask(ticks, new Dice(seed, 2, n)));
     pace(pace.swaps, n -> () -> clients.swap(new Dice(seed, 3, n)));
     pace(0.4, _ -> straggler::race);
+    pace(0.2, _ -> auditor::keepCheckpoint);
     pace(0.2, _ -> () -> LOG.info("writer: {}", writer()));
     pace(0.2, _ -> recorder::logProgress);
     pace(0.2, _ -> hangs::look);
@@ -153,6 +156,7 @@ final class Workload implements AutoCloseable {
       hangs.report("some calls never returned");
     }
     failures.addAll(hangs.failures());
+    failures.addAll(auditor.finish());
     recorder.logProgress();
     return failures;
   }
@@ -164,6 +168,7 @@ final class Workload implements AutoCloseable {
     pacers.forEach(Thread::interrupt);
     targets.forEach(Target::close);
     straggler.close();
+    auditor.close();
     file.close();
   }
 

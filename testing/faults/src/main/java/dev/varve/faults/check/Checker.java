@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,7 @@ public final class Checker {
 
   /** Which faults a run had, which decides whether reads may fail. */
   public enum Faults {
-    /** At most the transactors were hurt, so every read at a known basis must work. */
+    /** At most the transactors and relays were hurt, so every read at a known basis must work. */
     WRITERS_ONLY,
     ANY
   }
@@ -58,6 +59,11 @@ public final class Checker {
   private final Staircase shown = new Staircase();
 
   private final Map<String, Staircase> readAtPeer = new HashMap<>();
+
+  private final Map<String, Staircase> shownAtPeer = new HashMap<>();
+
+  /** The peers that last the whole run, which are those that are asked for their own writes. */
+  private final Set<String> connections = new HashSet<>();
 
   /** By transaction, the latest time at which it or an earlier one was first sent. */
   private final Staircase sent = new Staircase();
@@ -102,8 +108,14 @@ public final class Checker {
 
   private void index(Call call) {
     shown.add(call.doneNs(), call.shownT());
+    shownAt(call.peer()).add(call.doneNs(), call.shownT());
     switch (call) {
-      case Call.Read read -> readAt(read.peer()).add(read.doneNs(), read.shownT());
+      case Call.Read read -> {
+        readAt(read.peer()).add(read.doneNs(), read.shownT());
+        if (read.moment() instanceof Moment.AfterOwnWrite) {
+          connections.add(read.peer());
+        }
+      }
       case Call.Swap swap -> {
         (isRefusal(swap.outcome()) ? refusals : firstAttempts)
             .merge(swap.key(), swap, (a, b) -> a.sentNs() <= b.sentNs() ? a : b);
@@ -196,7 +208,12 @@ public final class Checker {
 
   private void checkBasis(Call.Read read, long t) {
     switch (read.moment()) {
-      case Moment.Newest _ -> {}
+      case Moment.Newest _ -> {
+        if (connections.contains(read.peer())) {
+          long floorT = shownAt(read.peer()).highestBefore(read.sentNs());
+          within(read, floorT, Long.MAX_VALUE, Kind.BASIS_WENT_BACK);
+        }
+      }
       case Moment.AfterOwnWrite(long own) ->
           within(read, own, Long.MAX_VALUE, Kind.OWN_WRITE_MISSING);
       case Moment.AtLeast(long least) -> within(read, least, Long.MAX_VALUE, Kind.WRONG_BASIS);
@@ -249,6 +266,10 @@ public final class Checker {
 
   private Staircase readAt(String peer) {
     return readAtPeer.computeIfAbsent(peer, _ -> new Staircase());
+  }
+
+  private Staircase shownAt(String peer) {
+    return shownAtPeer.computeIfAbsent(peer, _ -> new Staircase());
   }
 
   private static boolean isRefusal(Outcome outcome) {

@@ -30,6 +30,8 @@ public record Violation(Kind kind, String detail) {
     WRONG_BASIS,
     /** A connection's newest basis leaves out a write that it has acknowledged. */
     OWN_WRITE_MISSING,
+    /** A connection's newest basis is older than something that it has shown. */
+    BASIS_WENT_BACK,
     /** A sync read leaves out something that had been answered when it was sent. */
     STALE_SYNC,
     /** A date was answered from a basis that is not the last one at or before it. */

@@ -201,6 +201,16 @@ class CheckerTest {
   }
 
   @Test
+  void catchesAConnectionWhoseBasisGoesBack() {
+    calls.add(read(21, 22, new Moment.AfterOwnWrite(2), 2, 1));
+    calls.add(read(31, 32, NEWEST, 3, 2));
+    calls.add(read("q", 33, NEWEST, new Answer.Found(2, 1, 1, true)));
+    assertThat(broken()).isEmpty();
+    calls.add(read(33, 34, NEWEST, 2, 1));
+    assertThat(broken()).containsExactly(Kind.BASIS_WENT_BACK);
+  }
+
+  @Test
   void catchesASyncThatMissesAnAcknowledgedWrite() {
     calls.add(read(41, 42, SYNCED, 2, 1));
     assertThat(broken()).containsExactly(Kind.STALE_SYNC);
