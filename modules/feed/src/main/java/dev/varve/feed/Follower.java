@@ -59,6 +59,8 @@ public final class Follower implements Following {
   /** A generous guess at what a datom takes in novelty, with its links. */
   private static final int NOVELTY_BYTES_PER_DATOM = 64;
 
+  private static final Duration HURRIED_ROOT_PACE = Duration.ofMillis(500);
+
   private final Host host;
   private final StoredDatabase stored;
   private final LiveDb live;
@@ -74,11 +76,14 @@ public final class Follower implements Following {
   private volatile View view;
   private volatile boolean stopping;
   private final AtomicLong committedT = new AtomicLong();
-  private volatile long rootVersion;
+  private long rootVersion;
   private volatile Upstream upstream;
 
   /** The root to be adopted next, which may be ahead. It belongs to the loop. */
   private StoredDatabase.@Nullable Opened nextRoot;
+
+  /** The last look for a root while novelty was full, and the pause after it. For the loop. */
+  private CompletableFuture<?> hurriedLook = Unit.done();
 
   private Follower(
       Host host,
@@ -220,6 +225,7 @@ public final class Follower implements Following {
     try {
       adoptFoundRoot();
       if (live.noveltyBytes() > config.maxNoveltyBytes()) {
+        hurryRoot();
         host.awaitAtMost(config.hold(), urgent);
         return;
       }
@@ -297,20 +303,35 @@ public final class Follower implements Following {
         Duration.ofNanos(paceNs / 2 + host.random().nextLong(paceNs)),
         () -> {
           if (!stopping) {
-            stored
-                .newest()
-                .whenComplete((opened, failure) -> {
-                  if (failure != null) {
-                    LOG.debug(
-                        "Cannot open the newest root: {}",
-                        VarveException.from(failure).getMessage());
-                  } else if (opened.root().version() > rootVersion) {
-                    rootVersion = opened.root().version();
-                    foundRoot.set(opened);
-                  }
-                  lookForRootLater();
-                });
+            lookForRoot().thenRun(this::lookForRootLater);
           }
         });
+  }
+
+  /** Only a root can make room in full novelty, and one may have come since the last look. */
+  private void hurryRoot() {
+    if (hurriedLook.isDone()) {
+      hurriedLook = lookForRoot().thenCompose(_ -> host.delay(HURRIED_ROOT_PACE));
+    }
+  }
+
+  private CompletableFuture<Unit> lookForRoot() {
+    return stored
+        .newest()
+        .handle((opened, failure) -> {
+          if (failure == null) {
+            found(opened);
+          } else {
+            LOG.debug("Cannot open the newest root: {}", VarveException.from(failure).getMessage());
+          }
+          return Unit.UNIT;
+        });
+  }
+
+  private synchronized void found(StoredDatabase.Opened opened) {
+    if (opened.root().version() > rootVersion) {
+      rootVersion = opened.root().version();
+      foundRoot.set(opened);
+    }
   }
 }

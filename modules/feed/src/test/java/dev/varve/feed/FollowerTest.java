@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 /** What a follower does when a root is ahead of it. Its only source of frames is the log. */
 class FollowerTest {
   private static final int DATOMS_A_FRAME = 50;
-  private static final long NOVELTY_BYTES = 4 << 20;
 
   /** Far less than the novelty's limit, and far more. */
   private static final int NEAR = 40;
@@ -57,6 +56,8 @@ class FollowerTest {
   private StoredDatabase.Opened root;
   private Follower follower;
   private boolean live = true;
+  private long noveltyBytes = 4 << 20;
+  private Duration rootPace = Duration.ofSeconds(1);
 
   /** The log gives nothing after this, so that a root can be found before its frames. */
   private long readableT;
@@ -108,6 +109,17 @@ class FollowerTest {
     commitAndIndex(FAR);
     world.runUntil(() -> follower.position().t() == NEAR + FAR);
     assertThat(jumpedTo).containsExactly((long) NEAR + FAR);
+  }
+
+  @Test
+  void oneWhoseNoveltyIsFullDoesNotWaitForItsNextLookForARoot() {
+    rootPace = Duration.ofHours(1);
+    noveltyBytes = 1 << 20;
+    start();
+    commitAndIndex(FAR);
+    readableT = FAR;
+    world.runUntil(() -> follower.position().t() == FAR, Duration.ofMinutes(1));
+    assertThat(applied).isNotEmpty().hasSizeLessThan(FAR);
   }
 
   @Test
@@ -163,13 +175,21 @@ class FollowerTest {
   private void start() {
     publishRoot();
     StoredDatabase stored = new Stored();
+    FeedConfig usual = FeedConfig.defaults();
     follower =
         Follower.start(
             host,
             stored,
             root,
             new TieredDb(host, root.runs(), stored::newestRuns, DbConfig.defaults()),
-            FeedConfig.defaults().forRelay(Duration.ofMillis(1), NOVELTY_BYTES),
+            new FeedConfig(
+                usual.bufferBytes(),
+                usual.replyBytes(),
+                usual.hold(),
+                usual.patience(),
+                Duration.ofMillis(1),
+                rootPace,
+                noveltyBytes),
             new Follower.Route() {
               @Override
               public List<Address> servers() {
