@@ -85,6 +85,10 @@ final class Direct implements AutoCloseable {
         : null;
   }
 
+  synchronized boolean isOpen() {
+    return opening != null;
+  }
+
   synchronized void closeIfIdle() {
     if (host.nowNs() - usedNs > IDLE.toNanos()) {
       letGo();

@@ -32,7 +32,9 @@ import org.slf4j.LoggerFactory;
 public final class RelayFollower implements Following {
   private static final Logger LOG = LoggerFactory.getLogger(RelayFollower.class);
 
-  /** The share of the cache for what relays send. The rest is for reading without them. */
+  /**
+   * The share of the cache that is left for what relays send, while the peer also reads for itself.
+   */
   private static final int RELAYED_SHARE = 3;
 
   /** The first poll of a relay has to make a connection too. */
@@ -44,6 +46,7 @@ public final class RelayFollower implements Following {
   private final Host host;
   private final StoredDatabase stored;
   private final FeedConfig config;
+  private final long cacheBytes;
   private final Relays relays;
   private final Direct direct;
   private final RelayedDb db;
@@ -61,12 +64,12 @@ public final class RelayFollower implements Following {
     this.host = host;
     this.stored = stored;
     this.config = config;
-    long relayedBytes = dbConfig.cacheBytes() / RELAYED_SHARE;
-    DbConfig directConfig = dbConfig.withCacheBytes(dbConfig.cacheBytes() - relayedBytes);
+    cacheBytes = dbConfig.cacheBytes();
+    DbConfig directConfig = dbConfig.withCacheBytes(cacheBytes - cacheBytes / RELAYED_SHARE);
     ReadMemory memory = new ReadMemory(dbConfig.readBytes(), host);
     relays = new Relays(host, cluster);
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
-    db = new RelayedDb(host, relays, direct, relayedBytes, memory);
+    db = new RelayedDb(host, relays, direct, cacheBytes, memory);
     loop = host.newLoop("follower");
     quietSinceNs = host.nowNs();
   }
@@ -164,6 +167,7 @@ public final class RelayFollower implements Following {
       return;
     }
     try {
+      db.limitCache(direct.isOpen() ? cacheBytes / RELAYED_SHARE : cacheBytes);
       int place = relays.current();
       if (place > 0) {
         relays.probe(

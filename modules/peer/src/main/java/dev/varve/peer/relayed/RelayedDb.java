@@ -69,6 +69,7 @@ final class RelayedDb implements Backend {
   private final HeapBudget.Account heap;
   private volatile long heardNs;
   private volatile long schemaBytes;
+  private long cacheLimit;
 
   RelayedDb(Host host, Relays relays, Direct direct, long cacheBytes, ReadMemory readMemory) {
     this.host = host;
@@ -78,7 +79,15 @@ final class RelayedDb implements Backend {
     this.cache = new PeerCache(this, cacheBytes, host.metrics());
     this.heardNs = host.nowNs();
     this.heap = HeapBudget.of(host);
-    heap.cache("relayed histories", cacheBytes, cache::resize);
+    limitCache(cacheBytes);
+  }
+
+  /** Sets the most heap that the cache may take. For one thread. */
+  void limitCache(long bytes) {
+    if (bytes != cacheLimit) {
+      cacheLimit = bytes;
+      heap.cache("relayed histories", bytes, cache::resize);
+    }
   }
 
   PeerCache.State state() {
@@ -203,7 +212,7 @@ final class RelayedDb implements Backend {
   @Override
   public Sieve sieve(Key value, long t, int candidates) {
     return relays.current() < relays.size()
-        ? new RelayedSieve(relays, value, t)
+        ? new RelayedSieve(relays, cache, value, t)
         : direct.reaching(t).sieve(value, t, candidates);
   }
 

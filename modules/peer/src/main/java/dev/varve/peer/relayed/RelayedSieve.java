@@ -20,14 +20,16 @@ final class RelayedSieve implements Sieve {
   private static final int FEWEST_ASKED = 8;
 
   private final Relays relays;
+  private final PeerCache cache;
   private final Key value;
   private final long t;
   private long[] entities = {};
   private Verdicts verdicts = new Verdicts(new BitSet(), new BitSet());
   private boolean failed;
 
-  RelayedSieve(Relays relays, Key value, long t) {
+  RelayedSieve(Relays relays, PeerCache cache, Key value, long t) {
     this.relays = relays;
+    this.cache = cache;
     this.value = value;
     this.t = t;
   }
@@ -36,7 +38,7 @@ final class RelayedSieve implements Sieve {
   public void prepare(Supplier<long[]> next) {
     long[] asked = next.get();
     int place = relays.current();
-    if (failed || asked.length < FEWEST_ASKED || place == relays.size()) {
+    if (failed || asked.length < FEWEST_ASKED || place == relays.size() || areCached(asked)) {
       return;
     }
     Arrays.sort(asked);
@@ -50,6 +52,18 @@ final class RelayedSieve implements Sieve {
       // A sieve only saves work, so its failure is no reason to load another relay or leave this.
       failed = true;
     }
+  }
+
+  /** Reading entities from this peer's cache is quicker than any call. */
+  private boolean areCached(long[] asked) {
+    for (long e : asked) {
+      PeerCache.Held held =
+          Sieve.alwaysPasses(e) ? PeerCache.Held.NOTHING : cache.get(Key.holding(e));
+      if (held.coversT() < t || held.history().isGiant()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override
