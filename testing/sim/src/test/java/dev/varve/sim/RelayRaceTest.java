@@ -88,6 +88,22 @@ class RelayRaceTest {
   }
 
   @Test
+  void aListOfCachedClaimsCostsNoCall() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.trial.write("p3", Claims.file(claimsOf(0).limit(40), 0, "open"));
+          restartRelayAndPeer(stage);
+          IntStream.concat(IntStream.range(0, Claims.CLAIMS), claimsOf(0).limit(40))
+              .forEach(claim -> ask(stage, "p1", Basis.NEWEST, Question.claim(claim)));
+          Question list = Question.claimsOfParty(0, "open");
+          ask(stage, "p1", Basis.NEWEST, list);
+
+          assertThat(callsFor(stage, list)).isZero();
+        });
+  }
+
+  @Test
   void aSlowReadIsSentOnceAndMovesNoPeer() {
     Stage.play(stage -> {
       restartRelayAndPeer(stage);
