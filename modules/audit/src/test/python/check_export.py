@@ -19,6 +19,7 @@ ORDER = 2**252 + 27742317777372353535851937790883648493
 D = -121665 * pow(121666, -1, P) % P
 IDENT, IS_COMPONENT = 1, 5
 STAMP = range(20, 25)
+FIRST_USER_ATTRIBUTE = 128
 
 
 def require(condition, problem):
@@ -192,7 +193,6 @@ def attested(export, facts, key):
 
 def unattested(export, facts, size):
     """Returns the names and the facts of an export in format 1."""
-    print("This format does not show that nothing was left out.", file=sys.stderr)
     names = {e: v for _, e, a, v, added in facts if a == IDENT and added}
     flags = [(t, e, v and added) for t, e, a, v, added in facts if a == IS_COMPONENT]
 
@@ -203,7 +203,12 @@ def unattested(export, facts, size):
     tree = {export["entity"]}
     while more := {child for parent, child in links if parent in tree} - tree:
         tree |= more
-    return names, [fact for fact in facts if export["entity"] is None or fact[1] in tree]
+    shown = [fact for fact in facts if export["entity"] is None or fact[1] in tree]
+    require(shown or export["entity"] is None, "the export lacks every change to its entity")
+    for _, _, a, _, _ in shown:
+        require(a in names or a < FIRST_USER_ATTRIBUTE, f"the export lacks the transaction that names attribute {a}")
+    print("This format does not show that nothing was left out.", file=sys.stderr)
+    return names, shown
 
 
 def main(export_file, key_file, kept_file=None):

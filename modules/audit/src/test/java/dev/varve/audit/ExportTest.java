@@ -165,6 +165,20 @@ class ExportTest {
   }
 
   @Test
+  void anExportCannotBeCutDownAndPassedOffAsAnOldOne(@TempDir Path dir) throws Exception {
+    Export whole = exportOf(3);
+    Files.writeString(dir.resolve("key"), key.toString());
+    Files.writeString(dir.resolve("kept"), whole.checkpoint().toString());
+    for (int left = 0; left <= whole.transactions().size(); left++) {
+      List<Export.Inclusion> some = whole.transactions().subList(0, left);
+      Export cut = new Export(whole.checkpoint(), whole.entity(), some, null, null);
+      String cause = left == 0 ? "lacks every change" : "lacks the transaction that names";
+      assertThatThrownBy(() -> cut.check(key)).hasMessageContaining(cause);
+      assertThat(python(dir, cut)).singleElement().asString().contains("not sound", cause);
+    }
+  }
+
+  @Test
   void aFactThatOnlyAnIndexHasIsNotSigned() {
     rig.settle();
     rig.stop(Role.INDEXER);

@@ -50,6 +50,9 @@ final class ExportedFacts {
         }
       }
     }
+    if (entity != null && changes.isEmpty()) {
+      throw VarveException.corrupt("the export lacks every change to its entity");
+    }
     return new Export.Proven(changes, others, false);
   }
 
