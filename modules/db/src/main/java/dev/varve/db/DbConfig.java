@@ -11,8 +11,7 @@ package dev.varve.db;
  * @param maxLookupDatoms a value with a longer history is streamed, not cached
  * @param chunkLinks how many hash links the smallest chunk of novelty holds
  * @param readBytes the most heap that one read may hold. All reads together hold a third more
- * @param sieveBytes the heap given to the holders of common values. Long lists' rosters take a
- *     quarter more
+ * @param sieveBytes the heap given to the holders of common values
  */
 public record DbConfig(
     long cacheBytes,
@@ -44,20 +43,6 @@ public record DbConfig(
   /** Returns the settings for a peer with a heap of about 450 MiB. */
   public static DbConfig defaults() {
     return new DbConfig(96L << 20, 24L << 20, 1 << 18, 1 << 15, 1 << 14, 80L << 20);
-  }
-
-  /** Returns the settings with which a relay keeps lists and their sieves. */
-  public static DbConfig forLists(long heapBytes) {
-    long shareBytes = heapBytes / 16;
-    DbConfig peer = defaults();
-    return new DbConfig(
-        Math.min(512L << 20, shareBytes),
-        0,
-        peer.maxFamilyDatoms,
-        peer.maxLookupDatoms,
-        peer.chunkLinks,
-        peer.readBytes,
-        Math.min(512L << 20, shareBytes));
   }
 
   public DbConfig withCacheBytes(long bytes) {

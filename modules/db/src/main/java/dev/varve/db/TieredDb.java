@@ -223,11 +223,6 @@ public final class TieredDb implements LiveDb, Backend {
     return tiers.novelty().linked().get(a);
   }
 
-  /** Tells whether a key that another process chose can be loaded here. */
-  public boolean canLoad(Key key) {
-    return key.kind() != Key.Kind.VALUE || hasValueKeys((int) key.id());
-  }
-
   @Override
   public @Nullable History peek(Key key, long t) {
     return cache.peek(key, t);

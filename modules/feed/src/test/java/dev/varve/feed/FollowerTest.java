@@ -215,11 +215,6 @@ class FollowerTest {
     }
 
     @Override
-    public CompletableFuture<Position> indexed() {
-      return CompletableFuture.completedFuture(root.root().indexed());
-    }
-
-    @Override
     public CompletableFuture<Batch> log(long afterT, int maxBytes) {
       long lastT = Math.clamp(readableT, afterT, afterT + 7);
       return CompletableFuture.completedFuture(

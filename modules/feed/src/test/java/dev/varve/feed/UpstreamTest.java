@@ -38,11 +38,6 @@ class UpstreamTest {
             }
 
             @Override
-            public CompletableFuture<Position> indexed() {
-              return new CompletableFuture<>();
-            }
-
-            @Override
             public CompletableFuture<Batch> log(long afterT, int maxBytes) {
               return CompletableFuture.completedFuture(logged);
             }

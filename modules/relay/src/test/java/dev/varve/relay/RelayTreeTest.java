@@ -105,11 +105,6 @@ class RelayTreeTest {
     }
 
     @Override
-    public CompletableFuture<Position> indexed() {
-      return CompletableFuture.completedFuture(Position.start(true));
-    }
-
-    @Override
     public CompletableFuture<Batch> log(long afterT, int maxBytes) {
       return CompletableFuture.completedFuture(Batch.watermark(Position.start(true)));
     }

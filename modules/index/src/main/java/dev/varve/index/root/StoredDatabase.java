@@ -2,7 +2,6 @@ package dev.varve.index.root;
 
 import dev.varve.index.run.Runs;
 import dev.varve.model.Batch;
-import dev.varve.model.Position;
 import java.util.concurrent.CompletableFuture;
 
 /** What storage holds of a database, for a reader. Needs no writer and no quorum. Thread-safe. */
@@ -20,9 +19,6 @@ public interface StoredDatabase {
   default CompletableFuture<Runs> newestRuns() {
     return newest().thenApply(Opened::runs);
   }
-
-  /** Returns where the newest root ends, without opening its runs. */
-  CompletableFuture<Position> indexed();
 
   /** Reads committed transactions as {@link dev.varve.storage.LogTail#read} does, sealed or not. */
   CompletableFuture<Batch> log(long afterT, int maxBytes);

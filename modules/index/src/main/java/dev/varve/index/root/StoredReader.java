@@ -6,7 +6,6 @@ import dev.varve.index.run.RunOpener;
 import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
-import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -69,11 +68,6 @@ public final class StoredReader implements StoredDatabase {
   @Override
   public CompletableFuture<Opened> newest() {
     return host.spawn(() -> outlastCollection(host.await(catalog()), this::open));
-  }
-
-  @Override
-  public CompletableFuture<Position> indexed() {
-    return catalog().thenApply(catalog -> catalog.root().indexed());
   }
 
   @Override

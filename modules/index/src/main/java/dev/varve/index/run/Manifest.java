@@ -99,7 +99,7 @@ record Manifest(
         });
   }
 
-  static BlockRequest page(SegmentId.Job job, int firstBlock) {
+  private static BlockRequest page(SegmentId.Job job, int firstBlock) {
     return new BlockRequest(
         scattered(job, 0),
         Key.stored(Key.MANIFEST, Key.LOWEST),

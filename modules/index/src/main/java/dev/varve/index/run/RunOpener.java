@@ -4,7 +4,6 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
-import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import java.util.ArrayList;
@@ -61,11 +60,6 @@ public final class RunOpener {
           Runs tiled = new TiledRuns(host, open, schemaOf(open), filters, config);
           return filters.follow(open).thenApply(_ -> tiled);
         });
-  }
-
-  /** Returns the request by which a run is opened, from one block of its manifest on. */
-  public static BlockRequest manifestPage(SegmentId.Job job, int firstBlock) {
-    return Manifest.page(job, firstBlock);
   }
 
   /** Lists every segment of a run. */
