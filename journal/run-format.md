@@ -7,7 +7,7 @@ trips and few bytes, since a storage node sends only about 145 MB/s. A peer has 
 which rules out a directory of blocks. The transactor asks about several new unique values for each
 transaction, and nearly all are absent.
 
-The layout itself is described in `dev.varve.index.run`'s `package-info` and `BlockFormat`.
+The layout itself is described in `dev.varve.index.run.format`'s `package-info` and `BlockFormat`.
 
 ## How it was measured
 

@@ -4,7 +4,7 @@ import dev.varve.index.log.SealedLog;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.RunWriter;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;

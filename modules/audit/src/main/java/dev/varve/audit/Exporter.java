@@ -1,11 +1,11 @@
 package dev.varve.audit;
 
 import dev.varve.api.Export;
-import dev.varve.db.Changes;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
+import dev.varve.db.changes.Changes;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.root.TreeReader;

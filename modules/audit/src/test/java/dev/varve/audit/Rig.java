@@ -10,7 +10,7 @@ import dev.varve.index.root.Root;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.RunWriter;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.indexer.Indexer;
 import dev.varve.indexer.IndexerConfig;
 import dev.varve.model.DatabaseInfo;

@@ -1,5 +1,7 @@
 package dev.varve.db;
 
+import dev.varve.db.changes.ReadAhead;
+import dev.varve.db.novelty.Views;
 import dev.varve.model.Datom;
 import dev.varve.runtime.Hurry;
 import java.util.function.LongConsumer;
@@ -59,12 +61,12 @@ public final class Allowance implements AutoCloseable {
     isLong = true;
   }
 
-  ReadAhead readAhead() {
+  public ReadAhead readAhead() {
     return memory.readAhead;
   }
 
   /** Counts a datom, with its value and its place in a list. */
-  void take(Datom datom) {
+  public void take(Datom datom) {
     take(Views.heapBytesOf(datom));
   }
 

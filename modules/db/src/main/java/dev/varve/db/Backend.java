@@ -1,5 +1,9 @@
 package dev.varve.db;
 
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.db.lists.Field;
+import dev.varve.db.lists.Sieve;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;

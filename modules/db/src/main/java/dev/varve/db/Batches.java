@@ -7,31 +7,31 @@ import java.util.List;
 import java.util.function.LongConsumer;
 
 /** Lets one thread read many entities of a database value, fetching a batch at a time. */
-final class Batches {
+public final class Batches {
   /** The most entities that are fetched, and held, at once. */
-  static final int SIZE = 256;
+  public static final int SIZE = 256;
 
   /** The value to read from. */
-  final Db db;
+  public final Db db;
 
-  final Allowance allowance;
+  public final Allowance allowance;
 
-  Batches(Db db, Allowance allowance) {
+  public Batches(Db db, Allowance allowance) {
     this.allowance = allowance;
     this.db = db instanceof Snapshot snapshot ? snapshot.pinning(allowance) : db;
   }
 
   /** Tells whether an entity is known to need no fetch. */
-  boolean has(long e) {
+  public boolean has(long e) {
     return db instanceof Snapshot snapshot && snapshot.isInMemory(e);
   }
 
-  boolean has(Scan scan) {
+  public boolean has(Scan scan) {
     return db instanceof Snapshot snapshot && snapshot.isInMemory(scan);
   }
 
   /** Fetches the next batch. A view that wraps a value can only be asked to prefetch. */
-  void load(List<Scan> scans) {
+  public void load(List<Scan> scans) {
     if (db instanceof Snapshot snapshot) {
       snapshot.pin(scans);
     } else {
@@ -40,12 +40,12 @@ final class Batches {
   }
 
   /** Visits each entity of a list, which the visitor may add to. */
-  void forEach(LongArrayList entities, LongConsumer visitor) {
+  public void forEach(LongArrayList entities, LongConsumer visitor) {
     forEach(entities, SIZE, visitor);
   }
 
   /** As {@link #forEach(LongArrayList, LongConsumer)}, in batches of another size. */
-  void forEach(LongArrayList entities, int size, LongConsumer visitor) {
+  public void forEach(LongArrayList entities, int size, LongConsumer visitor) {
     for (int next = 0; next < entities.size(); ) {
       int end = Math.min(entities.size(), next + size);
       List<Scan> missing = new ArrayList<>();

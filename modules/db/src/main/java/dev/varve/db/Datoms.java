@@ -21,7 +21,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on sorted streams and lists of datoms. */
-final class Datoms {
+public final class Datoms {
   /** The most values of one entity's attribute that a scan will sort in memory. */
   private static final int MAX_VALUES = 2_000_000;
 
@@ -32,12 +32,12 @@ final class Datoms {
   private Datoms() {}
 
   /** An iterator that is written as one method. */
-  abstract static class Source implements Iterator<Datom> {
+  public abstract static class Source implements Iterator<Datom> {
     private @Nullable Datom ahead;
     private boolean ended;
 
     /** Returns the next datom, or null after the last. */
-    abstract @Nullable Datom advance();
+    public abstract @Nullable Datom advance();
 
     @Override
     public final boolean hasNext() {
@@ -59,7 +59,7 @@ final class Datoms {
     }
   }
 
-  static @Nullable Datom poll(Iterator<Datom> datoms) {
+  public static @Nullable Datom poll(Iterator<Datom> datoms) {
     return datoms.hasNext() ? datoms.next() : null;
   }
 
@@ -73,7 +73,7 @@ final class Datoms {
   }
 
   /** Returns those of some datoms that a scan covers, in its history order. */
-  static List<Datom> select(List<Datom> datoms, Scan scan, Schema schema) {
+  public static List<Datom> select(List<Datom> datoms, Scan scan, Schema schema) {
     List<Datom> selected = new ArrayList<>();
     for (Datom datom : datoms) {
       if (scan.contains(datom) && (scan.index() != Index.VAET || isRef(datom.a(), schema))) {
@@ -84,7 +84,7 @@ final class Datoms {
     return selected;
   }
 
-  static boolean isRef(int a, Schema schema) {
+  public static boolean isRef(int a, Schema schema) {
     Attribute attribute = schema.attribute(a);
     return attribute != null && attribute.isRef();
   }
@@ -93,7 +93,7 @@ final class Datoms {
    * Reduces the end of a list, which is the history of one entity's attribute from its beginning,
    * to the datoms that hold after it, by value.
    */
-  static void keepHolding(List<Datom> datoms, int start) {
+  public static void keepHolding(List<Datom> datoms, int start) {
     int end = datoms.size();
     int plain = start + 1;
     while (plain < end
@@ -129,7 +129,7 @@ final class Datoms {
       private @Nullable Datom following;
 
       @Override
-      @Nullable Datom advance() {
+      public @Nullable Datom advance() {
         while (taken == group.size()) {
           Datom first = following != null ? following : poll(history);
           if (first == null) {
@@ -190,7 +190,7 @@ final class Datoms {
       private Iterator<Datom> leader = Collections.emptyIterator();
 
       @Override
-      @Nullable Datom advance() {
+      public @Nullable Datom advance() {
         Datom next = poll(leader);
         Head rival = heads.peek();
         if (rival == null || (next != null && order.compare(next, rival.datom()) <= 0)) {
@@ -213,7 +213,7 @@ final class Datoms {
       private Iterator<Datom> current = Collections.emptyIterator();
 
       @Override
-      @Nullable Datom advance() {
+      public @Nullable Datom advance() {
         while (!current.hasNext() && rest.hasNext()) {
           current = open.apply(rest.next());
         }

@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.db.lists.Sieve;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;

@@ -1,5 +1,9 @@
 package dev.varve.db;
 
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.db.novelty.Links;
+import dev.varve.db.novelty.Novelty;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Scan;

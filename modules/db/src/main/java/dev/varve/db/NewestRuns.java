@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * The newest runs that have been seen, which every read uses. They reach at least as far as the
  * adopted ones, and further if a read found those collected. Thread-safe.
  */
-final class NewestRuns {
+public final class NewestRuns {
   private static final Logger LOG = LoggerFactory.getLogger(NewestRuns.class);
   private static final int MAX_ATTEMPTS = 12;
   private static final Duration BACKOFF = Duration.ofMillis(20);
@@ -40,7 +40,7 @@ final class NewestRuns {
                 "Reads that went on in newer runs because theirs were collected");
   }
 
-  Runs get() {
+  public Runs get() {
     return Objects.requireNonNull(newest.get());
   }
 
@@ -49,7 +49,7 @@ final class NewestRuns {
   }
 
   /** Makes a read, again on newer runs while it finds them collected. */
-  <T> CompletableFuture<T> read(Function<Runs, CompletableFuture<T>> read) {
+  public <T> CompletableFuture<T> read(Function<Runs, CompletableFuture<T>> read) {
     return read(read, 0);
   }
 

@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.db.changes.ReadAhead;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.HeapBudget;

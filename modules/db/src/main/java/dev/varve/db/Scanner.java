@@ -1,5 +1,7 @@
 package dev.varve.db;
 
+import dev.varve.db.history.Key;
+import dev.varve.db.novelty.Views;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -23,7 +25,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what the cache does not hold, by streaming the runs and novelty. Thread-safe. */
-final class Scanner {
+public final class Scanner {
   /** Wildcard reads of a giant entity fetch this much of each attribute in their first round. */
   private static final int SHORT_ATTRIBUTE_DATOMS = 256;
 
@@ -61,7 +63,7 @@ final class Scanner {
           return Datoms.holding(
               new Datoms.Source() {
                 @Override
-                @Nullable Datom advance() {
+                public @Nullable Datom advance() {
                   walked.run();
                   return Datoms.poll(net);
                 }
@@ -75,7 +77,7 @@ final class Scanner {
         });
   }
 
-  Iterator<Datom> history(
+  public Iterator<Datom> history(
       Scan scan, long afterT, long t, List<Datom> imagined, Consumer<Datom> buffered) {
     return resuming(
         scan,
@@ -151,7 +153,7 @@ final class Scanner {
   }
 
   /** Returns the last datom up to t of one entity's single-valued attribute, if novelty has one. */
-  static @Nullable Datom lastInNovelty(Scan scan, long t, Tiers now) {
+  public static @Nullable Datom lastInNovelty(Scan scan, long t, Tiers now) {
     if (t <= now.sweptT()) {
       return null;
     }
@@ -198,7 +200,7 @@ final class Scanner {
       private @Nullable Datom last;
 
       @Override
-      @Nullable Datom advance() {
+      public @Nullable Datom advance() {
         for (int attempt = 0; ; attempt++) {
           try {
             last = stream == null ? reopen() : Datoms.poll(stream);

@@ -1,5 +1,11 @@
 package dev.varve.db;
 
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.db.lists.Field;
+import dev.varve.db.lists.Fields;
+import dev.varve.db.lists.Sieve;
+import dev.varve.db.novelty.Views;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
@@ -26,7 +32,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A database value over a {@link Backend}: it reads a key's history, or else streams a scan. */
-final class Snapshot implements Db {
+public final class Snapshot implements Db {
 
   private final Backend source;
   private final long t;
@@ -297,7 +303,7 @@ final class Snapshot implements Db {
   }
 
   /** Tells whether every transaction of this value was committed, and none only imagined. */
-  boolean isSaved() {
+  public boolean isSaved() {
     return t == baseT;
   }
 
@@ -340,12 +346,12 @@ final class Snapshot implements Db {
   }
 
   /** Returns the history that holds an entity, which may be giant. */
-  History historyOf(long e) {
+  public History historyOf(long e) {
     return Objects.requireNonNull(entityHistory(e, true));
   }
 
   /** Returns null unless the value was fetched without its entity's history. */
-  @Nullable List<Datom> pinnedField(long e, int a) {
+  public @Nullable List<Datom> pinnedField(long e, int a) {
     return pins == null || pins.fields.isEmpty() ? null : pins.fields.get(new Field(e, a));
   }
 

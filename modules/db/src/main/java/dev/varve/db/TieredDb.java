@@ -3,6 +3,18 @@ package dev.varve.db;
 import com.carrotsearch.hppc.LongArrayList;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.varve.db.history.History;
+import dev.varve.db.history.HistoryCache;
+import dev.varve.db.history.Key;
+import dev.varve.db.lists.Field;
+import dev.varve.db.lists.Fields;
+import dev.varve.db.lists.Sieve;
+import dev.varve.db.lists.Sieves;
+import dev.varve.db.novelty.Chunk;
+import dev.varve.db.novelty.Links;
+import dev.varve.db.novelty.Novelty;
+import dev.varve.db.novelty.RecentInstants;
+import dev.varve.db.novelty.Views;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
@@ -43,10 +55,10 @@ public final class TieredDb implements LiveDb, Backend {
   /** The highest entity of a giant family up to some t. */
   record LastEntity(long t, long e) {}
 
-  final Host host;
-  final NewestRuns runs;
+  public final Host host;
+  public final NewestRuns runs;
   private final HistoryCache cache;
-  final Scanner scanner;
+  public final Scanner scanner;
   private final Sieves sieves;
   private final Fields fields;
 
@@ -344,7 +356,7 @@ public final class TieredDb implements LiveDb, Backend {
     return hashes.toArray();
   }
 
-  Tiers tiers() {
+  public Tiers tiers() {
     return tiers;
   }
 

@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.db.novelty.Novelty;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Schema;
 
@@ -10,7 +11,7 @@ import dev.varve.model.Schema;
  * @param era rises at each jump, since the frames that were jumped over never reached the cache
  * @param sweptT the cache has been extended from the frames of this era up to here
  */
-record Tiers(
+public record Tiers(
     int era, long sweptT, long indexedT, long t, Schema schema, long lastFamily, Novelty novelty) {
   Tiers appended(Schema nextSchema, long family, Novelty nextNovelty) {
     return new Tiers(

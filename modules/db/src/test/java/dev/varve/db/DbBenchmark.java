@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.db.pull.Pull;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Frame;

@@ -2,6 +2,7 @@ package dev.varve.db;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.db.history.Key;
 import dev.varve.index.run.Holding;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
@@ -25,8 +26,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Runs over a {@link Ledger}, whose fetches can be delayed and whose old roots collected. */
-final class FakeStorage {
-  final AtomicInteger fetches = new AtomicInteger();
+public final class FakeStorage {
+  public final AtomicInteger fetches = new AtomicInteger();
 
   /** What each fetch waits for before it reads. */
   volatile Supplier<CompletableFuture<?>> delay = () -> CompletableFuture.completedFuture(null);
@@ -41,15 +42,15 @@ final class FakeStorage {
   private volatile Root newest = new Root(0, 0);
   private volatile int oldestKept;
 
-  FakeStorage(Ledger ledger) {
+  public FakeStorage(Ledger ledger) {
     this.ledger = ledger;
   }
 
-  TieredDb open(Host host, DbConfig config) {
+  public TieredDb open(Host host, DbConfig config) {
     return new TieredDb(host, newest, () -> delay.get().thenApply(_ -> newest), config);
   }
 
-  synchronized Runs index(long t) {
+  public synchronized Runs index(long t) {
     newest = new Root(Math.max(t, newest.indexedT), newest.version + 1);
     return newest;
   }
@@ -149,7 +150,7 @@ final class FakeStorage {
       Iterator<Datom> datoms = stored(read).iterator();
       return new Datoms.Source() {
         @Override
-        Datom advance() {
+        public Datom advance() {
           if (strikes.getAsBoolean()) {
             collect();
           }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.varve.db.changes.Changes;
+import dev.varve.db.pull.Pull;
+import dev.varve.db.pull.PullPattern;
 import dev.varve.index.run.RunConfig;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;

@@ -22,26 +22,26 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A log that tests write by hand or at random, and the naive answers about it. */
-final class Ledger {
-  static final int NUMBER = 128;
-  static final int STATUS = 129;
-  static final int AMOUNT = 130;
-  static final int NOTES = 131;
-  static final int BODY = 132;
-  static final int PARTY = 133;
-  static final int NAME = 134;
-  static final int TAGS = 135;
-  static final int FRIENDS = 136;
+public final class Ledger {
+  public static final int NUMBER = 128;
+  public static final int STATUS = 129;
+  public static final int AMOUNT = 130;
+  public static final int NOTES = 131;
+  public static final int BODY = 132;
+  public static final int PARTY = 133;
+  public static final int NAME = 134;
+  public static final int TAGS = 135;
+  public static final int FRIENDS = 136;
   static final int COVER = 137;
 
-  final List<Frame> frames = new CopyOnWriteArrayList<>();
+  public final List<Frame> frames = new CopyOnWriteArrayList<>();
   private final List<Datom> datoms = new CopyOnWriteArrayList<>(BuiltIns.DATOMS);
   private final List<Datom> pending = new ArrayList<>();
   private final Map<List<Object>, Datom> current = new LinkedHashMap<>();
   private volatile Schema schema = Schema.BUILT_IN;
 
   /** Starts with the schema, at t = 1. */
-  Ledger() {
+  public Ledger() {
     define(NUMBER, "claim/number", ValueType.STRING, false)
         .set(NUMBER, BuiltIns.UNIQUE, BuiltIns.UNIQUE_IDENTITY);
     define(STATUS, "claim/status", ValueType.KEYWORD, false).set(STATUS, BuiltIns.INDEX, true);
@@ -58,14 +58,14 @@ final class Ledger {
     commit();
   }
 
-  Ledger define(int a, String name, ValueType type, boolean many) {
+  public Ledger define(int a, String name, ValueType type, boolean many) {
     return set(a, BuiltIns.IDENT, new Keyword(name))
         .set(a, BuiltIns.VALUE_TYPE, BuiltIns.typeId(type))
         .set(a, BuiltIns.CARDINALITY, many ? BuiltIns.CARDINALITY_MANY : BuiltIns.CARDINALITY_ONE);
   }
 
   /** Asserts a fact, retracting the old value of a single-valued attribute. */
-  Ledger set(long e, int a, Object v) {
+  public Ledger set(long e, int a, Object v) {
     Attribute attribute = schema.attribute(a);
     List<Object> slot =
         attribute != null && attribute.many() ? List.of(e, a, Values.key(v)) : List.of(e, a);
@@ -81,7 +81,7 @@ final class Ledger {
   }
 
   /** Retracts a value of a many-valued attribute, or whatever a single-valued one has. */
-  Ledger retract(long e, int a, Object v) {
+  public Ledger retract(long e, int a, Object v) {
     Datom old =
         current.remove(schema.attributeOf(a).many() ? List.of(e, a, Values.key(v)) : List.of(e, a));
     if (old != null) {
@@ -102,7 +102,7 @@ final class Ledger {
   }
 
   /** Ends a transaction, whose instant is 10 µs times its t. */
-  Frame commit() {
+  public Frame commit() {
     long t = t() + 1;
     set(Ids.transaction(t), BuiltIns.TX_INSTANT, Instants.ofMicros(10 * t));
     set(Ids.transaction(t), BuiltIns.TX_AUTHOR, "app-" + t % 3);
@@ -114,21 +114,21 @@ final class Ledger {
     return frame;
   }
 
-  long t() {
+  public long t() {
     return frames.size();
   }
 
-  Schema schema(long t) {
+  public Schema schema(long t) {
     return schema.asOf(t);
   }
 
   /** Appends what a database lacks, and returns its newest value. */
-  Db feed(LiveDb db) {
+  public Db feed(LiveDb db) {
     frames.stream().skip(db.latest().t()).forEach(db::append);
     return db.latest();
   }
 
-  List<Datom> history(Scan scan, long afterT, long t) {
+  public List<Datom> history(Scan scan, long afterT, long t) {
     Schema then = schema(t);
     return datoms.stream()
         .filter(datom -> datom.t() > afterT && datom.t() <= t && scan.contains(datom))
@@ -141,7 +141,7 @@ final class Ledger {
         .toList();
   }
 
-  List<Datom> facts(Scan scan, long t) {
+  public List<Datom> facts(Scan scan, long t) {
     Map<List<Object>, Datom> last = new HashMap<>();
     history(scan, -1, t).forEach(datom -> last.put(fact(datom), datom));
     Comparator<Datom> order = (_, _) -> 0;
@@ -159,7 +159,7 @@ final class Ledger {
     return List.of(datom.e(), datom.a(), Values.key(datom.v()));
   }
 
-  static List<Datom> list(Iterator<Datom> datoms) {
+  public static List<Datom> list(Iterator<Datom> datoms) {
     List<Datom> all = new ArrayList<>();
     datoms.forEachRemaining(all::add);
     return all;

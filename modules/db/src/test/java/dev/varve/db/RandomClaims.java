@@ -2,6 +2,10 @@ package dev.varve.db;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.db.changes.Changes;
+import dev.varve.db.history.Key;
+import dev.varve.db.pull.Pull;
+import dev.varve.db.pull.PullPattern;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;

@@ -1,10 +1,10 @@
 package dev.varve.db;
 
 import dev.varve.index.run.RunConfig;
-import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.RunWriter;
 import dev.varve.index.run.Runs;
+import dev.varve.index.run.read.RunOpener;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.Frame;
 import dev.varve.model.Schema;

@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.db.pull.PullPattern;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;

@@ -1,8 +1,8 @@
 package dev.varve.feed;
 
-import dev.varve.db.Field;
-import dev.varve.db.History;
-import dev.varve.db.Key;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.db.lists.Field;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Datom;
 import dev.varve.model.Position;

@@ -1,7 +1,7 @@
 package dev.varve.indexer;
 
 import dev.varve.index.root.Catalog;
-import dev.varve.index.run.RunWriter;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.Search;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;

@@ -2,8 +2,8 @@ package dev.varve.indexer;
 
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
-import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.RunRef;
+import dev.varve.index.run.read.RunOpener;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;

@@ -2,7 +2,7 @@ package dev.varve.peer;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.varve.db.PullPattern;
+import dev.varve.db.pull.PullPattern;
 import dev.varve.model.Keyword;
 import java.util.List;
 import java.util.Map;

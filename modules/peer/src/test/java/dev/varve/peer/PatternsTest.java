@@ -2,7 +2,7 @@ package dev.varve.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.db.PullPattern;
+import dev.varve.db.pull.PullPattern;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.varve.query;
 
 import dev.varve.db.Db;
-import dev.varve.db.Pull;
-import dev.varve.db.PullPattern;
+import dev.varve.db.pull.Pull;
+import dev.varve.db.pull.PullPattern;
 import dev.varve.model.Keyword;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package dev.varve.query;
 
 import dev.varve.db.Db;
-import dev.varve.db.Sieve;
+import dev.varve.db.lists.Sieve;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;

@@ -1,6 +1,6 @@
 package dev.varve.query;
 
-import dev.varve.db.PullPattern;
+import dev.varve.db.pull.PullPattern;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;

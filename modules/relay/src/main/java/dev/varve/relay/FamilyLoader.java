@@ -1,7 +1,7 @@
 package dev.varve.relay;
 
-import dev.varve.db.History;
-import dev.varve.db.Layer;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Layer;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Ids;

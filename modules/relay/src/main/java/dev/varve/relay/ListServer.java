@@ -1,9 +1,9 @@
 package dev.varve.relay;
 
 import dev.varve.db.Db;
-import dev.varve.db.Field;
-import dev.varve.db.History;
-import dev.varve.db.Sieve;
+import dev.varve.db.history.History;
+import dev.varve.db.lists.Field;
+import dev.varve.db.lists.Sieve;
 import dev.varve.feed.Follower;
 import dev.varve.feed.RelayProtocol.Datoms;
 import dev.varve.feed.RelayProtocol.Holders;

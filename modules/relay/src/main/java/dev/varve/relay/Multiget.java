@@ -1,8 +1,8 @@
 package dev.varve.relay;
 
 import dev.varve.db.Db;
-import dev.varve.db.History;
-import dev.varve.db.Key;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
 import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.model.Attribute;

@@ -1,11 +1,11 @@
 package dev.varve.relay;
 
 import dev.varve.db.Db;
-import dev.varve.db.History;
-import dev.varve.db.Key;
-import dev.varve.db.Layer;
 import dev.varve.db.LiveDb;
 import dev.varve.db.TieredDb;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.db.history.Layer;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Frame;

@@ -2,8 +2,8 @@ package dev.varve.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.db.History;
-import dev.varve.db.Layer;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Layer;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;

@@ -2,10 +2,10 @@ package dev.varve.bench;
 
 import dev.varve.api.Basis;
 import dev.varve.db.Allowance;
-import dev.varve.db.Changes;
 import dev.varve.db.Db;
-import dev.varve.db.Pull;
-import dev.varve.db.PullPattern;
+import dev.varve.db.changes.Changes;
+import dev.varve.db.pull.Pull;
+import dev.varve.db.pull.PullPattern;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.oracle.Dice;

@@ -1,6 +1,6 @@
 package dev.varve.index.log;
 
-import dev.varve.index.run.RunWriter;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.Frame;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.runtime.Host;

@@ -2,7 +2,7 @@ package dev.varve.index.root;
 
 import dev.varve.index.log.SealedReader;
 import dev.varve.index.run.RunConfig;
-import dev.varve.index.run.RunOpener;
+import dev.varve.index.run.read.RunOpener;
 import dev.varve.model.Batch;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;

@@ -33,11 +33,11 @@ public final class DatomDigest {
         datom.e(), datom.a(), hash(value.buffer(), 0, value.size()), datom.t(), datom.added());
   }
 
-  static long of(long e, int a, long valueHash, long t, boolean added) {
+  public static long of(long e, int a, long valueHash, long t, boolean added) {
     return HASHER.hashLongLongLongToLong(e, t * 2 + (added ? 1 : 0), valueHash + a);
   }
 
-  static long hash(byte[] bytes, int offset, int length) {
+  public static long hash(byte[] bytes, int offset, int length) {
     return HASHER.hashBytesToLong(bytes, offset, length);
   }
 }

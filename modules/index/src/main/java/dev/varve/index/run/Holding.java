@@ -1,5 +1,6 @@
 package dev.varve.index.run;
 
+import dev.varve.index.run.read.Cursor;
 import dev.varve.model.Ids;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,12 +73,12 @@ public record Holding(
         RoaringBitmap.or(parts, later.parts));
   }
 
-  List<RoaringBitmap> bitmaps() {
+  public List<RoaringBitmap> bitmaps() {
     return List.of(asserted, held, released, parts);
   }
 
   /** Joins neighbours, given oldest first. */
-  static Holding joined(List<Holding> holdings) {
+  public static Holding joined(List<Holding> holdings) {
     return holdings.stream().reduce(Holding::then).orElseThrow();
   }
 
@@ -85,7 +86,7 @@ public record Holding(
    * Cuts a stretch into at most so many of equal length, and fills them from the rows of one value
    * of one attribute, by entity and time.
    */
-  static List<Holding> of(long afterT, long lastT, int count, Cursor rows) {
+  public static List<Holding> of(long afterT, long lastT, int count, Cursor rows) {
     long length = Math.ceilDiv(lastT - afterT, count);
     List<Holding> holdings = new ArrayList<>();
     for (long t = afterT; t < lastT; t += length) {

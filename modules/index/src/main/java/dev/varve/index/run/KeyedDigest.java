@@ -1,5 +1,8 @@
 package dev.varve.index.run;
 
+import dev.varve.index.run.format.LongValues;
+import dev.varve.index.run.format.Rows;
+import dev.varve.index.run.verify.Audit;
 import dev.varve.model.Frame;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.merkle.Hash;
@@ -35,7 +38,7 @@ public final class KeyedDigest {
   }
 
   /** Returns the same digest for a run's rows, on one thread. */
-  Audit.Digest ofRows() {
+  public Audit.Digest ofRows() {
     return new Hasher();
   }
 

@@ -1,5 +1,7 @@
 package dev.varve.index.run;
 
+import dev.varve.index.run.format.Order;
+import dev.varve.index.run.format.Rows;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
@@ -21,7 +23,7 @@ public final class PackedDatoms extends AbstractList<Datom> implements RandomAcc
   private final Rows rows;
 
   /** Takes rows whose values lie one after another, with none shared. */
-  PackedDatoms(Rows rows) {
+  public PackedDatoms(Rows rows) {
     this.rows = rows;
   }
 

@@ -1,5 +1,6 @@
 package dev.varve.index.run;
 
+import dev.varve.index.run.write.RunOutput;
 import dev.varve.model.Ids;
 import dev.varve.model.VarveException;
 
@@ -100,12 +101,12 @@ public record RunConfig(
   }
 
   /** Returns the size below which an extent is not worth a file of its own. */
-  int smallSegmentBytes() {
+  public int smallSegmentBytes() {
     return segmentBytes / 16;
   }
 
   /** Returns the shard on which an entity's EAVT belongs. */
-  long shard(long e) {
+  public long shard(long e) {
     return Ids.isTransaction(e) ? RunOutput.ANYWHERE : Ids.family(e) / familiesPerShard;
   }
 }

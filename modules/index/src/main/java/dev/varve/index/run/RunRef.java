@@ -14,7 +14,7 @@ import java.util.List;
 public record RunRef(
     SegmentId.Job job, long afterT, long lastT, long datoms, long digest, long bytes) {
   /** Throws unless each run starts where the one before it ends, and the first after a given t. */
-  static void checkTiling(long afterT, List<RunRef> runs) {
+  public static void checkTiling(long afterT, List<RunRef> runs) {
     long t = afterT;
     for (RunRef run : runs) {
       if (run.afterT() != t) {

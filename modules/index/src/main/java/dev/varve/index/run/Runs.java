@@ -1,5 +1,6 @@
 package dev.varve.index.run;
 
+import dev.varve.index.run.read.LatestSearch;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;

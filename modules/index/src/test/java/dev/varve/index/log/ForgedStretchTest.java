@@ -3,7 +3,7 @@ package dev.varve.index.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.varve.index.run.RunWriter;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;

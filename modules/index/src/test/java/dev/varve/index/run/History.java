@@ -23,16 +23,16 @@ import java.util.UUID;
 import java.util.random.RandomGenerator;
 
 /** A log under construction, and the naive answers that runs of it must give. */
-final class History {
+public final class History {
   final List<Frame> frames = new ArrayList<>();
   final List<Datom> datoms = new ArrayList<>();
-  Schema schema = Schema.BUILT_IN;
+  public Schema schema = Schema.BUILT_IN;
   private final List<Datom> pending = new ArrayList<>();
   private final Map<List<Long>, NavigableMap<Object, Object>> held = new HashMap<>();
   private int nextAttribute = Ids.FIRST_USER_MEMBER;
 
   /** Draws transactions over attributes of every type, whose index and cardinality change. */
-  static History random(RandomGenerator random, int transactions) {
+  public static History random(RandomGenerator random, int transactions) {
     History history = new History();
     List<Integer> attributes = new ArrayList<>();
     for (int t = 0; t < transactions; t++) {
@@ -100,15 +100,15 @@ final class History {
     };
   }
 
-  long t() {
+  public long t() {
     return frames.size();
   }
 
-  static long instantMicros(long t) {
+  public static long instantMicros(long t) {
     return 1_700_000_000_000_000L + t * 1000;
   }
 
-  int define(ValueType type, boolean many) {
+  public int define(ValueType type, boolean many) {
     int a = nextAttribute++;
     add(a, BuiltIns.IDENT, new Keyword("test/a" + a));
     add(a, BuiltIns.VALUE_TYPE, BuiltIns.typeId(type));
@@ -116,14 +116,14 @@ final class History {
     return a;
   }
 
-  void set(long e, int a, Object v) {
+  public void set(long e, int a, Object v) {
     if (!values(e, a).containsValue(v)) {
       List.copyOf(values(e, a).values()).forEach(old -> retract(e, a, old));
       add(e, a, v);
     }
   }
 
-  void add(long e, int a, Object v) {
+  public void add(long e, int a, Object v) {
     values(e, a).put(v, v);
     pending.add(new Datom(e, a, v, t() + 1, true));
   }
@@ -133,7 +133,7 @@ final class History {
     pending.add(new Datom(e, a, v, t() + 1, false));
   }
 
-  void commit() {
+  public void commit() {
     long t = t() + 1;
     add(Ids.transaction(t), BuiltIns.TX_INSTANT, Instants.ofMicros(instantMicros(t)));
     add(Ids.transaction(t), BuiltIns.TX_KEY, new UUID(t * 0x9E3779B97F4A7C15L, t).toString());
@@ -148,7 +148,7 @@ final class History {
   }
 
   /** Returns every datom of a read, whether or not it is net. */
-  List<Datom> answer(Runs.Read read, Schema asIndexed) {
+  public List<Datom> answer(Runs.Read read, Schema asIndexed) {
     Scan scan = read.scan();
     return datoms.stream()
         .filter(datom -> datom.t() > read.afterT() && datom.t() <= read.upToT())

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 /**
  * Values of every type, drawn from few enough that they collide, and near each encoding's edges.
  */
-final class RandomValues {
+public final class RandomValues {
   private static final long[] LONGS = {
     Long.MIN_VALUE,
     Long.MIN_VALUE + 1,
@@ -37,7 +37,7 @@ final class RandomValues {
 
   private RandomValues() {}
 
-  static Object of(ValueType type, RandomGenerator random) {
+  public static Object of(ValueType type, RandomGenerator random) {
     return switch (type) {
       case REF -> Ids.of(random.nextInt(1, 12), random.nextInt(3));
       case LONG -> number(random);
@@ -68,11 +68,11 @@ final class RandomValues {
     };
   }
 
-  static <T> T oneOf(RandomGenerator random, T[] choices) {
+  public static <T> T oneOf(RandomGenerator random, T[] choices) {
     return choices[random.nextInt(choices.length)];
   }
 
-  static Object any(RandomGenerator random) {
+  public static Object any(RandomGenerator random) {
     return of(oneOf(random, ValueType.values()), random);
   }
 

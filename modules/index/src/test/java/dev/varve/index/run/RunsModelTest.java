@@ -2,6 +2,8 @@ package dev.varve.index.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.index.run.format.CommonValue;
+import dev.varve.index.run.read.RunOpener;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;

@@ -1,5 +1,7 @@
 package dev.varve.index.run;
 
+import dev.varve.index.run.read.RunOpener;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
@@ -12,15 +14,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Storage in memory, with a writer on it and the runs that it has written. */
-final class Shelf {
-  final SimWorld world;
-  final Host host;
-  final MemorySegments store = new MemorySegments();
-  final List<RunRef> runs = new ArrayList<>();
+public final class Shelf {
+  public final SimWorld world;
+  public final Host host;
+  public final MemorySegments store = new MemorySegments();
+  public final List<RunRef> runs = new ArrayList<>();
   private final RunWriter writer;
   private long jobs;
 
-  Shelf(long seed, RunConfig config) {
+  public Shelf(long seed, RunConfig config) {
     world = new SimWorld(seed);
     host = world.host("indexer", Role.INDEXER);
     writer = new RunWriter(host, store, config);
@@ -36,11 +38,11 @@ final class Shelf {
     return runs.getLast();
   }
 
-  RunRef flush(History history) {
+  public RunRef flush(History history) {
     return flush(history, history.t());
   }
 
-  RunRef merge(int from, int to, Schema schema) {
+  public RunRef merge(int from, int to, Schema schema) {
     List<RunRef> inputs = runs.subList(from, to);
     RunRef merged =
         writer.merge(new SegmentId.Job(1, jobs++), inputs, schema, RunWriter.Throttle.NONE);
@@ -49,19 +51,19 @@ final class Shelf {
     return merged;
   }
 
-  RunOpener opener(RunConfig config) {
+  public RunOpener opener(RunConfig config) {
     return new RunOpener(host, store, config);
   }
 
-  Runs open(RunConfig config) {
+  public Runs open(RunConfig config) {
     return host.await(opener(config).open(runs));
   }
 
-  List<Datom> fetch(Runs from, Runs.Read read) {
+  public List<Datom> fetch(Runs from, Runs.Read read) {
     return host.await(from.fetch(List.of(read), 1_000_000)).getFirst().datoms();
   }
 
-  static List<Datom> scan(Runs from, Runs.Read read) {
+  public static List<Datom> scan(Runs from, Runs.Read read) {
     List<Datom> datoms = new ArrayList<>();
     from.scan(read).forEachRemaining(datoms::add);
     return datoms;

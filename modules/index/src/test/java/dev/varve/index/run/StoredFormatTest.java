@@ -2,6 +2,7 @@ package dev.varve.index.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.index.run.read.RunOpener;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;

@@ -2,9 +2,9 @@ package dev.varve.peer.relayed;
 
 import dev.varve.db.Backend;
 import dev.varve.db.Db;
-import dev.varve.db.History;
-import dev.varve.db.Key;
-import dev.varve.db.RecentInstants;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.db.novelty.RecentInstants;
 import dev.varve.feed.Follower;
 import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.News;

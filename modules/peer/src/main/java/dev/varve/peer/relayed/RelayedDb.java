@@ -1,12 +1,12 @@
 package dev.varve.peer.relayed;
 
 import dev.varve.db.Backend;
-import dev.varve.db.Field;
-import dev.varve.db.History;
-import dev.varve.db.Key;
 import dev.varve.db.ReadMemory;
-import dev.varve.db.Sieve;
 import dev.varve.db.TieredDb;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.db.lists.Field;
+import dev.varve.db.lists.Sieve;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Progress;
 import dev.varve.feed.RelayProtocol;

@@ -1,7 +1,7 @@
 package dev.varve.peer.relayed;
 
-import dev.varve.db.Key;
-import dev.varve.db.Sieve;
+import dev.varve.db.history.Key;
+import dev.varve.db.lists.Sieve;
 import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Holders;
 import dev.varve.feed.RelayProtocol.Verdicts;

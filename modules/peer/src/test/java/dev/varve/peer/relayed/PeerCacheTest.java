@@ -3,9 +3,9 @@ package dev.varve.peer.relayed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.DbConfig;
-import dev.varve.db.History;
-import dev.varve.db.Key;
 import dev.varve.db.TieredDb;
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
 import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.News;
 import dev.varve.feed.RelayProtocol.Status;

@@ -1,6 +1,6 @@
 package dev.varve.tx.present;
 
-import dev.varve.db.ValueHash;
+import dev.varve.db.history.ValueHash;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;

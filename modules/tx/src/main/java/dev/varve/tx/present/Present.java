@@ -3,7 +3,7 @@ package dev.varve.tx.present;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
-import dev.varve.db.ValueHash;
+import dev.varve.db.history.ValueHash;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;

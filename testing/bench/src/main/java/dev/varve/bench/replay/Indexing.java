@@ -2,7 +2,7 @@ package dev.varve.bench.replay;
 
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.RunWriter;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.Frame;
 import dev.varve.model.Schema;

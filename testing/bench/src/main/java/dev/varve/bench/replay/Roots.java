@@ -1,8 +1,8 @@
 package dev.varve.bench.replay;
 
 import dev.varve.index.run.RunConfig;
-import dev.varve.index.run.RunOpener;
 import dev.varve.index.run.Runs;
+import dev.varve.index.run.read.RunOpener;
 import dev.varve.runtime.Host;
 import dev.varve.storage.SegmentReader;
 import java.util.concurrent.CompletableFuture;

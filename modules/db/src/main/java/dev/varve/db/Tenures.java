@@ -1,8 +1,0 @@
-package dev.varve.db;
-
-/** What is kept about who has held one common value, and when. */
-sealed interface Tenures permits Holders, Spans {
-  long coversT();
-
-  long heapBytes();
-}

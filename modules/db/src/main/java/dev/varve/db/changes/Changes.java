@@ -1,0 +1,257 @@
+package dev.varve.db.changes;
+
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import com.carrotsearch.hppc.LongArrayList;
+import dev.varve.db.Allowance;
+import dev.varve.db.Batches;
+import dev.varve.db.Db;
+import dev.varve.db.Snapshot;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.model.Search;
+import dev.varve.model.Values;
+import dev.varve.model.VarveException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What changed in an entity and its components, when, and by whom. */
+public final class Changes {
+  /** The most rows in a page or a diff, and the most entities that one call visits. */
+  public static final int MAX_ROWS = 500_000;
+
+  /** What a row takes besides its datom, once the caller has given it a name and an author. */
+  private static final long ROW_BYTES = 72;
+
+  /** A transaction's own facts are few, so more of them share a round trip than claims could. */
+  private static final int STAMPS_AT_ONCE = 2048;
+
+  private static final Set<Integer> STAMP =
+      Set.of(BuiltIns.TX_INSTANT, BuiltIns.TX_AUTHOR, BuiltIns.TX_USER, BuiltIns.TX_REASON);
+
+  private static final Comparator<Datom> BY_ENTITY = Index.EAVT.historyOrder();
+
+  /** Oldest first; then by entity and attribute, retractions before assertions, and by value. */
+  public static final Comparator<Datom> ORDER =
+      (x, y) -> x.t() != y.t() ? Long.compare(x.t(), y.t()) : BY_ENTITY.compare(x, y);
+
+  /** Where a page starts: at transaction t, after so many of its rows. */
+  public record Start(long t, int skipped) {
+    public static Start at(long t) {
+      return new Start(t, 0);
+    }
+  }
+
+  /**
+   * Some of a history.
+   *
+   * @param next where the next page of the same database value starts, or null on the last
+   */
+  public record Page(List<Datom> datoms, @Nullable Start next) {}
+
+  private Changes() {}
+
+  /**
+   * Lists the assertions and retractions about an entity up to the value's t, in {@link #ORDER}.
+   *
+   * @param a the only attribute wanted, or {@link Scan#ANY}
+   * @param components whether to list the changes to the whole, as {@link WholeHistory} has them
+   * @throws VarveException too large, if the page would pass {@link #MAX_ROWS}; or as {@link
+   *     Allowance#take} does
+   */
+  public static Page history(Db db, long e, int a, boolean components, Start start, int limit) {
+    if (limit < 1 || start.t() < 0 || start.skipped() < 0) {
+      throw VarveException.invalid(
+          "a page of history needs a limit of at least 1 and a start of at least 0");
+    }
+    try (Allowance allowance = db.allowance()) {
+      ReadAhead ahead =
+          db instanceof Snapshot snapshot && snapshot.isSaved()
+              ? allowance.readAhead()
+              : new ReadAhead(0);
+      ReadAhead.Key key = new ReadAhead.Key(db.t(), e, a, components, start);
+      ReadAhead.Rows rows = ahead.take(key);
+      if (rows == null || !rows.hold(limit)) {
+        rows = read(db, key, limit, rows == null ? 0 : ahead.limitBytes);
+      }
+      List<Datom> datoms = rows.datoms();
+      int to = rows.place() + Math.min(limit, datoms.size() - rows.place());
+      requireFew(to - rows.place());
+      allowance.take((to - rows.place()) * (rows.bytes() / Math.max(1, datoms.size()) + ROW_BYTES));
+      List<Datom> page = List.copyOf(datoms.subList(rows.place(), to));
+      if (to == datoms.size()) {
+        return new Page(page, null);
+      }
+      long nextT = datoms.get(to).t();
+      Start next = new Start(nextT, to - Search.first(to, i -> datoms.get(i).t() >= nextT));
+      ahead.keep(
+          new ReadAhead.Key(db.t(), e, a, components, next),
+          rows.from(to).hold(limit) ? rows.from(to) : ReadAhead.Rows.NONE);
+      return new Page(page, next);
+    }
+  }
+
+  /** Reads a page, and as far beyond it as some spare memory holds, if that can be had. */
+  private static ReadAhead.Rows read(Db db, ReadAhead.Key page, int limit, long spareBytes) {
+    Start start = page.start();
+    long wanted = 1L + start.skipped() + Math.min(limit, MAX_ROWS);
+    try (Allowance allowance = db.allowance()) {
+      Batches batches = new Batches(db, allowance);
+      Supplier<OldestRows> listeners =
+          () -> new OldestRows(page.a(), start.t(), wanted, spareBytes, allowance);
+      if (page.components()) {
+        return WholeHistory.read(batches, Map.of(page.e(), Periods.ALWAYS), listeners)
+            .sorted(start.skipped());
+      }
+      OldestRows heard = listeners.get();
+      batches.db.history(Scan.entity(page.e(), page.a()), start.t() - 1).forEachRemaining(heard);
+      return heard.sorted(start.skipped());
+    } catch (VarveException e) {
+      if (spareBytes == 0
+          || (e.code() != ErrorCode.TOO_LARGE && e.code() != ErrorCode.OVERLOADED)) {
+        throw e;
+      }
+    }
+    return read(db, page, limit, 0);
+  }
+
+  /**
+   * Returns what leads from an entity with its components in one value to the same in a later one,
+   * in {@link #ORDER}. Each row is the last in the whole's history about a fact that only one of
+   * them has.
+   */
+  public static List<Datom> diff(Db earlier, Db later, long e) {
+    return diff(earlier, later, Map.of(e, Periods.ALWAYS));
+  }
+
+  /**
+   * As {@link #diff(Db, Db, long)}, for whichever entity held a unique value at each time.
+   *
+   * @param holders the history of that value, oldest first
+   */
+  public static List<Datom> diffOfHolders(Db earlier, Db later, List<Datom> holders) {
+    return diff(
+        earlier,
+        later,
+        holders.stream()
+            .collect(
+                groupingBy(Datom::e, collectingAndThen(mapping(Datom::t, toList()), Periods::of))));
+  }
+
+  private static List<Datom> diff(Db earlier, Db later, Map<Long, Periods> roots) {
+    if (earlier.t() > later.t()) {
+      throw VarveException.invalid(
+          "a diff goes forward in time, not from t = " + earlier.t() + " to " + later.t());
+    }
+    try (Allowance allowance = later.allowance()) {
+      return WholeHistory.read(
+              new Batches(later, allowance), roots, () -> new Net(earlier.t(), allowance))
+          .sorted();
+    }
+  }
+
+  /**
+   * Reads the instant, author, user and reason of transactions up to the value's t, fetching them
+   * together.
+   *
+   * @param make is given a transaction's number and those of its datoms
+   */
+  public static <S> Map<Long, S> stamps(
+      Db db, Collection<Long> transactions, BiFunction<Long, List<Datom>, S> make) {
+    Map<Long, S> stamps = new HashMap<>();
+    try (Allowance allowance = db.allowance()) {
+      Batches batches = new Batches(db, allowance);
+      batches.forEach(
+          LongArrayList.from(
+              transactions.stream().mapToLong(Ids::transaction).distinct().toArray()),
+          STAMPS_AT_ONCE,
+          e -> {
+            List<Datom> stamp = stamp(batches.db, e);
+            stamp.forEach(allowance::take);
+            stamps.put(Ids.t(e), make.apply(Ids.t(e), stamp));
+          });
+    }
+    return Collections.unmodifiableMap(stamps);
+  }
+
+  /** Takes only what the transaction itself wrote, so that a later one cannot alter the record. */
+  private static List<Datom> stamp(Db db, long e) {
+    long t = Ids.t(e);
+    if (t < 0 || t > db.t()) {
+      throw VarveException.invalid("there is no transaction " + t + " as of t = " + db.t());
+    }
+    List<Datom> own = new ArrayList<>();
+    db.history(Scan.entity(e, Scan.ANY), t - 1)
+        .forEachRemaining(datom -> {
+          if (datom.t() == t && STAMP.contains(datom.a())) {
+            own.add(datom);
+          }
+        });
+    if (t > 0 && own.stream().noneMatch(datom -> datom.a() == BuiltIns.TX_INSTANT)) {
+      throw VarveException.corrupt("transaction " + t + " has no instant");
+    }
+    return own;
+  }
+
+  static void requireFew(int rows) {
+    if (rows > MAX_ROWS) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the changes asked for span more than "
+              + MAX_ROWS
+              + " rows or entities: ask for fewer at a time");
+    }
+  }
+
+  /** Keeps the net of the rows after some transaction. */
+  private static final class Net implements WholeHistory.Listener {
+    private final Map<List<Object>, Datom> odd = new HashMap<>();
+    private final long afterT;
+    private final Allowance allowance;
+    private int longest;
+
+    Net(long afterT, Allowance allowance) {
+      this.afterT = afterT;
+      this.allowance = allowance;
+    }
+
+    /**
+     * A fact's rows alternate, so an even number of them cancels out. A decimal that comes back
+     * with another scale is another fact here, since a pull shows the scale.
+     */
+    @Override
+    public void accept(Datom row) {
+      if (row.t() > afterT) {
+        odd.compute(
+            List.of(row.e(), row.a(), row.v(), Values.key(row.v())),
+            (_, before) -> before == null ? row : null);
+        if (odd.size() > longest) {
+          longest++;
+          allowance.take(row);
+          allowance.take(ROW_BYTES);
+        }
+      }
+    }
+
+    List<Datom> sorted() {
+      requireFew(odd.size());
+      return odd.values().stream().sorted(ORDER).toList();
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package dev.varve.db.changes;
+
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.cursors.LongObjectCursor;
+import dev.varve.db.Batches;
+import dev.varve.db.Datoms;
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.Scan;
+import dev.varve.model.Values;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The history of a whole: an entity with its components at any depth, as a pull of {@code *} shows
+ * it. The rows of transaction t are the difference between the whole as of t - 1 and as of t.
+ *
+ * <p>So a member's own datoms count only while it belongs. When it joins, what it brings is
+ * asserted, and when it leaves, what it takes away is retracted, both by the transaction that moved
+ * it. A member belongs while some member refers to it by an attribute that is a component's then.
+ *
+ * <p>One walk, breadth first, finds the members and gives their rows, reading each history once.
+ * Only if a member that has been read proves to belong for longer, as when it moved between two
+ * depths of the same whole, are the rows made again. Members that join too late for the listener
+ * are not read.
+ */
+final class WholeHistory {
+  private static final long MEMBER_BYTES = 88;
+  private static final long FLIP_BYTES = 24;
+  private static final long HELD_ENTRY_BYTES = 40;
+
+  /** Hears the rows. */
+  interface Listener extends Consumer<Datom> {
+    /** Returns a transaction after which no row matters any more. It never rises. */
+    default long lastT() {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  /** An entity that has belonged to the whole. */
+  private static final class Member {
+    Periods belongs = Periods.NEVER;
+    boolean isQueued;
+  }
+
+  private final Batches batches;
+  private final LongObjectHashMap<Member> members = new LongObjectHashMap<>();
+  private final LongArrayList queue = new LongArrayList();
+  private final Map<Integer, Periods> asComponent = new HashMap<>();
+
+  /** The values of the attribute being read, kept only while a join or a departure lies ahead. */
+  private Map<Object, Datom> holding = new HashMap<>();
+
+  /** When the attribute being read gained and lost each of its targets, if it has components. */
+  private final NavigableMap<Long, LongArrayList> targets = new TreeMap<>();
+
+  private int mostHeld;
+
+  private WholeHistory(Batches batches) {
+    this.batches = batches;
+  }
+
+  /**
+   * Gives every row to a listener: one entity's attribute at a time, each oldest first.
+   *
+   * @param roots each entity at the top of the whole, and when it was
+   * @param listeners makes a listener, and a second one if the first has to be discarded
+   * @return the listener that heard the right rows
+   */
+  static <L extends Listener> L read(
+      Batches batches, Map<Long, Periods> roots, Supplier<L> listeners) {
+    WholeHistory whole = new WholeHistory(batches);
+    roots.forEach(whole::admit);
+    L first = listeners.get();
+    batches.forEach(whole.queue, e -> whole.visit(e, first));
+    if (whole.queue.size() == whole.members.size()) {
+      return first;
+    }
+    if (first.lastT() != Long.MAX_VALUE) {
+      // It heard some rows twice, so the members that it passed over may matter after all.
+      whole.visitEveryone(_ -> {});
+    }
+    L second = listeners.get();
+    whole.visitEveryone(second);
+    return second;
+  }
+
+  private void visitEveryone(Listener listener) {
+    queue.clear();
+    for (LongObjectCursor<Member> member : members) {
+      member.value.isQueued = true;
+      queue.add(member.key);
+    }
+    batches.forEach(queue, e -> visit(e, listener));
+  }
+
+  private void admit(long e, Periods more) {
+    if (more.flips() == 0) {
+      return;
+    }
+    Member member = members.get(e);
+    if (member == null) {
+      member = new Member();
+      members.put(e, member);
+      Changes.requireFew(members.size());
+    }
+    Periods longer = member.belongs.or(more);
+    if (!longer.isSameAs(member.belongs)) {
+      batches.allowance.take(FLIP_BYTES * (longer.flips() - member.belongs.flips()));
+      member.belongs = longer;
+      if (!member.isQueued) {
+        member.isQueued = true;
+        batches.allowance.take(MEMBER_BYTES);
+        queue.add(e);
+      }
+    }
+  }
+
+  private void visit(long e, Listener listener) {
+    Member member = members.get(e);
+    member.isQueued = false;
+    Periods belongs = member.belongs;
+    if (belongs.flip(0) > listener.lastT()) {
+      return;
+    }
+    Iterator<Datom> datoms = batches.db.history(Scan.entity(e, Scan.ANY), -1);
+    for (Datom datom = Datoms.poll(datoms); datom != null; ) {
+      Attribute attribute = batches.db.schema().attributeOf(datom.a());
+      boolean leadsOn = !attribute.componentFlips().isEmpty();
+      Consumer<Datom> out = leadsOn ? listener.andThen(this::noteTarget) : listener;
+      int passed = 0;
+      for (; datom != null && datom.a() == attribute.id(); datom = Datoms.poll(datoms)) {
+        passed = pass(belongs, passed, datom.t(), out);
+        if (passed % 2 == 1) {
+          out.accept(datom);
+        }
+        if (passed < belongs.flips()) {
+          hold(datom);
+        }
+      }
+      pass(belongs, passed, Long.MAX_VALUE, out);
+      if (!holding.isEmpty()) {
+        // Clearing would cost as much as the largest attribute so far, every time.
+        holding = new HashMap<>();
+      }
+      if (leadsOn) {
+        admitTargets(attribute, listener.lastT());
+      }
+    }
+  }
+
+  /**
+   * Gives the rows of the joins and departures that come before a datom of transaction t, and
+   * returns how many flips have then been passed. A member leaves with what it held before that
+   * transaction, and joins with what it holds after it.
+   */
+  private int pass(Periods belongs, int passed, long t, Consumer<Datom> out) {
+    int next = passed;
+    for (; next < belongs.flips() && belongs.flip(next) <= t; next++) {
+      boolean joins = next % 2 == 0;
+      if (holding.isEmpty()) {
+        continue;
+      }
+      if (joins && belongs.flip(next) == t) {
+        break;
+      }
+      for (Datom held : holding.values()) {
+        out.accept(new Datom(held.e(), held.a(), held.v(), belongs.flip(next), joins));
+      }
+    }
+    return next;
+  }
+
+  private void hold(Datom datom) {
+    if (!datom.added()) {
+      holding.remove(Values.key(datom.v()));
+      return;
+    }
+    holding.put(Values.key(datom.v()), datom);
+    if (holding.size() > mostHeld) {
+      mostHeld++;
+      batches.allowance.take(datom);
+      batches.allowance.take(HELD_ENTRY_BYTES);
+    }
+  }
+
+  private void noteTarget(Datom row) {
+    targets.computeIfAbsent((Long) row.v(), _ -> new LongArrayList(2)).add(row.t());
+    Changes.requireFew(targets.size());
+  }
+
+  private void admitTargets(Attribute attribute, long lastT) {
+    Periods component =
+        asComponent.computeIfAbsent(attribute.id(), _ -> Periods.of(attribute.componentFlips()));
+    targets.forEach((target, flips) -> {
+      if (flips.get(0) <= lastT) {
+        admit(target, Periods.of(flips.toArray()).and(component));
+      }
+    });
+    targets.clear();
+  }
+}

@@ -1,0 +1,322 @@
+package dev.varve.db.history;
+
+import dev.varve.db.Datoms;
+import dev.varve.db.lists.Sieve;
+import dev.varve.index.run.PackedDatoms;
+import dev.varve.model.Attribute;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.Search;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The datoms of one {@link Key} from the beginning, as a few {@link Layer}s, oldest first.
+ * Immutable.
+ */
+public final class History {
+  public static final History EMPTY = new History(new Layer[0]);
+
+  /** Stands for a history that is too long to hold. Histories only grow, so this stays true. */
+  public static final History GIANT = new History(new Layer[0]);
+
+  private final Layer[] layers;
+
+  private History(Layer[] layers) {
+    this.layers = layers;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isGiant() {
+    return this == GIANT;
+  }
+
+  /** Takes layers of consecutive stretches of time, oldest first. */
+  public static History of(List<Layer> layers) {
+    return layers.isEmpty() ? EMPTY : new History(layers.toArray(new Layer[0]));
+  }
+
+  public List<Layer> layers() {
+    return List.of(layers);
+  }
+
+  /** Returns the last transaction that has a datom here, or -1. */
+  public long lastT() {
+    return layers.length == 0 ? -1 : layers[layers.length - 1].lastT;
+  }
+
+  /** Adds the datoms of later transactions, given in any order. */
+  public History plus(List<Datom> later) {
+    return later.isEmpty() ? this : plus(Layer.of(PackedDatoms.byEntity(later), 0, later.size()));
+  }
+
+  /** Adds a history of later transactions. If either is a giant, so is the whole. */
+  public History plus(History later) {
+    if (isGiant() || later.isGiant()) {
+      return GIANT;
+    }
+    History joined = this;
+    for (int i = 0; i < later.layers.length && layers.length > 0; i++) {
+      joined = joined.plus(later.layers[i]);
+    }
+    return layers.length == 0 ? later : joined;
+  }
+
+  private History plus(Layer later) {
+    Layer top = later;
+    int kept = layers.length;
+    while (kept > 0 && top.absorbs(layers[kept - 1].heapBytes())) {
+      top = layers[--kept].merge(top);
+    }
+    Layer[] next = Arrays.copyOf(layers, kept + 1);
+    next[kept] = top;
+    return new History(next);
+  }
+
+  /** Returns the layers that end at or before t. */
+  public History layersUpTo(long t) {
+    return of(layers().subList(0, countUpTo(t)));
+  }
+
+  /** Returns the layers that end after t. The first may begin before it. */
+  public History layersAfter(long t) {
+    return isGiant() || t < 0 ? this : of(layers().subList(countUpTo(t), layers.length));
+  }
+
+  private int countUpTo(long t) {
+    return Search.first(layers.length, i -> layers[i].lastT > t);
+  }
+
+  /** Reads what {@link #write} wrote. */
+  public static History read(ByteReader in) {
+    if (in.readByte() != 0) {
+      return GIANT;
+    }
+    Layer[] layers = new Layer[in.readLength()];
+    Arrays.setAll(layers, _ -> Layer.read(in, (_, length) -> in.readRaw(length)));
+    return layers.length == 0 ? EMPTY : new History(layers);
+  }
+
+  /** Writes the history for another node. */
+  public void write(ByteWriter out) {
+    if (isGiant()) {
+      out.writeByte(1);
+      return;
+    }
+    out.writeByte(0).writeVarLong(layers.length);
+    for (Layer layer : layers) {
+      layer.writeHead(out);
+      layer.writeBody(out);
+    }
+  }
+
+  /** Shows a visitor the targets of refs that are not components, until it returns false. */
+  public void visitOutwardRefs(Schema schema, LongPredicate visitor) {
+    List<Datom> refs = new ArrayList<>();
+    for (Layer layer : layers) {
+      for (int place = 0; place < layer.entities.length; place++) {
+        for (Layer.Groups at = layer.groups(place, null); at.a != Layer.Groups.END; at.next()) {
+          Attribute attribute = schema.attribute(at.a);
+          if (attribute != null && attribute.isRef() && !attribute.component()) {
+            refs.clear();
+            at.changes(-1, Long.MAX_VALUE, refs);
+            for (Datom ref : refs) {
+              if (!visitor.test((Long) ref.v())) {
+                return;
+              }
+            }
+          }
+        }
+      }
+    }
+  }
+
+  /** Drops what came after t. Only a layer that spans t is decoded. */
+  public History upTo(long t) {
+    int whole = countUpTo(t);
+    if (whole == layers.length) {
+      return this;
+    }
+    History before = layersUpTo(t);
+    return layers[whole].firstT > t
+        ? before
+        : before.plus(of(List.of(layers[whole])).changes(Scan.all(Index.EAVT), -1, t));
+  }
+
+  /** Speeds up a walk through every entity that follows at once. */
+  public void prefetch() {
+    for (Layer layer : layers) {
+      layer.prefetch();
+    }
+  }
+
+  public int datoms() {
+    int datoms = 0;
+    for (Layer layer : layers) {
+      datoms += layer.datoms;
+    }
+    return datoms;
+  }
+
+  public int heapBytes() {
+    int bytes = 0;
+    for (Layer layer : layers) {
+      bytes += layer.heapBytes();
+    }
+    return bytes;
+  }
+
+  /** Returns what holds at t for one entity and one attribute or all, by attribute and value. */
+  public List<Datom> facts(long e, int a, long t, Schema schema) {
+    Layer.Groups groups = groups(e);
+    if (groups == null) {
+      return List.of();
+    }
+    List<Datom> out = new ArrayList<>(a == Scan.ANY ? 12 : 1);
+    addFacts(groups, a, t, schema, out);
+    return out;
+  }
+
+  /** As {@link #facts(long, int, long, Schema)}, for some attributes in rising order. */
+  public List<Datom> facts(long e, int[] wanted, long t, Schema schema) {
+    List<Datom> out = new ArrayList<>(wanted.length);
+    Attributes at = attributes(e, t, schema);
+    Attribute attribute = at == null ? null : at.next();
+    for (int i = 0; at != null && attribute != null && i < wanted.length; ) {
+      if (attribute.id() == wanted[i]) {
+        at.addFacts(attribute, out);
+      }
+      if (attribute.id() < wanted[i]) {
+        attribute = at.next();
+      } else {
+        i++;
+      }
+    }
+    return out;
+  }
+
+  /** Opens an entity's attributes as of t, or returns null if it has never had any. */
+  public @Nullable Attributes attributes(long e, long t, Schema schema) {
+    Layer.Groups groups = groups(e);
+    return groups == null ? null : new Attributes(groups, t, schema);
+  }
+
+  private Layer.@Nullable Groups groups(long e) {
+    Layer.Groups groups = null;
+    for (Layer layer : layers) {
+      int place = layer.find(e);
+      if (place >= 0) {
+        groups = layer.groups(place, groups);
+      }
+    }
+    return groups;
+  }
+
+  /** Streams what holds at t for a scan's entities and attribute, in EAVT order. */
+  public Iterator<Datom> facts(Scan scan, Sieve sieve, long t, Schema schema) {
+    sieve.prepare(this::entities);
+    int[] places = placesOf(scan.firstE());
+    List<Datom> facts = new ArrayList<>(1);
+    return new Datoms.Source() {
+      private int taken;
+
+      @Override
+      public @Nullable Datom advance() {
+        while (taken == facts.size()) {
+          Layer.Groups groups = nextEntity(places, scan.lastE(), sieve);
+          if (groups == null) {
+            return null;
+          }
+          facts.clear();
+          taken = 0;
+          addFacts(groups, scan.a(), t, schema, facts);
+        }
+        return facts.get(taken++);
+      }
+    };
+  }
+
+  /** Returns the datoms of a scan's entities and attribute in a stretch of time, in any order. */
+  public List<Datom> changes(Scan scan, long afterT, long upToT) {
+    List<Datom> out = new ArrayList<>();
+    int[] places = placesOf(scan.firstE());
+    for (Layer.Groups newest; (newest = nextEntity(places, scan.lastE(), Sieve.OPEN)) != null; ) {
+      for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
+        for (; groups.a != Layer.Groups.END; groups.next()) {
+          if (scan.a() == Scan.ANY || scan.a() == groups.a) {
+            groups.changes(afterT, upToT, out);
+          }
+        }
+      }
+    }
+    return out;
+  }
+
+  /** Returns the highest entity with a datom up to t, or {@link Ids#NONE}. */
+  public long lastEntity(long t) {
+    long last = Ids.NONE;
+    for (Layer layer : layers) {
+      for (int place = layer.entities.length - 1;
+          place >= 0 && layer.entities[place] > last;
+          place--) {
+        if (layer.lastT <= t
+            || !changes(Scan.entity(layer.entities[place], Scan.ANY), -1, t).isEmpty()) {
+          last = layer.entities[place];
+        }
+      }
+    }
+    return last;
+  }
+
+  private long[] entities() {
+    return Arrays.stream(layers).flatMapToLong(layer -> Arrays.stream(layer.entities)).toArray();
+  }
+
+  private int[] placesOf(long firstE) {
+    int[] places = new int[layers.length];
+    Arrays.setAll(places, i -> layers[i].ceiling(firstE));
+    return places;
+  }
+
+  /** Opens the next entity of any layer that a sieve lets through, and moves the places past it. */
+  private Layer.@Nullable Groups nextEntity(int[] places, long lastE, Sieve sieve) {
+    Layer.Groups groups = null;
+    while (groups == null) {
+      long e = Long.MAX_VALUE;
+      for (int i = 0; i < layers.length; i++) {
+        e = Math.min(e, layers[i].entityAt(places[i]));
+      }
+      if (e > Math.min(lastE, Ids.LIMIT)) {
+        return null;
+      }
+      boolean admitted = sieve.admits(e);
+      for (int i = 0; i < layers.length; i++) {
+        if (layers[i].entityAt(places[i]) == e) {
+          groups = admitted ? layers[i].groups(places[i], groups) : null;
+          places[i]++;
+        }
+      }
+    }
+    return groups;
+  }
+
+  private static void addFacts(
+      Layer.Groups newest, int only, long t, Schema schema, List<Datom> out) {
+    Attributes at = new Attributes(newest, t, schema);
+    for (Attribute attribute;
+        (attribute = at.next()) != null && (only == Scan.ANY || attribute.id() <= only); ) {
+      if (only == Scan.ANY || attribute.id() == only) {
+        at.addFacts(attribute, out);
+      }
+    }
+  }
+}

@@ -1,0 +1,433 @@
+package dev.varve.db.history;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import dev.varve.index.run.PackedDatoms;
+import dev.varve.model.Datom;
+import dev.varve.model.Search;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.ValueCodec;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Datoms in EAVT history order, packed into three arrays. Immutable. Relays send it to peers in
+ * this form, so a change to it needs a new name for their call. It is never stored on disk.
+ *
+ * <pre>
+ * layer  = head entity*
+ * head   = count:varint datoms:varint firstT:varint lastT:varint ((e - previous e):varint length:varint)*
+ * entity = group*
+ * group  = a:varint (length * 2 + revised):varint (entry | count:varint lastLength:varint mark* entry*)
+ * mark   = t:i64 offset:i32
+ * entry  = (t * 2 + added):varint value
+ * </pre>
+ *
+ * <p>Most reads want the last entry, which is found from the end of its group. Every eighth entry
+ * after the first has a mark, so a value as of t is found by binary search however many revisions
+ * there were.
+ */
+public final class Layer {
+  private static final int GROWTH = 4;
+  private static final int SMALL_BYTES = 512;
+  private static final int STRIDE = 8;
+  private static final int MARK_BYTES = Long.BYTES + Integer.BYTES;
+
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCHED_ENTITY_BYTES = 1024;
+
+  final long[] entities;
+  final int datoms;
+  final long firstT;
+  final long lastT;
+
+  /** Where each entity starts in {@link #bytes}, and where the last one ends. */
+  private final int[] starts;
+
+  private final byte[] bytes;
+
+  /** The entities of a written layer, wherever they are kept. */
+  public interface Body {
+    /** Returns a copy of some of their bytes. */
+    byte[] copy(int from, int length);
+  }
+
+  private Layer(long[] entities, int[] starts, byte[] bytes, int datoms, long firstT, long lastT) {
+    this.entities = entities;
+    this.starts = starts;
+    this.bytes = bytes;
+    this.datoms = datoms;
+    this.firstT = firstT;
+    this.lastT = lastT;
+  }
+
+  private static Layer of(Builder built, int datoms, long firstT, long lastT) {
+    built.starts.add(built.out.size());
+    return new Layer(
+        built.entities.toArray(),
+        built.starts.toArray(),
+        built.out.toArray(),
+        datoms,
+        firstT,
+        lastT);
+  }
+
+  /** Reads a layer, from its head and its body. */
+  public static Layer read(ByteReader head, Body body) {
+    long[] entities = new long[head.readLength()];
+    int datoms = head.readVarInt();
+    long firstT = head.readVarLong();
+    long lastT = head.readVarLong();
+    int[] starts = new int[entities.length + 1];
+    long e = 0;
+    for (int i = 0; i < entities.length; i++) {
+      e += head.readVarLong();
+      entities[i] = e;
+      starts[i + 1] = starts[i] + head.readVarInt();
+    }
+    byte[] bytes = body.copy(0, starts[entities.length]);
+    return new Layer(entities, starts, bytes, datoms, firstT, lastT);
+  }
+
+  /**
+   * As {@link #read}, for one entity alone, or null if the layer lacks it. The counts and times are
+   * still those of the whole layer.
+   */
+  public static @Nullable Layer readEntity(ByteReader head, Body body, long wanted) {
+    int count = head.readLength();
+    int datoms = head.readVarInt();
+    long firstT = head.readVarLong();
+    long lastT = head.readVarLong();
+    long e = 0;
+    for (int i = 0, start = 0; i < count && e < wanted; i++) {
+      e += head.readVarLong();
+      int length = head.readVarInt();
+      if (e == wanted) {
+        return new Layer(
+            new long[] {e}, new int[] {0, length}, body.copy(start, length), datoms, firstT, lastT);
+      }
+      start += length;
+    }
+    return null;
+  }
+
+  public void writeHead(ByteWriter out) {
+    out.writeVarLong(entities.length).writeVarLong(datoms).writeVarLong(firstT).writeVarLong(lastT);
+    for (int i = 0; i < entities.length; i++) {
+      out.writeVarLong(entities[i] - (i == 0 ? 0 : entities[i - 1]));
+      out.writeVarLong((long) starts[i + 1] - starts[i]);
+    }
+  }
+
+  public void writeBody(ByteWriter out) {
+    out.writeRaw(bytes);
+  }
+
+  /**
+   * Tells whether an older layer of some size is to be merged with this one. Each layer that stays
+   * is over four times the size of the next, so adding to a long history does not copy it.
+   */
+  public boolean absorbs(int olderBytes) {
+    return olderBytes <= Math.max(SMALL_BYTES, GROWTH * (long) heapBytes());
+  }
+
+  /** Packs a range of one or more datoms that are in EAVT history order. */
+  public static Layer of(PackedDatoms datoms, int from, int to) {
+    Builder builder = new Builder(datoms.valueBytes(from, to) + 8 * (to - from));
+    long firstStamp = Long.MAX_VALUE;
+    long lastStamp = 0;
+    for (int first = from, end; first < to; first = end) {
+      long e = datoms.e(first);
+      int a = datoms.a(first);
+      if (first == from || datoms.e(first - 1) != e) {
+        builder.startEntity(e);
+      }
+      end = first + 1;
+      while (end < to && datoms.a(end) == a && datoms.e(end) == e) {
+        end++;
+      }
+      builder.addGroup(datoms, first, end);
+      firstStamp = Math.min(firstStamp, datoms.stamp(first));
+      lastStamp = Math.max(lastStamp, datoms.stamp(end - 1));
+    }
+    return of(builder, to - from, firstStamp >>> 1, lastStamp >>> 1);
+  }
+
+  /** Joins this layer and one of later transactions. What only one of them has is copied whole. */
+  public Layer merge(Layer later) {
+    Builder builder = new Builder(bytes.length + later.bytes.length + 16);
+    int i = 0;
+    int j = 0;
+    while (i < entities.length || j < later.entities.length) {
+      int order = Long.compare(entityAt(i), later.entityAt(j));
+      builder.startEntity(Math.min(entityAt(i), later.entityAt(j)));
+      if (order < 0) {
+        copyEntity(i++, builder.out);
+      } else if (order > 0) {
+        later.copyEntity(j++, builder.out);
+      } else {
+        builder.mergeGroups(groups(i++, null), later.groups(j++, null));
+      }
+    }
+    return of(builder, datoms + later.datoms, firstT, later.lastT);
+  }
+
+  /** Returns the entity at a place, or one above all if that is past the end. */
+  long entityAt(int place) {
+    return place < entities.length ? entities[place] : Long.MAX_VALUE;
+  }
+
+  /** Returns the place of the first entity that is at least this one. */
+  int ceiling(long e) {
+    int found = find(e);
+    return found < 0 ? -found - 1 : found;
+  }
+
+  /** Searches as {@link Arrays#binarySearch} does, after a guess that members are consecutive. */
+  int find(long e) {
+    long guess = e - entities[0];
+    return guess >= 0 && guess < entities.length && entities[(int) guess] == e
+        ? (int) guess
+        : Arrays.binarySearch(entities, e);
+  }
+
+  /** Opens the entity at a place, in front of the same entity in older layers. */
+  Groups groups(int place, @Nullable Groups older) {
+    return new Groups(
+        entities[place], new ByteReader(bytes, starts[place], starts[place + 1]), older);
+  }
+
+  /**
+   * Brings the bytes into the processor's cache, unless they are mostly revisions that a walk would
+   * skip. These loads overlap, where each of a walk's has to wait for the one before.
+   */
+  void prefetch() {
+    if (bytes.length / entities.length <= MAX_PREFETCHED_ENTITY_BYTES) {
+      int sum = 0;
+      for (int at = 0; at < bytes.length; at += CACHE_LINE_BYTES) {
+        sum += bytes[at];
+      }
+      if (sum == Integer.MIN_VALUE) {
+        // Never true, which the compiler cannot tell, so it keeps the loads.
+        Thread.onSpinWait();
+      }
+    }
+  }
+
+  int heapBytes() {
+    return 104 + 12 * entities.length + bytes.length;
+  }
+
+  private void copyEntity(int place, ByteWriter out) {
+    out.writeRaw(bytes, starts[place], starts[place + 1] - starts[place]);
+  }
+
+  /** Walks one entity's attributes. For one thread. */
+  static final class Groups {
+    /** The attribute after the last. */
+    static final int END = Integer.MAX_VALUE;
+
+    final @Nullable Groups older;
+    int a;
+
+    private final long e;
+    private final ByteReader in;
+    private int start;
+    private int bodyStart;
+    private boolean revised;
+    private int end;
+
+    // Set only once a revised group is opened.
+    private int count;
+    private int marksStart;
+    private int entriesStart;
+
+    /** The stamp of the entry that {@link #seekLast} found. */
+    private long stamp;
+
+    private Groups(long e, ByteReader in, @Nullable Groups older) {
+      this.e = e;
+      this.in = in;
+      this.older = older;
+      end = in.position();
+      next();
+    }
+
+    void next() {
+      if (in.moveTo(end).remaining() == 0) {
+        a = END;
+        return;
+      }
+      start = end;
+      a = in.readVarInt();
+      int head = in.readVarInt();
+      revised = (head & 1) != 0;
+      bodyStart = in.position();
+      end = bodyStart + (head >>> 1);
+    }
+
+    /** Finds this attribute's last entry up to t, and tells whether there is one. */
+    boolean seekLast(long t) {
+      in.moveTo(open());
+      stamp = in.readVarLong();
+      return stamp >>> 1 <= t || (revised && seekEarlier(t));
+    }
+
+    /** Returns the value of the entry that was found, or null if that is a retraction. */
+    @Nullable Object value() {
+      return (stamp & 1) == 0 ? null : ValueCodec.read(in);
+    }
+
+    Datom datom(Object value) {
+      return new Datom(e, a, value, stamp >>> 1, (stamp & 1) != 0);
+    }
+
+    /** Adds this attribute's datoms in ({@code afterT}, {@code upToT}]. */
+    void changes(long afterT, long upToT, List<Datom> out) {
+      open();
+      moveToMark(afterT < 0 ? 0 : markUpTo(afterT));
+      while (in.position() < end) {
+        stamp = in.readVarLong();
+        if (stamp >>> 1 > upToT) {
+          return;
+        } else if (stamp >>> 1 > afterT) {
+          out.add(datom(ValueCodec.read(in)));
+        } else {
+          ValueCodec.skip(in);
+        }
+      }
+    }
+
+    /** Reads the rest of the header, and returns where the last entry starts. */
+    private int open() {
+      if (!revised) {
+        count = 1;
+        entriesStart = bodyStart;
+        return bodyStart;
+      }
+      count = in.moveTo(bodyStart).readVarInt();
+      int lastStart = end - in.readVarInt();
+      marksStart = in.position();
+      entriesStart = marksStart + MARK_BYTES * ((count - 1) / STRIDE);
+      return lastStart;
+    }
+
+    /** The last entry is after t, so the walk ends within the group. */
+    private boolean seekEarlier(long t) {
+      moveToMark(markUpTo(t));
+      int valueStart = -1;
+      for (long next = in.readVarLong(); next >>> 1 <= t; next = in.readVarLong()) {
+        stamp = next;
+        valueStart = in.position();
+        ValueCodec.skip(in);
+      }
+      in.moveTo(Math.max(0, valueStart));
+      return valueStart >= 0;
+    }
+
+    /** Returns the last mark whose entry is up to t, counting the first entry as mark 0. */
+    private int markUpTo(long t) {
+      return count <= STRIDE
+          ? 0
+          : Search.first(
+              (count - 1) / STRIDE,
+              place -> in.moveTo(marksStart + place * MARK_BYTES).readLong() > t);
+    }
+
+    private void moveToMark(int mark) {
+      int offset =
+          mark == 0 ? 0 : in.moveTo(marksStart + mark * MARK_BYTES - Integer.BYTES).readInt();
+      in.moveTo(entriesStart + offset);
+    }
+  }
+
+  private static final class Builder {
+    final LongArrayList entities = new LongArrayList();
+    final IntArrayList starts = new IntArrayList();
+    final ByteWriter out;
+    private final ByteWriter marks = new ByteWriter(0);
+    private final ByteWriter entries = new ByteWriter(64);
+    private final ByteWriter header = new ByteWriter(10);
+    private int count;
+    private int lastStart;
+
+    Builder(int capacity) {
+      out = new ByteWriter(capacity);
+    }
+
+    void startEntity(long e) {
+      entities.add(e);
+      starts.add(out.size());
+    }
+
+    /** Most attributes have one entry, which needs no header and is written in place. */
+    void addGroup(PackedDatoms datoms, int first, int end) {
+      if (end == first + 1) {
+        long stamp = datoms.stamp(first);
+        int stampBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(stamp | 1), 7);
+        out.writeVarLong(datoms.a(first))
+            .writeVarLong(2L * (stampBytes + datoms.valueBytes(first)));
+        datoms.writeValue(first, out.writeVarLong(stamp));
+        return;
+      }
+      for (int i = first; i < end; i++) {
+        datoms.writeValue(i, entry(datoms.stamp(i)));
+      }
+      endGroup(datoms.a(first));
+    }
+
+    /** Starts an entry, and returns where to write its value. */
+    ByteWriter entry(long stamp) {
+      if (count > 0 && count % STRIDE == 0) {
+        marks.writeLong(stamp >>> 1).writeInt(entries.size());
+      }
+      count++;
+      lastStart = entries.size();
+      return entries.writeVarLong(stamp);
+    }
+
+    void endGroup(int a) {
+      header.truncate(0);
+      if (count > 1) {
+        header.writeVarLong(count).writeVarLong(entries.size() - lastStart);
+      }
+      long length = (long) header.size() + marks.size() + entries.size();
+      out.writeVarLong(a)
+          .writeVarLong(length * 2 + (count > 1 ? 1 : 0))
+          .writeRaw(header.buffer(), 0, header.size());
+      out.writeRaw(marks.buffer(), 0, marks.size()).writeRaw(entries.buffer(), 0, entries.size());
+      marks.truncate(0);
+      entries.truncate(0);
+      count = 0;
+    }
+
+    void mergeGroups(Groups earlier, Groups later) {
+      while (earlier.a != Groups.END || later.a != Groups.END) {
+        int a = earlier.a;
+        if (a == later.a) {
+          takeEntries(earlier);
+          takeEntries(later);
+          endGroup(a);
+        } else {
+          Groups first = a < later.a ? earlier : later;
+          out.writeRaw(first.in.buffer(), first.start, first.end - first.start);
+          first.next();
+        }
+      }
+    }
+
+    private void takeEntries(Groups group) {
+      group.open();
+      group.moveToMark(0);
+      for (ByteReader in = group.in; in.position() < group.end; ) {
+        long stamp = in.readVarLong();
+        int start = in.position();
+        ValueCodec.skip(in);
+        entry(stamp).writeRaw(in.buffer(), start, in.position() - start);
+      }
+      group.next();
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.varve.db.lists;
+
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.Iterator;
+
+/**
+ * When each family's first member last gained a value and lost it, in one word a family. So a sieve
+ * for any date is exact, except before the last time that an entity got the value back.
+ * Thread-safe, and reading takes no lock.
+ *
+ * <p>The table grows in place. A word that changes after a reader's t still gives that reader a
+ * right verdict, or none.
+ */
+final class Spans implements Tenures {
+  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final int PAGE_BITS = 12;
+  private static final int PAGE_WORDS = 1 << PAGE_BITS;
+  private static final long[] BLANK = new long[PAGE_WORDS];
+
+  // A word is these two flags, the tick of the gain, and the tick of the loss.
+  private static final long HELD_BY_PART = 1L << 63;
+  private static final long HELD_EARLIER = 1L << 62;
+  private static final int TICK_BITS = 31;
+  private static final long NEVER = (1L << TICK_BITS) - 1;
+
+  /** A tick is one transaction, or in a very long log two to this power. */
+  private final int shift;
+
+  private volatile long[][] pages = {};
+  private volatile long heapBytes;
+  private volatile long coversT;
+
+  /** Starts empty, with ticks that reach to twice some t at least. */
+  Spans(long t) {
+    shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(t) + 2 - TICK_BITS);
+  }
+
+  static long heapBytesFor(long lastFamily) {
+    return (lastFamily + PAGE_WORDS) * Long.BYTES;
+  }
+
+  @Override
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  @Override
+  public long coversT() {
+    return coversT;
+  }
+
+  boolean canReach(long t) {
+    return tick(t + 1) < NEVER;
+  }
+
+  /**
+   * Fills a new table, before anyone else has it.
+   *
+   * @param history the value's datoms up to t, with each entity's in order of time
+   */
+  void fill(Iterator<Datom> history, long t) {
+    long afterT = coversT;
+    history.forEachRemaining(datom -> {
+      if (datom.t() > afterT && !Ids.isTransaction(datom.e())) {
+        see(datom);
+      }
+    });
+    coversT = Math.max(afterT, t);
+  }
+
+  /** As {@link #fill}, for datoms in memory that start no later than {@link #coversT}. */
+  synchronized void extend(Iterable<Datom> later, long t) {
+    fill(later.iterator(), t);
+  }
+
+  /** Takes a t up to {@link #coversT}. */
+  Sieve at(long t) {
+    return new Cut(t);
+  }
+
+  /** Ticks start at 1, so that no word that has been written is blank. */
+  private long tick(long t) {
+    return (t >> shift) + 1;
+  }
+
+  private void see(Datom datom) {
+    int family = (int) Ids.family(datom.e());
+    long[] page = pageToWrite(family >>> PAGE_BITS);
+    int place = family & (PAGE_WORDS - 1);
+    long word = page[place];
+    long tick = tick(datom.t());
+    if (Ids.member(datom.e()) != 0) {
+      word |= HELD_BY_PART;
+    } else if (datom.added()) {
+      long earlier = (word & ~HELD_BY_PART) == 0 ? 0 : HELD_EARLIER;
+      word = (word & HELD_BY_PART) | earlier | (tick << TICK_BITS) | NEVER;
+    } else {
+      word = (word & ~NEVER) | tick;
+    }
+    WORDS.setOpaque(page, place, word);
+  }
+
+  @SuppressWarnings({"ReferenceEquality", "NonAtomicVolatileUpdate"}) // There is one writer.
+  private long[] pageToWrite(int number) {
+    long[][] all = pages;
+    if (number >= all.length || all[number] == BLANK) {
+      long[][] more = Arrays.copyOf(all, Math.max(all.length, number + 1));
+      Arrays.fill(more, all.length, more.length, BLANK);
+      more[number] = new long[PAGE_WORDS];
+      heapBytes += (long) PAGE_WORDS * Long.BYTES + 4L * (more.length - all.length);
+      pages = more;
+    }
+    return pages[number];
+  }
+
+  private static long gain(long word) {
+    return (word >>> TICK_BITS) & NEVER;
+  }
+
+  private static int firstTick(long e, long word) {
+    return (word & (HELD_BY_PART | HELD_EARLIER)) != 0 || Sieve.alwaysPasses(e)
+        ? 0
+        : (int) gain(word);
+  }
+
+  private static int lastTick(long e, long word) {
+    return (int) (word < 0 || Sieve.alwaysPasses(e) ? NEVER : word & NEVER);
+  }
+
+  private final class Cut implements Sieve {
+
+    private final long[][] seen = pages;
+
+    /** The ticks below this one are wholly up to t. */
+    private final int begun;
+
+    /** The ticks above this one are wholly after t. */
+    private final int last;
+
+    Cut(long t) {
+
+      begun = (int) tick(t + 1);
+      last = (int) tick(t);
+    }
+
+    @Override
+    public boolean admits(long e) {
+      long word = word(e);
+      return ((last - firstTick(e, word)) | (lastTick(e, word) - begun)) >= 0;
+    }
+
+    @Override
+    public boolean vouchesFor(long e) {
+      long word = word(e);
+      return Ids.member(e) == 0 && gain(word) < begun && (word & NEVER) > last;
+    }
+
+    /** A transaction's is blank, since it lies beyond every family. */
+    private long word(long e) {
+      long family = Ids.family(e);
+      long number = family >>> PAGE_BITS;
+      return number < seen.length
+          ? (long) WORDS.getOpaque(seen[(int) number], (int) family & (PAGE_WORDS - 1))
+          : 0;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.varve.index.run.read;
+
+import dev.varve.index.run.cache.BlockCache;
+import dev.varve.index.run.cache.Residents;
+import dev.varve.index.run.cache.WholeExtents;
+import dev.varve.runtime.HeapBudget;
+import dev.varve.runtime.Host;
+import dev.varve.storage.Block;
+import dev.varve.storage.BlockRequest;
+import dev.varve.storage.SegmentReader;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Storage and the cache in front of it, as the open runs of one reader share them. */
+public final class BlockFetcher {
+  public final Host host;
+  public final SegmentReader reader;
+  final BlockCache cache;
+
+  /** Takes its memory from the cache of blocks. */
+  public final Residents wholes;
+
+  private final LongAdder requests;
+  private final LongAdder blocks;
+  private final LongAdder bytes;
+
+  public BlockFetcher(Host host, SegmentReader reader, long cacheBytes) {
+    this.host = host;
+    this.reader = reader;
+    this.cache = new BlockCache(cacheBytes);
+    this.wholes = new Residents(host, cacheBytes / 2, WholeExtents.BYTES_PER_MISS, cache::lend);
+    HeapBudget.of(host)
+        .cache(
+            "blocks",
+            cacheBytes,
+            bytes -> {
+              wholes.resize(bytes / 2);
+              cache.resize(bytes);
+            });
+    this.requests = host.metrics().counter("run_fetches", "Batches of block requests sent");
+    this.blocks = host.metrics().counter("run_fetched_blocks", "Blocks fetched from storage");
+    this.bytes = host.metrics().counter("run_fetched_bytes", "Bytes of the blocks fetched");
+  }
+
+  /** Keeps the blocks of short reads. A scan's are not kept, so it evicts nothing. */
+  CompletableFuture<List<BlockRequest.Reply>> read(
+      List<BlockRequest> batch, SegmentReader.Priority priority) {
+    requests.increment();
+    return reader
+        .read(batch, priority)
+        .thenApply(replies -> {
+          for (int i = 0; i < batch.size(); i++) {
+            for (Block block : replies.get(i).blocks()) {
+              blocks.increment();
+              bytes.add(block.payload().length);
+            }
+            if (priority == SegmentReader.Priority.SHORT) {
+              cache.put(batch.get(i).segment(), replies.get(i).blocks());
+            }
+          }
+          return replies;
+        });
+  }
+}

@@ -1,0 +1,163 @@
+package dev.varve.index.run.read;
+
+import dev.varve.index.run.KeyedDigest;
+import dev.varve.index.run.RunConfig;
+import dev.varve.index.run.RunRef;
+import dev.varve.index.run.Runs;
+import dev.varve.index.run.cache.FilterCache;
+import dev.varve.index.run.format.AttributeStats;
+import dev.varve.index.run.format.Compression;
+import dev.varve.index.run.format.Manifest;
+import dev.varve.index.run.format.SchemaDatoms;
+import dev.varve.index.run.verify.RunVerifier;
+import dev.varve.model.Attribute;
+import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Opens the runs of one database for reading. The {@link Runs} of one opener share its manifests
+ * and caches. Thread-safe.
+ */
+public final class RunOpener {
+  /** A run stays open until this many lists in a row have gone without it. */
+  private static final int LISTS_KEPT = 2;
+
+  private record Kept(CompletableFuture<OpenRun> run, long list) {}
+
+  private final Host host;
+  private final RunConfig config;
+  private final BlockFetcher fetcher;
+  private final FilterCache filters;
+  private final Map<RunRef, Kept> kept = new LinkedHashMap<>();
+  private long lists;
+  private Schema newestSchema = Schema.BUILT_IN;
+
+  public RunOpener(Host host, SegmentReader reader, RunConfig config) {
+    Compression.load();
+    this.host = host;
+    this.config = config;
+    this.fetcher = new BlockFetcher(host, reader, config.blockCacheBytes());
+    this.filters = new FilterCache(host, config.filterCacheBytes(), config.preloadFilters());
+    host.metrics()
+        .gauge("run_block_cache_bytes", "Memory that cached blocks take", fetcher.cache::bytes);
+    host.metrics()
+        .gauge("run_whole_extent_bytes", "Memory of extents kept whole", fetcher.wholes::bytes);
+    host.metrics()
+        .gauge("run_filter_bytes", "Memory that filters of unique values take", filters::bytes);
+  }
+
+  /**
+   * Opens runs that tile (0, t], oldest first. Runs that are still open cost no fetch. Where
+   * filters are preloaded, all but the first call wait for those of small new runs, so that moving
+   * to a new root seldom slows look-ups.
+   */
+  public CompletableFuture<Runs> open(List<RunRef> runs) {
+    RunRef.checkTiling(0, runs);
+    List<CompletableFuture<OpenRun>> opening = keep(runs);
+    return CompletableFuture.allOf(opening.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> {
+          List<OpenRun> open = opening.stream().map(CompletableFuture::resultNow).toList();
+          Runs tiled = new TiledRuns(host, open, schemaOf(open), filters, config);
+          return filters.follow(open).thenApply(_ -> tiled);
+        });
+  }
+
+  /** Lists every segment of a run. */
+  public CompletableFuture<List<SegmentId>> segments(RunRef run) {
+    return Manifest.fetch(fetcher.reader, run)
+        .thenApply(manifest ->
+            Stream.concat(
+                    manifest.extents().stream().map(extent -> extent.segment(run.job())),
+                    Stream.of(Manifest.scattered(run.job(), 0)))
+                .distinct()
+                .toList());
+  }
+
+  /**
+   * Tells whether a run lacks an index or a filter that a schema asks for. Reads of that attribute
+   * are slow until the run is merged, which it can be alone.
+   */
+  public CompletableFuture<Boolean> needsIndexing(RunRef run, Schema schema) {
+    return Manifest.fetch(fetcher.reader, run)
+        .thenApply(manifest ->
+            manifest.attributes().stream()
+                .anyMatch(stats -> stats.lacksIndexOf(schema.attributeOf(stats.a()))));
+  }
+
+  /**
+   * Reads every order of a run back, and checks it against the others, the manifest, the filters
+   * and the reference's count and digest. Blocks.
+   *
+   * @throws VarveException corrupt, naming what differs
+   */
+  public void verify(RunRef run) {
+    RunVerifier.verify(host, host.await(OpenRun.open(fetcher, run)), null);
+  }
+
+  /**
+   * As {@link #verify(RunRef)}, for a run that may be forged. Its orders must agree under a key
+   * too.
+   *
+   * @return the digest of its datoms under that key, to hold against the log's
+   */
+  public long verify(RunRef run, KeyedDigest key) {
+    return RunVerifier.verify(host, host.await(OpenRun.open(fetcher, run)), key);
+  }
+
+  /**
+   * Checks that a run's VAET is for exactly the attributes that are refs, which the run alone
+   * cannot show. Blocks.
+   */
+  public void verifyLayout(RunRef run, Schema schema) {
+    for (AttributeStats stats : host.await(Manifest.fetch(fetcher.reader, run)).attributes()) {
+      Attribute attribute = schema.attributeOf(stats.a());
+      if (stats.ref() != attribute.isRef()) {
+        throw VarveException.corrupt(
+            "it disagrees with the schema on whether " + attribute.ident() + " is a ref");
+      }
+    }
+  }
+
+  private synchronized List<CompletableFuture<OpenRun>> keep(List<RunRef> runs) {
+    lists++;
+    List<CompletableFuture<OpenRun>> opening = new ArrayList<>();
+    for (RunRef run : runs) {
+      Kept known = kept.get(run);
+      opening.add(
+          known == null || known.run().isCompletedExceptionally()
+              ? OpenRun.open(fetcher, run)
+              : known.run());
+      kept.put(run, new Kept(opening.getLast(), lists));
+    }
+    for (Iterator<Kept> all = kept.values().iterator(); all.hasNext(); ) {
+      Kept next = all.next();
+      if (lists - next.list() >= LISTS_KEPT) {
+        all.remove();
+        next.run().thenAccept(filters::release);
+        next.run().thenAccept(fetcher.wholes::release);
+      }
+    }
+    return opening;
+  }
+
+  /** Extends the newest schema, so that a new root costs only its own changes. */
+  private synchronized Schema schemaOf(List<OpenRun> runs) {
+    for (OpenRun run : runs) {
+      if (run.ref.lastT() > newestSchema.t()) {
+        newestSchema = newestSchema.with(run.schemaDatoms);
+      }
+      run.schemaDatoms = SchemaDatoms.NONE;
+    }
+    return newestSchema.asOf(runs.isEmpty() ? 0 : runs.getLast().ref.lastT());
+  }
+}

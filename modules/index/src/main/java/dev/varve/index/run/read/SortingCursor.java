@@ -1,0 +1,69 @@
+package dev.varve.index.run.read;
+
+import com.carrotsearch.hppc.sorting.IndirectSort;
+import dev.varve.index.run.format.Order;
+import dev.varve.index.run.format.Rows;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Gives rows in AVET order that runs hold only in another. Memory is bounded: each pass over the
+ * input keeps the lowest rows that fit and have not been given yet.
+ */
+final class SortingCursor extends Cursor {
+  /** What a row takes in memory, besides its value. */
+  private static final int ROW_BYTES = 40;
+
+  private final Supplier<Cursor> input;
+  private final int limitBytes;
+  private Cursor sorted = Cursor.merge(Order.AVET, List.of());
+  private boolean more = true;
+
+  SortingCursor(Supplier<Cursor> input, int limitBytes) {
+    this.input = input;
+    this.limitBytes = limitBytes;
+  }
+
+  @Override
+  public boolean next() {
+    while (!sorted.next()) {
+      if (!more) {
+        return false;
+      }
+      pass();
+    }
+    return follow(sorted);
+  }
+
+  private void pass() {
+    more = false;
+    Rows kept = new Rows();
+    int ceiling = 0;
+    for (Cursor all = input.get(); all.next(); ) {
+      if ((rows.size > 0 && Order.AVET.compare(all.rows, all.at, rows, at) <= 0)
+          || (more && Order.AVET.compare(all.rows, all.at, kept, ceiling) > 0)) {
+        continue;
+      }
+      kept.add(all.rows, all.at);
+      if (kept.size > 1 && kept.size * ROW_BYTES + kept.values.size() > limitBytes) {
+        kept = lowerHalf(kept);
+        ceiling = kept.size - 1;
+        more = true;
+      }
+    }
+    sorted = Cursor.over(kept, sort(kept), 0, kept.size);
+  }
+
+  private static int[] sort(Rows rows) {
+    return IndirectSort.mergesort(0, rows.size, (i, j) -> Order.AVET.compare(rows, i, rows, j));
+  }
+
+  private static Rows lowerHalf(Rows all) {
+    Rows half = new Rows();
+    int[] order = sort(all);
+    for (int i = 0; i < order.length / 2; i++) {
+      half.add(all, order[i]);
+    }
+    return half;
+  }
+}

@@ -1,0 +1,180 @@
+package dev.varve.index.run.verify;
+
+import dev.varve.index.run.Holding;
+import dev.varve.index.run.KeyedDigest;
+import dev.varve.index.run.Runs;
+import dev.varve.index.run.Workers;
+import dev.varve.index.run.format.AttributeStats;
+import dev.varve.index.run.format.CommonValue;
+import dev.varve.index.run.format.Key;
+import dev.varve.index.run.format.KeyRange;
+import dev.varve.index.run.format.Layout;
+import dev.varve.index.run.format.LongValues;
+import dev.varve.index.run.format.Order;
+import dev.varve.index.run.format.Rows;
+import dev.varve.index.run.format.ValueFilter;
+import dev.varve.index.run.read.Cursor;
+import dev.varve.index.run.read.OpenRun;
+import dev.varve.index.run.write.Census;
+import dev.varve.index.run.write.RunBuilder;
+import dev.varve.model.BuiltIns;
+import dev.varve.runtime.Host;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a run back in full, and holds each part of it against the others. That takes in everything
+ * by which a read passes over datoms: the directory, the retired sections, filters, bitmaps, counts
+ * and dates. Only the estimates of distinct and frequent values, which choose plans, are left out.
+ */
+public final class RunVerifier {
+  private final OpenRun run;
+  private final Layout layout;
+  private final Census census = new Census();
+  private final Audit audit;
+  private final @Nullable Audit keyed;
+  private final Map<Integer, ValueFilter> filters = new HashMap<>();
+
+  private RunVerifier(OpenRun run, @Nullable KeyedDigest key) {
+    this.run = run;
+    this.layout = Layout.of(run.attributes());
+    this.audit = new Audit(layout);
+    this.keyed = key == null ? null : new Audit(layout, key.ofRows());
+  }
+
+  /** Returns the digest of the run's datoms under the key or, without one, the stored digest. */
+  public static long verify(Host host, OpenRun run, @Nullable KeyedDigest key) {
+    CheckedSection.checkDirectory(run);
+    List<Supplier<RunVerifier>> tasks = new ArrayList<>();
+    for (Order order : Order.values()) {
+      tasks.add(() -> new RunVerifier(run, key).read(order));
+    }
+    RunVerifier all = new RunVerifier(run, key);
+    for (RunVerifier part : Workers.run(host, host.cores(), tasks)) {
+      all.audit.add(part.audit);
+      all.census.add(part.census);
+      if (all.keyed != null && part.keyed != null) {
+        all.keyed.add(part.keyed);
+      }
+    }
+    all.audit.check(run.ref.job(), run.ref.datoms(), run.ref.digest());
+    all.checkManifest();
+    Audit strongest = all.keyed == null ? all.audit : all.keyed;
+    strongest.check(run.ref.job(), run.ref.datoms(), strongest.digestOfEavt());
+    return strongest.digestOfEavt();
+  }
+
+  /**
+   * A read of the present skips the retired section. That is right only if the section consists of
+   * assertions, each followed by its retraction with no live row between them.
+   */
+  private RunVerifier read(Order order) {
+    Cursor live = section(order, order.live());
+    Cursor retired = section(order, order.retired());
+    boolean moreLive = live.next();
+    while (retired.next()) {
+      Rows rows = retired.rows;
+      int i = retired.at;
+      while (moreLive && order.compare(live.rows, live.at, rows, i) < 0) {
+        moreLive = live.next();
+      }
+      check(
+          order != Order.EAVT
+              && rows.added(i)
+              && !LongValues.isPointer(rows, i)
+              && retired.next()
+              && RunBuilder.retracts(retired.rows, retired.at, rows, i)
+              && (!moreLive || order.compare(retired.rows, retired.at, live.rows, live.at) < 0),
+          "what it marks as retired");
+    }
+    while (moreLive) {
+      moreLive = live.next();
+    }
+    return this;
+  }
+
+  private Cursor section(Order order, int section) {
+    return new CheckedSection(run, order, section, rows -> see(order, section, rows));
+  }
+
+  private void see(Order order, int section, Rows rows) {
+    audit.see(order, section, rows);
+    if (keyed != null) {
+      keyed.see(order, section, rows);
+    }
+    census.see(order, section, rows);
+    for (int i = 0; i < rows.size; i++) {
+      check(run.overlaps(rows.t(i) - 1, rows.t(i)), "its stretch of time");
+      if (order == Order.EAVT && rows.a[i] == BuiltIns.TX_INSTANT) {
+        checkDate(rows.t(i), rows.body(i).readSigned());
+      }
+    }
+    if (order == Order.AVET) {
+      checkFilters(rows);
+    }
+  }
+
+  private void checkDate(long t, long micros) {
+    check(t != run.ref.afterT() + 1 || micros == run.firstInstantMicros, "its dates");
+    check(t != run.ref.lastT() || micros == run.lastInstantMicros, "its dates");
+  }
+
+  private void checkFilters(Rows rows) {
+    for (int i = 0; i < rows.size; i++) {
+      AttributeStats stats = run.stats(rows.a[i]);
+      if (stats != null && stats.filterWords() > 0) {
+        check(filterOf(stats).mayHold(Key.hash(rows, i)), "a filter");
+      }
+    }
+  }
+
+  /** The two sections take turns, so the last few filters are kept. All could take gigabytes. */
+  private ValueFilter filterOf(AttributeStats stats) {
+    filters.keySet().removeIf(a -> a < stats.a() && filters.size() > 2);
+    return filters.computeIfAbsent(stats.a(), _ -> ValueFilter.read(run, stats));
+  }
+
+  /** Checks what reads rely on to pass over a run or a section. */
+  private void checkManifest() {
+    check(census.families.equals(run.families), "its bitmap of families");
+    check(run.zones.isEmpty() || census.zones().equals(run.zones), "its ranges of entities");
+    for (AttributeStats stats : run.attributes()) {
+      // Filters and dates have been held against AVET, which proves nothing of what it lacks.
+      check(stats.inAvet() || stats.filterWords() == 0, "a filter");
+      check(stats.inAvet() || stats.a() != BuiltIns.TX_INSTANT, "its dates");
+    }
+    for (CommonValue common : run.commonValues) {
+      Runs.Read history =
+          CommonValue.history(common.a(), common.value(), layout.holds(Order.VAET, common.a()));
+      check(
+          layout.holds(Order.of(history.scan().index()), common.a())
+              && KeyRange.of(history).from().length < Key.MAX_BYTES,
+          "the keys of a common value");
+      List<Holding> eras =
+          CommonValue.gather(history, List.of(run), run.ref.afterT(), run.ref.lastT());
+      check(
+          eras.equals(common.read(run, true).get())
+              && List.of(Holding.joined(eras)).equals(common.read(run, false).get()),
+          "the holders of a common value");
+    }
+    check(census.schemaDatoms().equals(run.schemaDatoms), "its schema");
+    check(exact(census.stats(layout, Map.of())).equals(exact(run.attributes())), "its counts");
+  }
+
+  private static List<List<Object>> exact(List<AttributeStats> attributes) {
+    return attributes.stream()
+        .map(stats ->
+            List.<Object>of(
+                stats.a(), stats.datoms(), stats.pointers(), Arrays.toString(stats.retired())))
+        .toList();
+  }
+
+  private void check(boolean agrees, String what) {
+    CheckedSection.check(run, agrees, what);
+  }
+}
