@@ -143,11 +143,15 @@ final class Nemesis {
       case LATE_MESSAGES -> {
         String rpc = Chance.among(random, DELICATE);
         boolean replies = random.nextBoolean();
+        String peer = Chance.among(random, rig.setup.peers());
         SimNetwork.Trap trap =
             network.hold(
-                random.nextBoolean()
-                    ? m -> m.from().equals(target)
-                    : m -> m.rpc().equals(rpc) && m.reply() == replies);
+                switch (random.nextInt(3)) {
+                  case 0 -> m -> m.from().equals(target);
+                  case 1 -> m -> m.rpc().equals(rpc) && m.reply() == replies;
+                  // The other peers can then settle these writes before they arrive.
+                  default -> m -> m.from().equals(peer) && m.rpc().equals("tx.offer");
+                });
         world.schedule(Chance.upTo(random, 50, 1000), trap::disarm);
         later(trap::close);
       }
