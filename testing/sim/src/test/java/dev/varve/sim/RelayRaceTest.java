@@ -146,6 +146,26 @@ class RelayRaceTest {
   }
 
   @Test
+  void aRelayThatFallsSilentJustAfterAPeerHasReturnedIsLeft() {
+    Stage.play(stage -> {
+      restartRelayAndPeer(stage);
+      stage.rig.host("r1").pause();
+      stage.until(() -> stage.rig.figure("p1", "peer_relays_passed") > 0);
+      stage.rig.host("r1").resume();
+      stage.world.runUntil(() -> stage.rig.figure("p1", "peer_relays_passed") == 0);
+      // The first poll is lost, and then one read is answered.
+      try (var _ = stage.network.drop(m -> m.from().equals("p1") && m.to().equals("r1"))) {
+        stage.world.runFor(Duration.ofMillis(300));
+      }
+      ask(stage, "p1", Basis.NEWEST, Question.claim(3));
+      stage.rig.host("r1").pause();
+      stage.world.runFor(Duration.ofSeconds(3));
+      assertThat(stage.rig.figure("p1", "peer_relays_passed")).isPositive();
+      stage.rig.host("r1").resume();
+    });
+  }
+
+  @Test
   void aRelayThatAnswersButHearsNoNewsIsLeft() {
     Stage.play(stage -> {
       restartRelayAndPeer(stage);

@@ -215,7 +215,8 @@ public final class RelayFollower implements Following {
           poll, host.exchange(relays.at(place), RelayProtocol.READ, poll, patience, () -> !closed));
       answeringPlace = place;
     } catch (VarveException e) {
-      if (db.heardNs() == heardNs) {
+      // Another reply excuses a missed poll only if it is recent, since a first poll waits long.
+      if (db.heardNs() == heardNs || host.nowNs() - db.heardNs() >= config.patience().toNanos()) {
         relays.leave(place, String.valueOf(e.getMessage()));
       }
     }
