@@ -1,7 +1,7 @@
 # Fault runs on real processes
 
 The simulation checks the protocol. These runs check what it cannot: threads, sockets, TLS, real disks
-and a cold JVM under the full load. No run showed a lost transaction or a wrong answer. They found one
+and a cold JVM under the full load. No run showed a lost transaction or a wrong answer. Up to release 0.2.0 they found one
 false promise in the Javadoc, three ways for a new writer to drown and one for disks to fill, and left one hang unexplained, which has not come back.
 
 ## How the checker is built
@@ -137,6 +137,79 @@ takeovers: ten times the restarted transactor replaced a live successor, 4 to 8 
 Each came within about 4 s of the restarted transactor's start. One lead, from reading and not tested: a hail whose TLS handshake outlasts its 500 ms, as a new JVM's may,
 fails as `unavailable`, just as a refused one does. `Lookout` then reports the writer gone, which cuts its lease from 700 ms to 233 until it next renews. The other is that a successor
 only seconds old stalls for a whole lease, which does no harm until there is a standby again.
+
+## Release 0.3.0, on one machine
+
+The read path, takeovers, repair and revocation had all been rewritten. These runs shared a 32-core machine whose load average ranged
+from 15 to 170, so **every time below is noisy**, and so is the number of refusals. Each node but the first run's was told that it had 10 GiB and 4 cores.
+
+The harness was first read against the manual. It had one relay, so no peer ever turned to another, and nothing showed that reads went through it.
+It now has two, and pauses, kills and cuts off each. It also checks a subscription, kept checkpoints, `varve verify`, a revoked token,
+and that a connection's basis never goes back. No existing limit or check was loosened.
+
+### The last run
+
+`bin/faults run --seed 6 --rounds 2 --writes 1000 --reads 1500`, at `a0e5aed1`, for 9 minutes. Each of its two rounds had:
+
+| Fault | Times a round |
+| --- | --- |
+| A storage node, the writer, an indexer, a relay and the HTTP peer: killed; paused | 1 each; 1 each |
+| One relay paused and the other killed; a relay cut off from all but its peers while the writer was killed | 2; 2 |
+| An empty disk, an old disk and flipped bytes, each followed by loss of the writer | 1 each |
+| One keeper frozen for 9 s, and the other two emptied in turn on the cluster's word | 1 |
+| Everything killed; a storage node replaced; a peer started beside a lone member whose disk predates a revocation | 1 each |
+
+The race of a held-up attempt against its own conflict was begun every 2.5 s throughout. The log ended with 502,536 transactions, and 816,501 reads were
+answered, 71,475 of them Datalog. Another 41,868 were refused or got no reply. Embedded peers turned to the other relay 48 times, and to storage 52 times. Writes stopped for at most 24 s.
+
+| Promise | Held? |
+| --- | --- |
+| 1, 2, 3, 5, 6, 7, 8, 9, 10 | Yes: the checker reported nothing |
+| 4 | Not checked by this run. See the failover runs below: **once yes, and once no** |
+| 11 | Yes: no process exited, no call hung, and every peer worked after each fault |
+| A node said to be spare is spare | Yes, against the disks, all 6 times |
+| Peers return to their relay | Yes, the HTTP peer after every fault |
+| A subscription gives each transaction once, in order | Yes, 502,252 |
+| Checkpoints stay true, and the disks are sound | Yes: `varve verify` found nothing, with 104 kept checkpoints |
+| A revoked token stays revoked | Yes, both times |
+
+Seeds 1 to 2,000 of the simulation broke no invariant on the same commit.
+
+### The other runs
+
+| Commit | Run | Transactions | Reads answered | Result |
+| --- | --- | --- | --- | --- |
+| `ddc1dd1` | 2 rounds of the old harness | 306,673 | 416,484 | Clean |
+| `e8eb8670`, with the new harness and the first fix | 1 round | 296,893 | 443,082 | Clean. `verify` named three of the flipped segments, and then passed |
+| `732ea5e2` | `--spare-storage`, 4 rounds | 212,061 | 229,763 | **133 reads at a known basis failed** |
+| `732ea5e2` | `failover`, 4 trials of each kind | 152,437 | 166,237 | Clean |
+| `cadff30f` | 1 round | 553,815 | 456,859 | Clean. `verify` passed at its second try, which the harness allows after flipped bytes |
+| `a0e5aed1` | 1 round | 117,584 | 206,392 | Clean |
+| `a0e5aed1` | `failover`, 3 trials, at a load of about 110 | 173,090 | 201,356 | **284 reads at a known basis failed** |
+| `a0e5aed1` | The same again, as the load fell from 50 to 26 | 114,500 | 122,911 | Clean: no read failed |
+
+No run had a wrong answer or a lost transaction. The worst stops for a killed, paused and cut-off writer were 0.4, 1.4 and 1.3 s in the last of these,
+and 4.0, 2.0 and 3.1 s in the one before. At `732ea5e2` they were 5.3, 1.4 and 1.4 s. That 5.3 s began 2.7 s before its kill, while relays also missed
+their polls, so it was probably the machine.
+
+### What these found
+
+1. **A revoked token came back.** A node that had just started took the first list of revocations that any member gave. With two members down and the third
+   on an old disk, a peer accepted a token for which `revoke` had printed "Revoked". It was found by reading, and the harness then showed it. A node now waits for a current
+   member or a majority (`5b3c09ea`, `AccessWatchTest`). Two gaps are left. Storage nodes still believe a lone member, or `recover` could not reach the last one. And a
+   majority may be one old disk and one member that was down for the revocation.
+2. **A peer stayed with a mute relay for 6 s**, and so refused its newest basis. Seeds 2823 and 2869 of `732ea5e2` showed it, of 3,800 run before the fix. The first poll after a return
+   waits 3 s, one early reply to another call excused it, and the next poll waited 3 s again. Only a recent reply excuses it now (`a0e5aed1`).
+3. **Not mended: a peer that falls back on storage refuses reads when the machine is starved.** Its cache is cold, and its queue to a keeper sheds reads as `overloaded` at once,
+   where a relay's refusal is retried for 5 s. Worklists time out. In the `--spare-storage` run this came in one of eight losses of both relays, and eight more reads timed out while a relay was cut off. In the
+   failed `failover` run nothing had hurt the relays: they missed their 400 ms polls from before the first kill, a peer left both, and the failures fell in the 20 s after that kill. The clean
+   repeat shows that it depends on load, and does not cancel it.
+
+### Not exercised on real processes
+
+Power loss, full and slow disks, lossy networks, wrong clocks, five log members and schema changes, which the simulation has. Killing or pausing an embedded peer. Revoked
+certificates, exports, `recover`, `handover` and a peer's `/health`, under faults. The full 3,000 transactions a second, a large store, and relays with full caches.
+Once a storage node has been replaced, a relay learns its address from the cluster, so its cut is only partial. `--spare-storage` was not repeated on the last commit.
 
 ## The first hour
 
