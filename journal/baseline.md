@@ -74,7 +74,7 @@ The first runs of `d7c420f`, the baseline and `6f026fc` waited 139, 23 and 17 s 
 
 ## Timed against it at `8821361`
 
-[The p99s](../docs/performance.md#on-one-machine) are lower than the baseline's, but two figures are worse. The commit's p99.9 was 56, 62 and 53 ms against
+[The p99s](figures-0.2.0.md#on-one-machine) are lower than the baseline's, but two figures are worse. The commit's p99.9 was 56, 62 and 53 ms against
 35, 44 and 51. A driver peaked at 614 to 619 MiB resident against 486 to 517, with a rewritten driver and with Datalog reads.
 
 `bin/rivals varve` ran alternately with `e25b40c`, three times each, on an idle 32-core machine. The first runs waited 19 and 85 s in all for the host's cores.

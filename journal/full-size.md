@@ -4,7 +4,7 @@
 
 Five billion facts and 500 peers, at 3,000 tx/s and 80,000 reads/s, on 220 cores. After storage, the writers and the indexer, that leaves twenty
 machines of 8 cores, each with 25 peers and a relay, and 2 ms of processor time for each read. [The last step](crowded-peers.md) had cost 1.75.
-The figures are in [Performance](../docs/performance.md#at-full-size). **The p99 was missed by far.** This entry has how it got there.
+The figures are in [Performance](figures-0.2.0.md#at-full-size). **The p99 was missed by far.** This entry has how it got there.
 
 The machines are virtual and share their hosts. Every figure is from one run, and the same machine's speed moved by two times within minutes. So counts and
 shares are firmer than waits, and no two runs are a clean comparison.

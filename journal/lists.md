@@ -142,7 +142,7 @@ The clause-order benchmark once gave 1.96 times from seven rounds in a fixed ord
 At full size the table takes about 84 MB and the adjusters' lists about 200 MB, which no peer has. A relay has. It keeps a database value with no
 novelty, and answers one call with the members that pass, and with the values that the query will read: the sort key of all, and the rest for the
 first page. The peer brings that up to t from novelty. A claim that reopens there would have been sieved out, so the peer names those to be spared.
-Peers with a relay then fetch no bitmaps and cache no such lists. The figures are in [Performance](../docs/performance.md#the-same-reads-through-a-relay).
+Peers with a relay then fetch no bitmaps and cache no such lists. The figures are in [Performance](figures-0.2.0.md#the-same-reads-through-a-relay).
 
 The price is that a list always costs one call, even on a peer that could have cached all of it. The blocks that a cold relay needs are the same as before, less the statuses.
 
