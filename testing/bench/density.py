@@ -30,9 +30,11 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 WINDOW_S = 10
 LEAST_LEAD_S = 15
+CORES = os.cpu_count() or 1
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 DRIVING_ROLES = ("peers", "remote-peers", "writers")
 FETCHES = re.compile(r'^varve_relay_entities_rounds_(\d)_total (\S+)$', re.MULTILINE)
+STORAGE_READS = re.compile(r"^varve_segment_client_(requests|ranges)_total (\S+)$", re.MULTILINE)
 ROWS = {
     "CLAIM": "whole claim",
     "NEWEST": "  newest",
@@ -132,15 +134,32 @@ def sample(host: Host, second: int) -> dict:
     }
     for node in host.nodes:
         if node["role"] == "relay":
-            for rounds, count in FETCHES.findall(get(node, "/metrics")):
+            metrics = get(node, "/metrics")
+            for rounds, count in FETCHES.findall(metrics):
                 totals[f"rounds{rounds} {host.pid(node)}"] = float(count)
+            for kind, count in STORAGE_READS.findall(metrics):
+                totals[f"{kind} {host.pid(node)}"] = float(count)
     return {"second": second, "totals": totals}
 
 
+def confine(host: Host, cores: int) -> None:
+    """Holds every thread of this host's nodes and drivers to its first so many cores."""
+    for process in process_seconds(host):
+        command = ["taskset", "--all-tasks", "--cpu-list", "--pid", f"0-{cores - 1}", process.split()[1]]
+        subprocess.run(command, capture_output=True)
+
+
 def inflict(host: Host, fault: str, timed_from: float, seconds: int) -> None:
-    """Kills or pauses a node of this host, and brings it back."""
+    """Kills or pauses a node of this host and brings it back, or takes half its cores for a while."""
     victim, action, *times = fault.split(":")
     first, lasting, every = [*map(float, times), seconds][:3]
+    if action == "halve":
+        if victim == host.address:
+            sleep_until(timed_from + first)
+            confine(host, CORES // 2)
+            sleep_until(timed_from + first + lasting)
+            confine(host, CORES)
+        return
     while first + lasting < seconds:
         # Who writes is asked beforehand, or the successor on another host could be hit too.
         sleep_until(timed_from + first - 1)
@@ -170,32 +189,33 @@ def perform(host: Host, options: argparse.Namespace, plan_options: list[str]) ->
     beside = options.peers * len(host.with_role("peers"))
     readers = beside + remote * len(host.with_role("remote-peers"))
     drivers = sum({"peers": options.peers, "remote-peers": remote, "writers": 2}.get(role, 0) for role in host.roles)
+    stages = [f"{options.seconds}:{options.writes}:{options.reads_each * readers}", *options.then]
+    seconds = sum(int(stage.split(":")[0]) for stage in stages)
     driving = None
     if drivers:
         host.step(
             *("plan", host.run, options.peers, "--start-at", options.start_at, "--retell", options.retell),
             *("--facts", options.facts, "--open-claims", options.open_claims),
             *("--warmup", options.warmup, "--ramp", options.warmup // 2),
-            *("--stage", f"{options.seconds}:{options.writes}:{options.reads_each * readers}", *plan_options),
+            *(f"--stage={stage}" for stage in stages),
+            *plan_options,
         )
         driving = subprocess.Popen([HERE / "hosts.sh", host.address, "drive", host.run])
     timed_from = epoch_seconds(options.start_at) + options.warmup
-    faults = [
-        threading.Thread(target=inflict, args=(host, fault, timed_from, options.seconds)) for fault in options.fault
-    ]
+    faults = [threading.Thread(target=inflict, args=(host, fault, timed_from, seconds)) for fault in options.fault]
     for fault in faults:
         fault.start()
     machine = {
         "address": host.address,
         "roles": host.roles,
-        "cores": os.cpu_count(),
+        "cores": CORES,
         "drivers": drivers,
         "readersPerRelayed": readers / max(1, beside),
         "samples": [],
     }
-    for second in [*range(-(options.warmup // WINDOW_S) * WINDOW_S, options.seconds, WINDOW_S), options.seconds]:
+    for second in [*range(-(options.warmup // WINDOW_S) * WINDOW_S, seconds, WINDOW_S), seconds]:
         # Drivers exit as the run ends, and their processor time goes with them.
-        sleep_until(timed_from + min(second, options.seconds - 0.2))
+        sleep_until(timed_from + min(second, seconds - 0.2))
         machine["samples"].append(sample(host, second))
     for fault in faults:
         fault.join()
@@ -272,6 +292,12 @@ def storage_line(machines: list[dict], claims: int, first: int, last: int) -> st
     return f"{line}; in 1 / 2 / 3+ round trips: {shares}; asked of relays {asked:.1%}"
 
 
+def storage_reads_line(machines: list[dict], first: int, last: int) -> str:
+    windows = [growth(machines, second, second + WINDOW_S) for second in range(first, last, WINDOW_S)]
+    rates = " ".join(f"{window['requests'] / WINDOW_S:.0f}/{window['ranges'] / WINDOW_S:.0f}" for window in windows)
+    return f"relays' requests/ranges to storage a second, by {WINDOW_S} s: {rates}"
+
+
 def outage_lines(outages: list[dict]) -> list[str]:
     lines = [f"{len(outages)} outages of commits" + "".join(f" {outage['at']:.0f}s" for outage in outages)]
     for key, label in (("resumed", "resumed"), ("fullRate", "full rate"), ("caughtUp", "caught up")):
@@ -328,6 +354,7 @@ def describe(title: str, folders: list[Path], options: argparse.Namespace) -> bo
     lines += [f"{ROWS[measure]} p99 by {WINDOW_S} s: {windows}", *processors]
     if any("peers" in machine["roles"] for machine in machines):
         lines.append(storage_line(machines, whole["waits"]["CLAIM"]["count"], first, last))
+        lines.append(storage_reads_line(machines, first, last))
     if writes:
         lines += outage_lines(report["outages"])
     if report["problems"]:
@@ -376,7 +403,7 @@ def report_all(root: Path, options: argparse.Namespace) -> bool:
 
 
 def fault(text: str) -> str:
-    if not re.fullmatch(r"[\w-]+:(kill|pause)(:[1-9]\d*){2,3}", text):
+    if not re.fullmatch(r"[\w-]+:(kill|pause|halve)(:[1-9]\d*){2,3}", text):
         raise ValueError(text)
     return text
 
@@ -406,8 +433,15 @@ def main() -> None:
         type=fault,
         action="append",
         default=[],
-        metavar="NODE:kill|pause:AT:FOR[:EVERY]",
-        help="in timed seconds. NODE is a name, writer or transactors",
+        metavar="NODE:kill|pause|halve:AT:FOR[:EVERY]",
+        help="in timed seconds. NODE is a name, writer or transactors. For halve it is a host's address",
+    )
+    parser.add_argument(
+        "--then",
+        action="append",
+        default=[],
+        metavar="SECONDS:WRITES:READS[:routed]",
+        help="a further timed stage, with the rates of all hosts together",
     )
     parser.add_argument("--from", dest="first", type=int, default=0, metavar="SECOND", help="report from here")
     parser.add_argument("--to", dest="last", type=int, default=sys.maxsize, metavar="SECOND", help="and up to here")

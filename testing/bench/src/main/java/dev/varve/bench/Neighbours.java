@@ -25,7 +25,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +51,9 @@ final class Neighbours implements AutoCloseable {
   private static final long PATIENCE_NS = 20 * Plan.SECOND_NS;
   private static final Measure[] MEASURES = {Measure.CLAIM, Measure.OWN_WRITE};
 
+  /** How many of one neighbour's reads are made at once. */
+  private static final int READERS = 4;
+
   private static final byte ASK = 1;
   private static final byte WAITED = 2;
   private static final int ASK_BYTES = 37;
@@ -64,7 +70,8 @@ final class Neighbours implements AutoCloseable {
   private final Map<Long, Long> askedNs = new ConcurrentHashMap<>();
 
   private interface Conversation {
-    void hear(DataInputStream in) throws IOException;
+    /** Reads one message, and returns what to do about it. */
+    Runnable hear(DataInputStream in) throws IOException;
   }
 
   private record Wait(long askedNs, long doneNs) {}
@@ -76,6 +83,12 @@ final class Neighbours implements AutoCloseable {
 
     Link(Socket socket) {
       this.socket = socket;
+    }
+
+    Runnable reply(DataInputStream in) throws IOException {
+      long id = in.readLong();
+      boolean ok = in.readBoolean();
+      return () -> answered(id, ok);
     }
 
     void answered(long id, boolean ok) {
@@ -190,43 +203,63 @@ final class Neighbours implements AutoCloseable {
       while (true) {
         Socket client = server.accept();
         clients.incrementAndGet();
-        listen(client, in -> serve(client, in)).thenRun(clients::decrementAndGet);
+        listen(client, READERS, in -> serve(client, in)).thenRun(clients::decrementAndGet);
       }
     } catch (IOException e) {
       LOG.debug("stopped listening", e);
     }
   }
 
-  private void serve(Socket client, DataInputStream in) throws IOException {
-    if (in.readByte() == WAITED) {
+  private Runnable serve(Socket client, DataInputStream in) throws IOException {
+    while (in.readByte() == WAITED) {
       seat.tally().waited(in.readLong(), in.readLong(), MEASURES);
-      return;
     }
     long id = in.readLong();
     long sinceNs = in.readLong();
     Write write = new Write(new Claim(in.readInt(), in.readInt()), in.readInt());
-    reads.ownWrite(
-        write,
-        in.readLong(),
-        sinceNs,
-        ok -> send(client, ByteBuffer.allocate(9).putLong(id).put((byte) (ok ? 1 : 0))));
+    long t = in.readLong();
+    return () ->
+        reads.ownWrite(
+            write,
+            t,
+            sinceNs,
+            ok -> send(client, ByteBuffer.allocate(9).putLong(id).put((byte) (ok ? 1 : 0))));
   }
 
-  private static CompletableFuture<Void> listen(Socket socket, Conversation conversation)
-      throws IOException {
+  /**
+   * Has threads take turns at a socket. The one that reads a message acts on it, so no message
+   * waits for a second thread to wake. The future ends when all of them have.
+   */
+  private static CompletableFuture<Void> listen(
+      Socket socket, int threads, Conversation conversation) throws IOException {
     socket.setTcpNoDelay(true);
     DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-    return CompletableFuture.runAsync(
+    Lock turn = new ReentrantLock();
+    Runnable listener =
         () -> {
           try (socket) {
             while (true) {
-              conversation.hear(in);
+              hear(turn, in, conversation).run();
             }
           } catch (IOException e) {
             LOG.debug("{} hung up", socket, e);
           }
-        },
-        Thread.ofPlatform().daemon()::start);
+        };
+    return CompletableFuture.allOf(
+        Stream.generate(
+                () -> CompletableFuture.runAsync(listener, Thread.ofPlatform().daemon()::start))
+            .limit(threads)
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private static Runnable hear(Lock turn, DataInputStream in, Conversation conversation)
+      throws IOException {
+    turn.lock();
+    try {
+      return conversation.hear(in);
+    } finally {
+      turn.unlock();
+    }
   }
 
   private static boolean send(Socket socket, ByteBuffer message) {
@@ -246,7 +279,7 @@ final class Neighbours implements AutoCloseable {
       try {
         Link link = new Link(new Socket(address.getAddress(), address.getPort()));
         links.add(link);
-        listen(link.socket, in -> link.answered(in.readLong(), in.readBoolean()))
+        listen(link.socket, 1, link::reply)
             .thenRun(() -> {
               links.remove(link);
               link.tell();

@@ -11,7 +11,6 @@ import dev.varve.oracle.load.Write;
 import java.lang.management.ManagementFactory;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,7 +29,6 @@ final class Reads {
   /** Two claims that share a bit make the second count as read before. */
   private static final int SEEN_BITS = 1 << 24;
 
-  private static final int OWN_WRITE_THREADS = 8;
   private static final List<Question> QUESTIONS = List.of(Question.values());
 
   private final Seat seat;
@@ -40,9 +38,7 @@ final class Reads {
   private final Readers readers;
   private final Readers.Route route;
   private final Arrivals arrivals;
-  private final Calls ownWrites =
-      new Calls(
-          Executors.newFixedThreadPool(OWN_WRITE_THREADS, Thread.ofPlatform().daemon().factory()));
+  private final Calls ownWrites = new Calls(Runnable::run);
 
   /** As in an application server, only so many reads run at once. The wait for a turn counts. */
   private final Semaphore turns;
@@ -86,7 +82,7 @@ final class Reads {
   }
 
   /**
-   * Reads a claim that another peer has just written.
+   * Reads a claim that another peer has just written, on the calling thread.
    *
    * @param askedNs when the other peer had its acknowledgment, which the read is counted under
    * @param done told whether there was an answer, before that is checked

@@ -1,8 +1,8 @@
 package dev.varve.oracle.load;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.varve.oracle.Dice;
-import java.util.List;
-import java.util.stream.IntStream;
 
 /** Made-up prose: 32,767 words, drawn with the skew of a natural language. */
 final class Words {
@@ -13,26 +13,45 @@ final class Words {
   private static final String CONSONANTS = "tttttnnnnsssshhhrrrrddllccmmwfgypbvkjxqz";
 
   private static final String VOWELS = "eeeeeaaaoooiiiu";
-  private static final List<String> WORDS =
-      IntStream.range(0, 1 << OCTAVES).mapToObj(Words::coin).toList();
+  private static final int COUNT = 1 << OCTAVES;
+
+  /** Room for a word's length and its letters, of which there are at most 8. */
+  private static final int SLOT = 9;
+
+  /** The words lie side by side, since a text of scattered strings costs three misses a word. */
+  private static final byte[] WORDS = new byte[COUNT * SLOT];
+
+  static {
+    for (int index = 0; index < COUNT; index++) {
+      byte[] letters = coin(index).getBytes(ISO_8859_1);
+      WORDS[index * SLOT] = (byte) letters.length;
+      System.arraycopy(letters, 0, WORDS, index * SLOT + 1, letters.length);
+    }
+  }
 
   private Words() {}
 
   static String word(int index) {
-    return WORDS.get(index);
+    return new String(WORDS, index * SLOT + 1, WORDS[index * SLOT], ISO_8859_1);
   }
 
   static String name(Dice dice) {
-    return capitalized(dice.pick(WORDS)) + " " + capitalized(dice.pick(WORDS));
+    return capitalized(word(dice.index(COUNT))) + " " + capitalized(word(dice.index(COUNT)));
   }
 
   static String text(Dice dice) {
-    StringBuilder text = new StringBuilder(TEXT_LENGTH + 16);
-    while (text.length() < TEXT_LENGTH) {
+    byte[] text = new byte[TEXT_LENGTH + SLOT + 1];
+    for (int length = 0; length < TEXT_LENGTH; ) {
       int octave = 1 << dice.index(OCTAVES);
-      text.append(WORDS.get(octave + dice.index(octave))).append(dice.percent(8) ? ". " : " ");
+      int slot = (octave + dice.index(octave)) * SLOT;
+      System.arraycopy(WORDS, slot + 1, text, length, SLOT - 1);
+      length += WORDS[slot];
+      if (dice.percent(8)) {
+        text[length++] = '.';
+      }
+      text[length++] = ' ';
     }
-    return text.substring(0, TEXT_LENGTH);
+    return new String(text, 0, TEXT_LENGTH, ISO_8859_1);
   }
 
   /** Common words are short. */
