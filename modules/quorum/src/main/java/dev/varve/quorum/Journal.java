@@ -8,6 +8,7 @@ import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -24,6 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Journal {
   private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+
+  private static final long SLOW_SYNC_NS = Duration.ofMillis(200).toNanos();
 
   private record Write(long file, int offset, ByteWriter bytes, CompletableFuture<Unit> synced) {}
 
@@ -168,7 +171,15 @@ final class Journal {
     if (write.offset == 0) {
       host.disk().syncDirectory(JournalFormat.DIRECTORY);
     }
-    syncTime.accept(host.nowNs() - startNs);
+    long tookNs = host.nowNs() - startNs;
+    syncTime.accept(tookNs);
+    if (tookNs > SLOW_SYNC_NS) {
+      LOG.warn(
+          "{} took {} ms to write and sync {} bytes of its log",
+          host.name(),
+          tookNs / 1_000_000,
+          write.bytes.size());
+    }
   }
 
   /** After a failed sync the kernel may go on showing bytes that it will never write. */

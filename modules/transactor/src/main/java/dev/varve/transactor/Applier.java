@@ -17,6 +17,7 @@ import dev.varve.tx.Plan;
 import dev.varve.tx.RecentChanges;
 import dev.varve.tx.Stamp;
 import dev.varve.tx.TxRules;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -175,6 +176,7 @@ final class Applier implements AutoCloseable {
       Work work = ready.poll();
       if (work instanceof Attempt attempt) {
         apply(attempt, group);
+        attempt.judgedNs = OptionalLong.of(host.nowNs());
         attempt.judged.complete(Unit.UNIT);
       } else if (work instanceof Load.Slice slice) {
         apply(slice, group);

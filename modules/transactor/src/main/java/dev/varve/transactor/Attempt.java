@@ -52,6 +52,12 @@ final class Attempt implements Applier.Work {
 
   Fate fate = Fate.PLAIN;
 
+  /** When it was first worked on, was offered to the serial stage, and left that stage. */
+  OptionalLong startedNs = OptionalLong.empty();
+
+  OptionalLong preparedNs = OptionalLong.empty();
+  OptionalLong judgedNs = OptionalLong.empty();
+
   /** Set if the request's body was let go. */
   private final OptionalLong keptDigest;
 

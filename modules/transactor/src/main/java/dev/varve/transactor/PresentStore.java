@@ -106,6 +106,10 @@ final class PresentStore {
     }
   }
 
+  boolean isSaving() {
+    return saving;
+  }
+
   /** Tells whether a present is within seconds of being warm. */
   boolean isRestoring(Present present) {
     return restoring == present;

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,6 +62,7 @@ final class Term {
   private final LiveDb live;
   private final Preparation preparation;
   private final Retries retries;
+  private final SlowAnswers slow;
   private final TransactorConfig config;
   private final Committer committer;
   private final Applier applier;
@@ -91,6 +93,7 @@ final class Term {
       Committer committer,
       Applier applier,
       Retries retries,
+      SlowAnswers slow,
       BooleanSupplier isAlmostWarm,
       TransactorConfig config) {
     this.host = host;
@@ -101,6 +104,7 @@ final class Term {
     this.live = live;
     this.preparation = new Preparation(host, live, rules, applier);
     this.retries = retries;
+    this.slow = slow;
     this.config = config;
     this.committer = committer;
     this.applier = applier;
@@ -185,6 +189,7 @@ final class Term {
           leave(attempt, key);
           admission.release(verdict);
           replyNs.accept(host.nowNs() - arrivedNs);
+          slow.answered(attempt, arrivedNs);
         });
     return attempt;
   }
@@ -332,6 +337,7 @@ final class Term {
 
   /** A request that needs nothing from storage does not wait behind those that do. */
   private void plan(Attempt attempt) {
+    attempt.startedNs = OptionalLong.of(host.nowNs());
     List<String> named = new ArrayList<>(0);
     Consumer<TxRequest> decoded = request -> findKeys(request.data(), named);
     if (preparation.planIfKnown(attempt, decoded)) {
@@ -349,6 +355,7 @@ final class Term {
 
   private void rehearse(Attempt attempt, List<String> named) {
     preparation.rehearse(List.of(attempt));
+    attempt.preparedNs = OptionalLong.of(host.nowNs());
     if (named.isEmpty()) {
       applier.offer(attempt);
     } else {

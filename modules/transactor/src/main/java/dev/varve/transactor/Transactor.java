@@ -159,6 +159,10 @@ public final class Transactor implements AutoCloseable {
     return warming != null && warming.isWarm();
   }
 
+  private String background() {
+    return !isWarm() ? ". It is warming up" : files.isSaving() ? ". It is writing its file" : "";
+  }
+
   private TxProtocol.Standing standing() {
     Term writing = term;
     return new TxProtocol.Standing(
@@ -316,7 +320,8 @@ public final class Transactor implements AutoCloseable {
         progress.set(committer::committed);
         Tickets tickets = new Tickets(writer.epoch(), host::nowNs);
         try (Applier applier =
-            new Applier(host, live, rules, committer, retries, tickets, config, fail)) {
+                new Applier(host, live, rules, committer, retries, tickets, config, fail);
+            SlowAnswers slow = new SlowAnswers(host, this::background, LOG::warn)) {
           return write(
               new Term(
                   host,
@@ -326,6 +331,7 @@ public final class Transactor implements AutoCloseable {
                   committer,
                   applier,
                   retries,
+                  slow,
                   () -> files.isRestoring(live),
                   config),
               applier,
