@@ -29,7 +29,15 @@ public record NodeConfig(
 
   /** Returns the defaults of a node whose data directory is all its own. */
   public static NodeConfig withDisk() {
-    return of(TransactorConfig.defaults().withDisk());
+    NodeConfig usual = of(TransactorConfig.defaults().withDisk());
+    return new NodeConfig(
+        usual.log,
+        usual.segments,
+        usual.transactor,
+        usual.indexer,
+        usual.transactorRuns.withFilterFiles(1 << 20),
+        usual.feed,
+        usual.relay);
   }
 
   private static NodeConfig of(TransactorConfig transactor) {

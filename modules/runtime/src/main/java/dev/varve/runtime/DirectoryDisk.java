@@ -9,6 +9,8 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -79,6 +81,13 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
     NativeFile file = new NativeFile(resolve(path), lookupFiles::remove);
     lookupFiles.add(file);
     return file;
+  }
+
+  @Override
+  public MemorySegment map(String path) throws IOException {
+    try (FileChannel channel = FileChannel.open(resolve(path), READ)) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.varve.runtime;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,14 @@ public interface Disk {
     try (OpenFile file = open(path)) {
       return file.read(0, Math.toIntExact(file.size()));
     }
+  }
+
+  /**
+   * Returns a whole file as memory that is paged in on demand, and freed once it is unreachable.
+   * The file may be deleted or replaced meanwhile, but not changed.
+   */
+  default MemorySegment map(String path) throws IOException {
+    return MemorySegment.ofArray(readAll(path));
   }
 
   /**

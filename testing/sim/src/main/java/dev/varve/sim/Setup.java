@@ -91,6 +91,7 @@ record Setup(
     config = Parts.with(config, "transactor.db", db(random));
     config = Parts.with(config, "transactor.feed", feed(random));
     config = Parts.with(config, "transactorRuns", runs(random).withPreloadedFilters());
+    config = vary(random, config, "transactorRuns.filterFileBytes", 0L, 1L, 200L);
     config = Parts.with(config, "feed", feed(random));
     config = vary(random, config, "relay.cacheBytes", 0L, 4096L, 16_384L, 1L << 20);
     config = Parts.with(config, "relay.db", db(random));

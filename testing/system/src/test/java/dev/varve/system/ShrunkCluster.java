@@ -122,7 +122,8 @@ final class ShrunkCluster {
         size(1 << 14, 1 << 20),
         size(64, 1 << 20),
         size(64, 1 << 20),
-        false);
+        false,
+        0);
   }
 
   private DbConfig db() {

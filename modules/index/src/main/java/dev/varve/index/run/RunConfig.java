@@ -17,6 +17,7 @@ import dev.varve.model.VarveException;
  * @param blockCacheBytes the most that a reader keeps of fetched blocks
  * @param filterCacheBytes the most that a reader keeps of filters of unique values
  * @param preloadFilters whether filters are loaded with their run, and not once they are in demand
+ * @param filterFileBytes the size from which a preloaded filter is kept on disk, or 0 with no disk
  */
 public record RunConfig(
     int blockBytes,
@@ -25,7 +26,8 @@ public record RunConfig(
     int sortBytes,
     long blockCacheBytes,
     long filterCacheBytes,
-    boolean preloadFilters) {
+    boolean preloadFilters,
+    long filterFileBytes) {
   private static final int MOST_BLOCK_BYTES = 128 << 10;
 
   public RunConfig {
@@ -40,7 +42,7 @@ public record RunConfig(
 
   /** Returns the limits of a peer. */
   public static RunConfig defaults() {
-    return new RunConfig(8 << 10, 4 << 20, 4096, 16 << 20, 96L << 20, 40L << 20, false);
+    return new RunConfig(8 << 10, 4 << 20, 4096, 16 << 20, 96L << 20, 40L << 20, false, 0);
   }
 
   /** Returns the limits of a transactor. Filters take only what they need of theirs. */
@@ -75,7 +77,8 @@ public record RunConfig(
         sortBytes,
         blockCacheBytes,
         filterCacheBytes,
-        preloadFilters);
+        preloadFilters,
+        filterFileBytes);
   }
 
   public RunConfig withCaches(long newBlockCacheBytes, long newFilterCacheBytes) {
@@ -86,7 +89,8 @@ public record RunConfig(
         sortBytes,
         newBlockCacheBytes,
         newFilterCacheBytes,
-        preloadFilters);
+        preloadFilters,
+        filterFileBytes);
   }
 
   public RunConfig withPreloadedFilters() {
@@ -97,7 +101,21 @@ public record RunConfig(
         sortBytes,
         blockCacheBytes,
         filterCacheBytes,
-        true);
+        true,
+        filterFileBytes);
+  }
+
+  /** Keeps preloaded filters of at least so many bytes in the data directory. */
+  public RunConfig withFilterFiles(long leastBytes) {
+    return new RunConfig(
+        blockBytes,
+        segmentBytes,
+        familiesPerShard,
+        sortBytes,
+        blockCacheBytes,
+        filterCacheBytes,
+        preloadFilters,
+        leastBytes);
   }
 
   /** Returns the size below which an extent is not worth a file of its own. */

@@ -41,7 +41,8 @@ final class RunsModelTest {
             pick(random, 2000, 20_000, 1 << 24),
             pick(random, 0, 5000, 1 << 20),
             pick(random, 0, 200, 1 << 20),
-            random.nextBoolean());
+            random.nextBoolean(),
+            seed % 3 * 100);
     Shelf shelf = new Shelf(seed, config);
     RunOpener opener = shelf.opener(config);
     while (shelf.indexedT() < history.t()) {

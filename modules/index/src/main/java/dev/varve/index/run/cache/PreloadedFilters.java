@@ -1,6 +1,5 @@
 package dev.varve.index.run.cache;
 
-import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.OpenRun;
 import dev.varve.model.VarveException;
@@ -18,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a filter of every run that a writer has, as wide as {@link FilterWidths} allows.
- * Thread-safe.
+ * Keeps in the heap every filter of a writer that is not in a file, as wide as {@link FilterWidths}
+ * allows. Thread-safe.
  *
  * <p>Small filters are loaded at once, and a new root waits for them. A large one can take a
  * minute, so nothing waits for it, and meanwhile its run is asked. Large ones are changed one at a
@@ -88,21 +87,17 @@ final class PreloadedFilters {
   }
 
   /**
-   * Moves to the runs of a root. The future is done once their small filters are loaded, but for
+   * Moves to the filters of a root. The future is done once the small ones are loaded, but for
    * those of the first root. It never fails.
    */
-  CompletableFuture<Unit> follow(List<OpenRun> runs) {
-    long wholeBytes =
-        runs.stream()
-            .flatMap(run -> run.attributes().stream())
-            .mapToLong(stats -> FilterWidths.bytes(stats, ValueFilter.GROUP_WORDS))
-            .sum();
+  CompletableFuture<Unit> follow(List<FilterCache.Slot> slots) {
+    long wholeBytes = slots.stream().mapToLong(FilterCache.Slot::wholeBytes).sum();
     HeapBudget.of(host)
         .cache("filters", Math.min(limitBytes, wholeBytes), bytes -> roomBytes = bytes);
     List<Kept> small = new ArrayList<>();
     List<CompletableFuture<Unit>> awaited;
     synchronized (this) {
-      plan(runs);
+      plan(slots);
       for (Kept one : listed) {
         if (!isLarge(one) && one.isDue()) {
           one.changing = true;
@@ -126,17 +121,9 @@ final class PreloadedFilters {
     kept.values().stream().filter(one -> one.slot.run.equals(run)).toList().forEach(this::drop);
   }
 
-  private void plan(List<OpenRun> runs) {
+  private void plan(List<FilterCache.Slot> slots) {
     listed.forEach(one -> one.wanted = 0);
-    listed = new ArrayList<>();
-    for (OpenRun run : runs) {
-      for (AttributeStats stats : run.attributes()) {
-        FilterCache.Slot slot = run.filter(stats.a());
-        if (slot != null) {
-          listed.add(kept.computeIfAbsent(slot, Kept::new));
-        }
-      }
-    }
+    listed = slots.stream().map(slot -> kept.computeIfAbsent(slot, Kept::new)).toList();
     int[] widths =
         FilterWidths.within(roomBytes, listed.stream().map(one -> one.slot.stats).toList());
     for (int i = 0; i < widths.length; i++) {

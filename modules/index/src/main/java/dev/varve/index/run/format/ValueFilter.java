@@ -87,11 +87,13 @@ public record ValueFilter(long[] words, int width) {
     return new ValueFilter(kept, narrower);
   }
 
-  private static int group(long hash, int groups) {
+  /** Returns which of so many groups holds a value. */
+  public static int group(long hash, int groups) {
     return (int) Math.unsignedMultiplyHigh(hash, groups);
   }
 
-  private static long bits(long hash) {
+  /** Returns six bits for each word of a value's group, which say the bit that it sets there. */
+  public static long bits(long hash) {
     return (hash * 0x9E3779B97F4A7C15L) >>> 16;
   }
 
@@ -119,24 +121,47 @@ public record ValueFilter(long[] words, int width) {
 
   /** Reads all of a filter, and keeps so many words of each group. Blocks. */
   public static ValueFilter read(OpenRun run, AttributeStats stats, int width) {
-    Key prefix = new Key().number(stats.a());
-    BlockStream pages = run.blocks(Key.FILTERS, prefix.start(), prefix.end()).bulk();
+    Pages pages = new Pages(run, stats);
     long[] words = new long[stats.filterWords() / GROUP_WORDS * width];
-    for (int at = 0; at < stats.filterWords(); at += PAGE_WORDS) {
+    for (int at = 0; pages.hasNext(); at += PAGE_WORDS) {
+      LongBuffer stored = pages.next();
+      for (int i = 0; i < stored.limit(); i += GROUP_WORDS) {
+        stored.get(i, words, (at + i) / GROUP_WORDS * width, width);
+      }
+    }
+    return new ValueFilter(words, width);
+  }
+
+  /** The words of a stored filter, in pages of whole groups. Taking one blocks. */
+  public static final class Pages {
+    private final OpenRun run;
+    private final AttributeStats stats;
+    private final BlockStream blocks;
+    private int at;
+
+    public Pages(OpenRun run, AttributeStats stats) {
+      Key prefix = new Key().number(stats.a());
+      this.run = run;
+      this.stats = stats;
+      this.blocks = run.blocks(Key.FILTERS, prefix.start(), prefix.end()).bulk();
+    }
+
+    public boolean hasNext() {
+      return at < stats.filterWords();
+    }
+
+    public LongBuffer next() {
       int count = Math.min(PAGE_WORDS, stats.filterWords() - at);
-      Block page = pages.next();
+      Block page = blocks.next();
       if (page == null
           || !Arrays.equals(page.firstKey(), pageKey(stats.a(), at))
           || count % GROUP_WORDS != 0
           || page.payload().length != count * Long.BYTES) {
         throw VarveException.corrupt(run + " lacks a page of attribute " + stats.a() + "'s filter");
       }
-      LongBuffer stored = ByteBuffer.wrap(page.payload()).asLongBuffer();
-      for (int i = 0; i < count; i += GROUP_WORDS) {
-        stored.get(i, words, (at + i) / GROUP_WORDS * width, width);
-      }
+      at += count;
+      return ByteBuffer.wrap(page.payload()).asLongBuffer();
     }
-    return new ValueFilter(words, width);
   }
 
   private static byte[] pageKey(int a, int firstWord) {

@@ -47,13 +47,14 @@ public final class RunOpener {
     this.host = host;
     this.config = config;
     this.fetcher = new BlockFetcher(host, reader, config.blockCacheBytes());
-    this.filters = new FilterCache(host, config.filterCacheBytes(), config.preloadFilters());
+    this.filters = new FilterCache(host, config);
     host.metrics()
         .gauge("run_block_cache_bytes", "Memory that cached blocks take", fetcher.cache::bytes);
     host.metrics()
         .gauge("run_whole_extent_bytes", "Memory of extents kept whole", fetcher.wholes::bytes);
     host.metrics()
         .gauge("run_filter_bytes", "Memory that filters of unique values take", filters::bytes);
+    host.metrics().gauge("run_filter_file_bytes", "Filters that are in files", filters::fileBytes);
   }
 
   /**

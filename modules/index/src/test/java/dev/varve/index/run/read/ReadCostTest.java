@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Test;
 /** What reads cost in round trips and blocks, and runs in files and bytes. */
 final class ReadCostTest {
   private static final RunConfig SMALL =
-      new RunConfig(2000, 64_000, 1024, 1 << 26, 0, 1 << 20, false);
+      new RunConfig(2000, 64_000, 1024, 1 << 26, 0, 1 << 20, false, 0);
   private static final Keyword OPEN = new Keyword("status/open");
   private static final Keyword CLOSED = new Keyword("status/closed");
 
@@ -263,7 +263,7 @@ final class ReadCostTest {
 
   @Test
   void aFilterThatIsMadeInPartsHoldsEveryValue() {
-    Shelf cramped = new Shelf(1, new RunConfig(2000, 64_000, 1024, 1024, 0, 1 << 20, true));
+    Shelf cramped = new Shelf(1, new RunConfig(2000, 64_000, 1024, 1024, 0, 1 << 20, true, 0));
     for (int half = 0; half < 2; half++) {
       for (int i = 0; i < 20_000; i++) {
         history.add(claim(1) + i + 20_000L * half, number, "C-" + half + "-" + i);
