@@ -235,7 +235,9 @@ public final class Snapshot implements Db {
               pins == null ? _ -> {} : pins.allowance::take);
     }
     List<Datom> changes = history.changes(scan, afterT, t);
-    changes.sort(scan.index().historyOrder());
+    if (scan.index() != Index.EAVT) {
+      changes.sort(scan.index().historyOrder());
+    }
     return changes.iterator();
   }
 

@@ -4,9 +4,7 @@ import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +24,20 @@ public record Provenance(
     if (t == 0) {
       return new Provenance(Instant.EPOCH, "", null, null);
     }
-    Map<Integer, Object> values = new HashMap<>();
-    datoms.stream()
-        .filter(datom -> datom.e() == Ids.transaction(t))
-        .forEach(datom -> values.put(datom.a(), datom.v()));
     return new Provenance(
-        (Instant) Objects.requireNonNull(values.get(BuiltIns.TX_INSTANT)),
-        (String) Objects.requireNonNull(values.get(BuiltIns.TX_AUTHOR)),
-        (String) values.get(BuiltIns.TX_USER),
-        (String) values.get(BuiltIns.TX_REASON));
+        (Instant) Objects.requireNonNull(valueOf(t, BuiltIns.TX_INSTANT, datoms)),
+        (String) Objects.requireNonNull(valueOf(t, BuiltIns.TX_AUTHOR, datoms)),
+        (String) valueOf(t, BuiltIns.TX_USER, datoms),
+        (String) valueOf(t, BuiltIns.TX_REASON, datoms));
+  }
+
+  private static @Nullable Object valueOf(long t, int a, List<Datom> datoms) {
+    Object value = null;
+    for (Datom datom : datoms) {
+      if (datom.a() == a && datom.e() == Ids.transaction(t)) {
+        value = datom.v();
+      }
+    }
+    return value;
   }
 }

@@ -9,7 +9,9 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
+import dev.varve.model.Schema;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -92,13 +94,27 @@ final class Histories {
     return holders;
   }
 
+  /** Takes datoms in the order of their transactions. */
   private static List<Change> changes(Db db, List<Datom> datoms) {
-    Map<Long, Provenance> provenances =
-        Changes.stamps(db, datoms.stream().map(Datom::t).toList(), Provenance::of);
-    return datoms.stream()
-        .map(datom ->
-            new Change(
-                Rows.fact(db.schema(), datom), Objects.requireNonNull(provenances.get(datom.t()))))
-        .toList();
+    List<Long> transactions = new ArrayList<>();
+    long lastT = -1;
+    for (Datom datom : datoms) {
+      if (datom.t() != lastT) {
+        lastT = datom.t();
+        transactions.add(lastT);
+      }
+    }
+    Map<Long, Provenance> provenances = Changes.stamps(db, transactions, Provenance::of);
+    Schema schema = db.schema();
+    List<Change> changes = new ArrayList<>(datoms.size());
+    Provenance provenance = null;
+    for (Datom datom : datoms) {
+      if (provenance == null || datom.t() != lastT) {
+        lastT = datom.t();
+        provenance = Objects.requireNonNull(provenances.get(lastT));
+      }
+      changes.add(new Change(Rows.fact(schema, datom), provenance));
+    }
+    return Collections.unmodifiableList(changes);
   }
 }

@@ -142,7 +142,10 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
-    return pullMany(pattern, List.of(entity)).getFirst();
+    PullPattern parsed = shared.patterns().parse(pattern);
+    List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
+    long e = cut.db(shared.host(), lookups).resolve(entity);
+    return Pull.pull(present("pull"), parsed, e);
   }
 
   @Override

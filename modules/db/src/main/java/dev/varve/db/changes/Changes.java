@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
 import dev.varve.db.Allowance;
 import dev.varve.db.Batches;
 import dev.varve.db.Db;
@@ -24,9 +25,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +42,6 @@ public final class Changes {
 
   /** A transaction's own facts are few, so more of them share a round trip than claims could. */
   private static final int STAMPS_AT_ONCE = 2048;
-
-  private static final Set<Integer> STAMP =
-      Set.of(BuiltIns.TX_INSTANT, BuiltIns.TX_AUTHOR, BuiltIns.TX_USER, BuiltIns.TX_REASON);
 
   private static final Comparator<Datom> BY_ENTITY = Index.EAVT.historyOrder();
 
@@ -174,16 +172,24 @@ public final class Changes {
    */
   public static <S> Map<Long, S> stamps(
       Db db, Collection<Long> transactions, BiFunction<Long, List<Datom>, S> make) {
-    Map<Long, S> stamps = new HashMap<>();
+    LongHashSet seen = new LongHashSet();
+    LongArrayList entities = new LongArrayList();
+    for (long t : transactions) {
+      if (seen.add(t)) {
+        entities.add(Ids.transaction(t));
+      }
+    }
+    Map<Long, S> stamps = HashMap.newHashMap(entities.size());
     try (Allowance allowance = db.allowance()) {
       Batches batches = new Batches(db, allowance);
       batches.forEach(
-          LongArrayList.from(
-              transactions.stream().mapToLong(Ids::transaction).distinct().toArray()),
+          entities,
           STAMPS_AT_ONCE,
           e -> {
             List<Datom> stamp = stamp(batches.db, e);
-            stamp.forEach(allowance::take);
+            for (Datom datom : stamp) {
+              allowance.take(datom);
+            }
             stamps.put(Ids.t(e), make.apply(Ids.t(e), stamp));
           });
     }
@@ -196,17 +202,26 @@ public final class Changes {
     if (t < 0 || t > db.t()) {
       throw VarveException.invalid("there is no transaction " + t + " as of t = " + db.t());
     }
-    List<Datom> own = new ArrayList<>();
-    db.history(Scan.entity(e, Scan.ANY), t - 1)
-        .forEachRemaining(datom -> {
-          if (datom.t() == t && STAMP.contains(datom.a())) {
-            own.add(datom);
-          }
-        });
-    if (t > 0 && own.stream().noneMatch(datom -> datom.a() == BuiltIns.TX_INSTANT)) {
+    List<Datom> own = new ArrayList<>(4);
+    boolean hasInstant = false;
+    for (Iterator<Datom> all = db.history(Scan.entity(e, Scan.ANY), t - 1); all.hasNext(); ) {
+      Datom datom = all.next();
+      if (datom.t() == t && isOfStamp(datom.a())) {
+        own.add(datom);
+        hasInstant |= datom.a() == BuiltIns.TX_INSTANT;
+      }
+    }
+    if (t > 0 && !hasInstant) {
       throw VarveException.corrupt("transaction " + t + " has no instant");
     }
     return own;
+  }
+
+  private static boolean isOfStamp(int a) {
+    return a == BuiltIns.TX_INSTANT
+        || a == BuiltIns.TX_AUTHOR
+        || a == BuiltIns.TX_USER
+        || a == BuiltIns.TX_REASON;
   }
 
   static void requireFew(int rows) {

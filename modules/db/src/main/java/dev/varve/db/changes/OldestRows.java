@@ -64,7 +64,7 @@ final class OldestRows implements WholeHistory.Listener {
   }
 
   private void trim() {
-    rows.sort(Changes.ORDER);
+    TimeOrder.sort(rows);
     while (rows.size() > wanted && bytes > spareBytes) {
       dropped = rows.removeLast();
       bytes -= bytesOf(dropped);

@@ -38,7 +38,9 @@ final class Periods {
   }
 
   Periods and(Periods other) {
-    return whileAtLeast(2, other);
+    boolean isThroughout =
+        other.flips.length == 1 && flips.length > 0 && other.flips[0] <= flips[0];
+    return isThroughout ? this : whileAtLeast(2, other);
   }
 
   Periods or(Periods other) {

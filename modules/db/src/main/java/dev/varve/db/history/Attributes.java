@@ -5,32 +5,64 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Schema;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Walks the attributes of one entity of a {@link History}, across its layers, as of t. */
+/**
+ * Walks the attributes of one entity of a {@link History}, across its layers, as of t. It can be
+ * opened on one entity after another, which allocates next to nothing. For one thread.
+ */
 public final class Attributes {
-  private final Layer.Groups newest;
   private final long t;
   private final Schema schema;
+
+  /** The first of a chain of walkers, of which an entity uses one for each layer that has it. */
+  private Layer.@Nullable Groups oldest;
+
+  private Layer.@Nullable Groups newest;
   private int a = -1;
 
-  Attributes(Layer.Groups newest, long t, Schema schema) {
-    this.newest = newest;
+  public Attributes(long t, Schema schema) {
     this.t = t;
     this.schema = schema;
+  }
+
+  Attributes(Layer.Groups newest, long t, Schema schema) {
+    this(t, schema);
+    this.newest = newest;
+  }
+
+  /** Moves to before an entity's first attribute. Returns false only if it has none up to t. */
+  public boolean open(History history, long e) {
+    Layer.Groups groups = null;
+    for (Layer layer : history.layers) {
+      int place = layer.firstT > t ? -1 : layer.find(e);
+      if (place >= 0) {
+        groups = above(groups).open(layer, place);
+      }
+    }
+    newest = groups;
+    a = -1;
+    return groups != null;
+  }
+
+  private Layer.Groups above(Layer.@Nullable Groups older) {
+    Layer.Groups groups = older == null ? oldest : older.newer;
+    if (groups == null) {
+      groups = new Layer.Groups(older);
+      if (older == null) {
+        oldest = groups;
+      } else {
+        older.newer = groups;
+      }
+    }
+    return groups;
   }
 
   /** Moves to the next attribute that exists at t, or returns null. It may have no value then. */
   public @Nullable Attribute next() {
     while (true) {
-      int lowest = Layer.Groups.END;
-      for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
-        if (groups.a == a) {
-          groups.next();
-        }
-        lowest = Math.min(lowest, groups.a);
-      }
-      a = lowest;
+      a = newest == null ? Layer.Groups.END : newest.nextInAll(a);
       Attribute attribute = schema.attribute(a);
       if (attribute != null || a == Layer.Groups.END) {
         return attribute;
@@ -48,7 +80,7 @@ public final class Attributes {
   public void addFacts(Attribute attribute, List<Datom> out) {
     if (attribute.everMany()) {
       int start = out.size();
-      addChanges(newest, out);
+      Objects.requireNonNull(newest).changesInAll(a, -1, t, out);
       Datoms.keepHolding(out, start);
       return;
     }
@@ -65,14 +97,5 @@ public final class Attributes {
       groups = groups.older;
     }
     return groups;
-  }
-
-  private void addChanges(Layer.Groups groups, List<Datom> out) {
-    if (groups.older != null) {
-      addChanges(groups.older, out);
-    }
-    if (groups.a == a) {
-      groups.changes(-1, t, out);
-    }
   }
 }

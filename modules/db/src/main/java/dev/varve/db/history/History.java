@@ -29,7 +29,7 @@ public final class History {
   /** Stands for a history that is too long to hold. Histories only grow, so this stays true. */
   public static final History GIANT = new History(new Layer[0]);
 
-  private final Layer[] layers;
+  final Layer[] layers;
 
   private History(Layer[] layers) {
     this.layers = layers;
@@ -186,30 +186,6 @@ public final class History {
     return out;
   }
 
-  /** As {@link #facts(long, int, long, Schema)}, for some attributes in rising order. */
-  public List<Datom> facts(long e, int[] wanted, long t, Schema schema) {
-    List<Datom> out = new ArrayList<>(wanted.length);
-    Attributes at = attributes(e, t, schema);
-    Attribute attribute = at == null ? null : at.next();
-    for (int i = 0; at != null && attribute != null && i < wanted.length; ) {
-      if (attribute.id() == wanted[i]) {
-        at.addFacts(attribute, out);
-      }
-      if (attribute.id() < wanted[i]) {
-        attribute = at.next();
-      } else {
-        i++;
-      }
-    }
-    return out;
-  }
-
-  /** Opens an entity's attributes as of t, or returns null if it has never had any. */
-  public @Nullable Attributes attributes(long e, long t, Schema schema) {
-    Layer.Groups groups = groups(e);
-    return groups == null ? null : new Attributes(groups, t, schema);
-  }
-
   private Layer.@Nullable Groups groups(long e) {
     Layer.Groups groups = null;
     for (Layer layer : layers) {
@@ -245,20 +221,27 @@ public final class History {
     };
   }
 
-  /** Returns the datoms of a scan's entities and attribute in a stretch of time, in any order. */
+  /** Returns the datoms of a scan's entities and attribute in a stretch of time, in EAVT order. */
   public List<Datom> changes(Scan scan, long afterT, long upToT) {
     List<Datom> out = new ArrayList<>();
+    if (scan.firstE() == scan.lastE()) {
+      addChanges(groups(scan.firstE()), scan.a(), afterT, upToT, out);
+      return out;
+    }
     int[] places = placesOf(scan.firstE());
     for (Layer.Groups newest; (newest = nextEntity(places, scan.lastE(), Sieve.OPEN)) != null; ) {
-      for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
-        for (; groups.a != Layer.Groups.END; groups.next()) {
-          if (scan.a() == Scan.ANY || scan.a() == groups.a) {
-            groups.changes(afterT, upToT, out);
-          }
-        }
-      }
+      addChanges(newest, scan.a(), afterT, upToT, out);
     }
     return out;
+  }
+
+  private static void addChanges(
+      Layer.@Nullable Groups newest, int only, long afterT, long upToT, List<Datom> out) {
+    for (int a = -1; newest != null && (a = newest.nextInAll(a)) != Layer.Groups.END; ) {
+      if (only == Scan.ANY || only == a) {
+        newest.changesInAll(a, afterT, upToT, out);
+      }
+    }
   }
 
   /** Returns the highest entity with a datom up to t, or {@link Ids#NONE}. */

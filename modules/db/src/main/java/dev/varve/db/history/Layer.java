@@ -195,8 +195,7 @@ public final class Layer {
 
   /** Opens the entity at a place, in front of the same entity in older layers. */
   Groups groups(int place, @Nullable Groups older) {
-    return new Groups(
-        entities[place], new ByteReader(bytes, starts[place], starts[place + 1]), older);
+    return new Groups(older).open(this, place);
   }
 
   /**
@@ -229,11 +228,18 @@ public final class Layer {
     /** The attribute after the last. */
     static final int END = Integer.MAX_VALUE;
 
+    private static final ByteReader UNOPENED = new ByteReader(new byte[0]);
+
     final @Nullable Groups older;
+
+    /** Kept for the next entity that has more layers than this. */
+    @Nullable Groups newer;
+
     int a;
 
-    private final long e;
-    private final ByteReader in;
+    private long e;
+    private ByteReader in = UNOPENED;
+    private int entityEnd;
     private int start;
     private int bodyStart;
     private boolean revised;
@@ -247,31 +253,70 @@ public final class Layer {
     /** The stamp of the entry that {@link #seekLast} found. */
     private long stamp;
 
-    private Groups(long e, ByteReader in, @Nullable Groups older) {
-      this.e = e;
-      this.in = in;
+    Groups(@Nullable Groups older) {
       this.older = older;
-      end = in.position();
+    }
+
+    /** Moves to the first attribute of the entity at a place. */
+    @SuppressWarnings("ReferenceEquality")
+    Groups open(Layer layer, int place) {
+      if (in.buffer() != layer.bytes) {
+        in = new ByteReader(layer.bytes);
+      }
+      e = layer.entities[place];
+      end = layer.starts[place];
+      entityEnd = layer.starts[place + 1];
       next();
+      return this;
     }
 
     void next() {
-      if (in.moveTo(end).remaining() == 0) {
+      int at = end;
+      if (at >= entityEnd) {
         a = END;
         return;
       }
-      start = end;
-      a = in.readVarInt();
-      int head = in.readVarInt();
+      start = at;
+      byte[] bytes = in.buffer();
+      int head = bytes[at + 2];
+      if (bytes[at] < 0 && (bytes[at + 1] | head) >= 0) {
+        // Nearly always, an attribute takes two bytes and a length one.
+        a = (bytes[at] & 0x7F) | (bytes[at + 1] << 7);
+        bodyStart = at + 3;
+      } else {
+        a = in.moveTo(at).readVarInt();
+        head = in.readVarInt();
+        bodyStart = in.position();
+      }
       revised = (head & 1) != 0;
-      bodyStart = in.position();
       end = bodyStart + (head >>> 1);
+    }
+
+    /** Moves this and the older layers past an attribute, and returns the next that any has. */
+    int nextInAll(int passed) {
+      int lowest = END;
+      for (Groups groups = this; groups != null; groups = groups.older) {
+        if (groups.a == passed) {
+          groups.next();
+        }
+        lowest = groups.a < lowest ? groups.a : lowest;
+      }
+      return lowest;
+    }
+
+    /** As {@link #changes}, from those of this and the older layers that are at an attribute. */
+    void changesInAll(int wanted, long afterT, long upToT, List<Datom> out) {
+      if (older != null) {
+        older.changesInAll(wanted, afterT, upToT, out);
+      }
+      if (a == wanted) {
+        changes(afterT, upToT, out);
+      }
     }
 
     /** Finds this attribute's last entry up to t, and tells whether there is one. */
     boolean seekLast(long t) {
-      in.moveTo(open());
-      stamp = in.readVarLong();
+      stamp = in.moveTo(revised ? open() : bodyStart).readVarLong();
       return stamp >>> 1 <= t || (revised && seekEarlier(t));
     }
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -92,9 +93,16 @@ public final class Views {
     if (value instanceof Instant || value instanceof BigDecimal) {
       return 40;
     }
+    if (value instanceof Keyword keyword) {
+      return 64 + keyword.text().length();
+    }
+    return value == null
+        ? 0
+        : value instanceof Boolean || value instanceof UUID ? 40 : rareBytes(value);
+  }
+
+  private static int rareBytes(Object value) {
     return switch (value) {
-      case null -> 0;
-      case Keyword keyword -> 64 + keyword.text().length();
       case Bytes bytes -> 40 + bytes.length();
       case List<?> tuple -> 96 + tuple.stream().mapToInt(Views::heapBytes).sum();
       default -> 40;

@@ -1,10 +1,10 @@
 package dev.varve.db.pull;
 
+import com.carrotsearch.hppc.BitMixer;
 import dev.varve.db.Allowance;
 import dev.varve.db.Batches;
 import dev.varve.db.Db;
 import dev.varve.db.Snapshot;
-import dev.varve.db.history.Attributes;
 import dev.varve.db.history.History;
 import dev.varve.db.novelty.Views;
 import dev.varve.model.Attribute;
@@ -13,10 +13,8 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
-import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -46,35 +44,25 @@ public final class Pull {
   private static final int LONG_LIST = 64;
 
   private static final int ROW_BYTES = 60;
-  private static final int PAIR_BYTES = 8;
+  private static final int SHARED_ROWS = 32;
 
-  /** Stands in the tree for an entity that has not been fetched yet. */
-  private static final class Hole {
-    final Trail trail;
-    @Nullable Row row;
-
-    Hole(Trail trail) {
-      this.trail = trail;
-    }
-  }
-
-  /** A selection's value with holes in it, whose default and transform have to wait. */
-  private record Unfinished(@Nullable Object value, PullPattern.Options options) {}
+  /** The row of an entity that others may refer to as well, and the heap of its values. */
+  private record Shared(long e, PullPlan plan, Row row, int bytes) {}
 
   private final Batches batches;
   private final Db db;
-  private final Schema schema;
+  private final @Nullable Snapshot snapshot;
+  private final RowBuilder rows;
   private final List<Hole> holes = new ArrayList<>();
 
-  /** The keys and values of the rows being built, innermost last. */
-  private Object[] stack = new Object[64];
-
-  private int top;
+  /** A claim names the same few people again and again, and each is read once. */
+  private final @Nullable Shared[] shared = new Shared[SHARED_ROWS];
 
   private Pull(Db db, Allowance allowance) {
     this.batches = new Batches(db, allowance);
     this.db = batches.db;
-    this.schema = db.schema();
+    this.snapshot = this.db instanceof Snapshot whole ? whole : null;
+    this.rows = new RowBuilder(db.t(), db.schema());
   }
 
   /**
@@ -85,7 +73,10 @@ public final class Pull {
    *     or as {@link Allowance#take} does
    */
   public static @Nullable Map<Keyword, Object> pull(Db db, PullPattern pattern, long e) {
-    return pullMany(db, pattern, e).get(0);
+    PullPlan plan = PullPlan.of(db, pattern);
+    try (Allowance allowance = db.allowance()) {
+      return e == Ids.NONE ? null : new Pull(db, allowance).root(Trail.root(e, plan));
+    }
   }
 
   /** Pulls several entities, fetching them together. The results are in the same order. */
@@ -109,15 +100,24 @@ public final class Pull {
     return plan.wildcard ? new int[0] : plan.selected.clone();
   }
 
+  /** A lone root has nothing to be fetched beside it, unless refs to it are read. */
+  private @Nullable Row root(Trail trail) {
+    Object tree =
+        snapshot == null || trail.plan().readsRefs ? entity(trail, History.EMPTY) : fetched(trail);
+    fillHoles(0);
+    return holes.isEmpty() ? (Row) tree : Hole.finishRow(tree);
+  }
+
   private List<@Nullable Map<Keyword, Object>> roots(PullPlan plan, long[] entities) {
     @Nullable Object[] trees = new Object[entities.length];
     for (int i = 0; i < trees.length; i++) {
-      trees[i] = entities[i] == Ids.NONE ? null : entity(Trail.root(entities[i], plan));
+      trees[i] =
+          entities[i] == Ids.NONE ? null : entity(Trail.root(entities[i], plan), History.EMPTY);
     }
     fillHoles(0);
     List<@Nullable Map<Keyword, Object>> results = new ArrayList<>(trees.length);
     for (Object tree : trees) {
-      results.add((Row) (holes.isEmpty() ? tree : finishRow(tree)));
+      results.add(holes.isEmpty() ? (Row) tree : Hole.finishRow(tree));
     }
     return Collections.<@Nullable Map<Keyword, Object>>unmodifiableList(results);
   }
@@ -133,29 +133,64 @@ public final class Pull {
       batches.load(scans);
       while (next < end) {
         Hole hole = holes.get(next++);
-        hole.row = row(hole.trail);
+        hole.row = fetched(hole.trail);
       }
     }
   }
 
-  /** Returns a row or a hole, or null for a root that has no facts. */
-  private @Nullable Object entity(Trail trail) {
+  /**
+   * Returns a row or a hole, or null for a root that has no facts.
+   *
+   * @param near the parent's history. If that has the entity at all, it has all of it
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Object entity(Trail trail, History near) {
     if (trail.depth() > MAX_DEPTH) {
-      throw new VarveException(
-          ErrorCode.TOO_LARGE,
-          "the result nests entities more than "
-              + MAX_DEPTH
-              + " deep, at entity "
-              + trail.e()
-              + ": limit the recursion");
+      throw tooDeep(trail);
     }
     charge(ROW_BYTES);
-    if ((!readsFacts(trail) || batches.has(trail.e()))
-        && (!trail.plan().readsRefs || refScans(trail).stream().allMatch(batches::has))) {
-      return row(trail);
+    long e = trail.e();
+    PullPlan plan = trail.plan();
+    if (plan.readsRefs && !hasRefs(trail)) {
+      return hole(trail);
     }
+    Trail parent = trail.parent();
+    if (parent != null && Ids.family(e) == Ids.family(parent.e()) && rows.open(near, e)) {
+      return row(trail, near);
+    }
+    int slot = BitMixer.mixPhi(e + plan.mark) & (SHARED_ROWS - 1);
+    Shared known = shared[slot];
+    if (known != null && known.e == e && known.plan == plan) {
+      charge(known.bytes);
+      return known.row;
+    }
+    if (readsFacts(trail) && !batches.has(e)) {
+      return hole(trail);
+    }
+    Row row = fetched(trail);
+    if (plan.isFlat && parent != null && row != null) {
+      shared[slot] = new Shared(e, plan, row, rows.valueBytes);
+    }
+    return row;
+  }
+
+  private static VarveException tooDeep(Trail trail) {
+    return new VarveException(
+        ErrorCode.TOO_LARGE,
+        "the result nests entities more than "
+            + MAX_DEPTH
+            + " deep, at entity "
+            + trail.e()
+            + ": limit the recursion");
+  }
+
+  private Hole hole(Trail trail) {
     holes.add(new Hole(trail));
     return holes.getLast();
+  }
+
+  private boolean hasRefs(Trail trail) {
+    return refScans(trail).stream().allMatch(batches::has);
   }
 
   private static boolean readsFacts(Trail trail) {
@@ -187,125 +222,98 @@ public final class Pull {
   }
 
   private static boolean isSkipped(PullPlan.Step step, Trail trail) {
-    return !trail.plan().selectsId && trail.hasExhausted(step);
+    return trail.plan().recurses && !trail.plan().selectsId && trail.hasExhausted(step);
   }
 
-  private @Nullable Row row(Trail trail) {
+  /** Builds the row of an entity whose history is still to be found, which may take a fetch. */
+  private @Nullable Row fetched(Trail trail) {
     PullPlan plan = trail.plan();
-    int base = top;
-    List<Datom> all = plan.wildcard ? pushEverything(trail) : selectedFacts(trail);
-    boolean exists = (all != null && !all.isEmpty()) || top > base + 2;
+    long e = trail.e();
+    if (snapshot == null
+        || !plan.readsFacts
+        || (!plan.wildcard && snapshot.pinnedField(e, plan.selected[0]) != null)) {
+      return row(trail, History.GIANT);
+    }
+    History history = snapshot.historyOf(e);
+    if (trail.parent() == null && plan.descends && Ids.member(e) == 0) {
+      history.prefetch();
+    }
+    rows.open(history, e);
+    return row(trail, history);
+  }
+
+  /** Takes the history in which the entity is open, or a giant one to ask the database instead. */
+  private @Nullable Row row(Trail trail, History history) {
+    PullPlan plan = trail.plan();
+    int base = rows.top;
+    int first = base + plan.selected.length;
+    rows.start(trail.e(), plan);
+    if (history.isGiant()) {
+      readApart(trail, base);
+    } else {
+      rows.readOpened(plan, base);
+    }
+    charge(rows.valueBytes);
+    boolean exists = rows.hasFacts;
+    if (rows.hasUnfollowed) {
+      followWildcard(first, trail, history);
+    }
     for (PullPlan.Step step : plan.steps) {
-      if (isSkipped(step, trail)) {
-        continue;
-      }
-      PullPattern.Options options = step.selection().options();
-      Attribute attribute = step.attribute();
-      int holesBefore = holes.size();
-      Object value = null;
-      if (attribute != null && step.reverse()) {
-        value = values(referrers(trail.e(), attribute, options), attribute, step, trail);
-      } else if (attribute != null) {
-        List<Datom> facts =
-            all != null ? only(attribute.id(), all) : db.facts(trail.e(), attribute.id());
-        exists |= !facts.isEmpty();
-        value = values(attribute.many() ? page(facts, options) : facts, attribute, step, trail);
-      } else if (step.selection().name().equals(PullPattern.ID)) {
-        value = trail.e();
-      }
-      value =
-          holes.size() == holesBefore ? complete(value, options) : new Unfinished(value, options);
+      Object value = isSkipped(step, trail) ? null : selection(step, base, trail, history);
       if (value != null) {
-        put(plan.keysMayRepeat ? base : top, options.key(), value);
+        rows.put(plan.keysMayRepeat ? first : rows.top, step.selection().options().key(), value);
       }
     }
-    Row row = new Row(Arrays.copyOfRange(stack, base, top));
-    top = base;
+    Row row = rows.finish(base, first);
     return exists || trail.parent() != null || !db.facts(trail.e()).isEmpty() ? row : null;
   }
 
-  private static List<Datom> only(int a, List<Datom> facts) {
-    int start = 0;
-    while (start < facts.size() && facts.get(start).a() < a) {
-      start++;
+  private void readApart(Trail trail, int base) {
+    PullPlan plan = trail.plan();
+    if (plan.wildcard) {
+      rows.read(db.facts(trail.e()), plan, base);
+      return;
     }
-    int end = start;
-    while (end < facts.size() && facts.get(end).a() == a) {
-      end++;
-    }
-    return start == end ? List.of() : facts.subList(start, end);
-  }
-
-  /** Reads all selections in one walk, or returns null if each has to be read alone. */
-  private @Nullable List<Datom> selectedFacts(Trail trail) {
-    int[] selected = trail.plan().selected;
-    boolean apart =
-        selected.length < 2
-            || (db instanceof Snapshot snapshot
-                && snapshot.pinnedField(trail.e(), selected[0]) != null);
-    History history = apart ? History.GIANT : historyOf(trail);
-    return history.isGiant() ? null : history.facts(trail.e(), selected, db.t(), schema);
-  }
-
-  private History historyOf(Trail trail) {
-    History history =
-        db instanceof Snapshot snapshot ? snapshot.historyOf(trail.e()) : History.GIANT;
-    if (trail.parent() == null && trail.plan().descends && Ids.member(trail.e()) == 0) {
-      history.prefetch();
-    }
-    return history;
-  }
-
-  /**
-   * Pushes what a wildcard gives, and returns facts that include those of the selections. Plain
-   * values go straight from a cached history into the row.
-   */
-  private List<Datom> pushEverything(Trail trail) {
-    push(PullPattern.ID, trail.e());
-    History history = historyOf(trail);
-    if (history.isGiant()) {
-      List<Datom> facts = db.facts(trail.e());
-      pushFacts(facts, 0, trail);
-      return facts;
-    }
-    List<Datom> facts = List.of();
-    Attributes at = history.attributes(trail.e(), db.t(), schema);
-    for (Attribute attribute; at != null && (attribute = at.next()) != null; ) {
-      if (attribute.everMany() || attribute.isRef() || trail.plan().selects(attribute.id())) {
-        facts = facts.isEmpty() ? new ArrayList<>() : facts;
-        int first = facts.size();
-        at.addFacts(attribute, facts);
-        pushFacts(facts, first, trail);
-      } else {
-        Object value = at.value();
-        if (value != null) {
-          charge(PAIR_BYTES + Views.heapBytes(value));
-          push(attribute.ident(), value);
-        }
+    for (PullPlan.Step step : plan.steps) {
+      if (step.attribute() != null && !step.reverse() && !isSkipped(step, trail)) {
+        rows.read(db.facts(trail.e(), step.attribute().id()), plan, base);
       }
     }
-    return facts;
   }
 
-  private void pushFacts(List<Datom> facts, int from, Trail trail) {
-    for (int start = from, end; start < facts.size(); start = end) {
-      Datom first = facts.get(start);
-      end = start + 1;
-      while (end < facts.size() && facts.get(end).a() == first.a()) {
-        end++;
-      }
-      if (!trail.plan().selects(first.a())) {
-        Attribute attribute = schema.attributeOf(first.a());
+  /** Turns the stored values that a wildcard has left, from a place in the stack, into results. */
+  private void followWildcard(int first, Trail trail, History history) {
+    for (int i = first; i < rows.top; i += 2) {
+      if (rows.stack[i] instanceof Attribute attribute) {
+        int holesBefore = holes.size();
         Object value =
-            attribute.many()
-                ? values(facts.subList(start, end), attribute, null, trail)
-                : value(first, attribute, null, trail);
-        push(attribute.ident(), Objects.requireNonNull(value));
+            follow(Objects.requireNonNull(rows.stack[i + 1]), attribute, null, trail, history);
+        rows.stack[i] = attribute.ident();
+        rows.stack[i + 1] = holes.size() == holesBefore ? value : new Hole.Unfinished(value, null);
       }
     }
   }
 
-  private List<Datom> referrers(long e, Attribute attribute, PullPattern.Options options) {
+  private @Nullable Object selection(PullPlan.Step step, int base, Trail trail, History history) {
+    PullPattern.Options options = step.selection().options();
+    Attribute attribute = step.attribute();
+    if (attribute == null) {
+      return options.complete(step.selection().name().equals(PullPattern.ID) ? trail.e() : null);
+    }
+    Object stored =
+        step.reverse()
+            ? storedReferrers(trail.e(), attribute, options)
+            : rows.stack[base + step.place()];
+    int holesBefore = holes.size();
+    Object value = stored == null ? null : follow(stored, attribute, step, trail, history);
+    return holes.size() == holesBefore
+        ? options.complete(value)
+        : new Hole.Unfinished(value, options);
+  }
+
+  /** Returns the refs to an entity, or for a component its one parent. */
+  private @Nullable Object storedReferrers(
+      long e, Attribute attribute, PullPattern.Options options) {
     List<Datom> refs = new ArrayList<>();
     Iterator<Datom> all = db.scan(Scan.refsTo(e, attribute.id()));
     for (int seen = 0; refs.size() < options.limit() && all.hasNext(); seen++) {
@@ -315,25 +323,54 @@ public final class Pull {
         refs.add(ref);
       }
     }
-    return refs;
+    return refs.isEmpty() ? null : attribute.component() ? (Object) refs.getFirst().e() : refs;
+  }
+
+  /** Returns the result for a stored value, as {@link RowBuilder} has them. */
+  @SuppressWarnings("unchecked")
+  private @Nullable Object follow(
+      Object stored,
+      Attribute attribute,
+      PullPlan.@Nullable Step step,
+      Trail trail,
+      History history) {
+    boolean reverse = step != null && step.reverse();
+    if (reverse ? attribute.component() : !attribute.many()) {
+      return attribute.isRef() ? nested((Long) stored, attribute, step, trail, history) : stored;
+    }
+    List<Datom> facts = (List<Datom>) stored;
+    return list(
+        step == null || reverse ? facts : page(facts, step.selection().options()),
+        attribute,
+        step,
+        trail,
+        history);
   }
 
   private static List<Datom> page(List<Datom> facts, PullPattern.Options options) {
     int start = Math.min(facts.size(), options.offset());
-    return facts.subList(start, start + Math.min(facts.size() - start, options.limit()));
+    int count = Math.min(facts.size() - start, options.limit());
+    return count == facts.size() ? facts : facts.subList(start, start + count);
   }
 
-  private @Nullable Object values(
-      List<Datom> facts, Attribute attribute, PullPlan.@Nullable Step step, Trail trail) {
-    boolean many = (step != null && step.reverse()) ? !attribute.component() : attribute.many();
-    if (!many) {
-      return facts.isEmpty() ? null : value(facts.get(0), attribute, step, trail);
-    }
+  private @Nullable Object list(
+      List<Datom> facts,
+      Attribute attribute,
+      PullPlan.@Nullable Step step,
+      Trail trail,
+      History history) {
+    boolean reverse = step != null && step.reverse();
     List<Object> values = new ArrayList<>(facts.size());
     int holesBefore = holes.size();
     int settled = 0;
-    for (Datom fact : facts) {
-      Object value = value(fact, attribute, step, trail);
+    for (int i = 0; i < facts.size(); i++) {
+      Datom fact = facts.get(i);
+      Object value = fact.v();
+      if (attribute.isRef()) {
+        value = nested(reverse ? fact.e() : (Long) value, attribute, step, trail, history);
+      } else {
+        charge(RowBuilder.PAIR_BYTES + Views.heapBytes(value));
+      }
       if (value != null) {
         values.add(value);
       }
@@ -348,109 +385,31 @@ public final class Pull {
   /** Finishes a stretch of a long list now, so that a giant result is never held twice. */
   private void settle(List<Object> entities, int firstHole) {
     fillHoles(firstHole);
-    List<?> rows = (List<?>) finish(List.copyOf(entities));
+    List<Object> finished = Hole.finishAll(entities);
     entities.clear();
-    if (rows != null) {
-      entities.addAll(rows);
-    }
+    entities.addAll(finished);
     holes.subList(firstHole, holes.size()).clear();
   }
 
-  private @Nullable Object value(
-      Datom fact, Attribute attribute, PullPlan.@Nullable Step step, Trail trail) {
-    if (!attribute.isRef()) {
-      charge(PAIR_BYTES + Views.heapBytes(fact.v()));
-      return fact.v();
-    }
-    boolean reverse = step != null && step.reverse();
-    long e = reverse ? fact.e() : (Long) fact.v();
+  /** Returns the row or the hole at the other end of a ref, or null if it matches nothing. */
+  private @Nullable Object nested(
+      long e, Attribute attribute, PullPlan.@Nullable Step step, Trail trail, History history) {
     PullPlan plan = step == null ? null : step.nested();
-    if (step != null && step.selection().recursion() > 0) {
-      plan = trail.hasExhausted(step) ? null : trail.plan();
-    } else if (plan == null && !reverse && attribute.component() && !trail.isInsideWhole(e)) {
-      plan = PullPlan.EVERYTHING;
+    if (plan == null) {
+      if (step != null && step.selection().recursion() > 0) {
+        plan = trail.hasExhausted(step) ? null : trail.plan();
+      } else if ((step == null || !step.reverse())
+          && attribute.component()
+          && !trail.isInsideWhole(e)) {
+        plan = PullPlan.EVERYTHING;
+      }
     }
     if (plan == null) {
       charge(ROW_BYTES);
       return new Row(PullPattern.ID, e);
     }
-    Object nested = entity(trail.down(e, plan, step));
-    return nested instanceof Row row && row.isEmpty() ? null : nested;
-  }
-
-  /** As in Datomic, a default is not transformed, and stands in for what a transform drops. */
-  private static @Nullable Object complete(@Nullable Object value, PullPattern.Options options) {
-    Object transformed = options.transform() == null ? value : options.transform().apply(value);
-    return transformed == null ? options.fallback() : transformed;
-  }
-
-  /** Copies only the rows and lists that lead to a hole. */
-  @SuppressWarnings("ReferenceEquality")
-  private static @Nullable Row finishRow(@Nullable Object tree) {
-    Row row = tree instanceof Hole hole ? hole.row : (Row) tree;
-    if (row == null) {
-      return null;
-    }
-    Object[] pairs = row.pairs;
-    int kept = 0;
-    for (int i = 0; i < row.pairs.length; i += 2) {
-      Object value = finish(row.pairs[i + 1]);
-      if (value != row.pairs[i + 1] && pairs == row.pairs) {
-        pairs = pairs.clone();
-      }
-      if (value != null) {
-        pairs[kept++] = row.pairs[i];
-        pairs[kept++] = value;
-      }
-    }
-    return pairs == row.pairs ? row : new Row(Arrays.copyOf(pairs, kept));
-  }
-
-  /** Replaces the holes in a value, and returns null if that leaves nothing. */
-  @SuppressWarnings("ReferenceEquality")
-  private static @Nullable Object finish(@Nullable Object value) {
-    if (value instanceof Unfinished unfinished) {
-      return complete(finish(unfinished.value()), unfinished.options());
-    }
-    if (isEntity(value)) {
-      Row row = finishRow(value);
-      return row == null || row.isEmpty() ? null : row;
-    }
-    if (value instanceof List<?> list && !list.isEmpty() && isEntity(list.get(0))) {
-      List<Object> rows = new ArrayList<>(list.size());
-      boolean changed = false;
-      for (Object entity : list) {
-        Object row = finish(entity);
-        changed |= row != entity;
-        if (row != null) {
-          rows.add(row);
-        }
-      }
-      return !changed ? list : rows.isEmpty() ? null : Collections.unmodifiableList(rows);
-    }
-    return value;
-  }
-
-  private static boolean isEntity(@Nullable Object value) {
-    return value instanceof Row || value instanceof Hole;
-  }
-
-  private void put(int base, Keyword key, Object value) {
-    for (int i = base; i < top; i += 2) {
-      if (key.equals(stack[i])) {
-        stack[i + 1] = value;
-        return;
-      }
-    }
-    push(key, value);
-  }
-
-  private void push(Keyword key, Object value) {
-    if (top == stack.length) {
-      stack = Arrays.copyOf(stack, 2 * top);
-    }
-    stack[top++] = key;
-    stack[top++] = value;
+    Object nested = entity(trail.down(e, plan, step), history);
+    return nested instanceof Row row && row.pairs.length == 0 ? null : nested;
   }
 
   private void charge(int bytes) {

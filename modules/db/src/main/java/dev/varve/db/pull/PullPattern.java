@@ -40,8 +40,8 @@ public final class PullPattern {
   final boolean wildcard;
   final List<Selection> selections;
 
-  /** Its names as they were last resolved. The schema seldom changes between pulls. */
-  volatile PullPlan.@Nullable Resolved resolved;
+  /** Its names as they were resolved against the last few schemas. A race only loses one. */
+  final PullPlan.@Nullable Resolved[] resolved = new PullPlan.Resolved[PullPlan.KEPT];
 
   /**
    * One attribute of a pattern.
@@ -56,7 +56,13 @@ public final class PullPattern {
       int offset,
       int limit,
       @Nullable Object fallback,
-      @Nullable Transform transform) {}
+      @Nullable Transform transform) {
+    /** As in Datomic, a default is not transformed, and stands in for what a transform drops. */
+    @Nullable Object complete(@Nullable Object value) {
+      Object transformed = transform == null ? value : transform.apply(value);
+      return transformed == null ? fallback : transformed;
+    }
+  }
 
   /** The pure functions that {@code :xform} may name. */
   enum Transform {

@@ -5,14 +5,20 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A pull pattern whose names have been resolved against one database value. */
 final class PullPlan {
   /** What a component gets when the pattern says nothing about it. */
-  static final PullPlan EVERYTHING = new PullPlan(true, new Step[0]);
+  static final PullPlan EVERYTHING = new PullPlan(true, new Step[0], Schema.BUILT_IN);
+
+  /** How many plans a pattern keeps, since reads of the past meet earlier schemas. */
+  static final int KEPT = 8;
 
   final boolean wildcard;
   final Step[] steps;
@@ -22,6 +28,12 @@ final class PullPlan {
 
   /** Whether a step's key can already be in the row, and must then replace that value. */
   final boolean keysMayRepeat;
+
+  /** Whether it reads only single values that are not refs, so that a row is the same anywhere. */
+  final boolean isFlat;
+
+  /** A number that tends to differ between the plans of one pattern. */
+  final int mark;
 
   final boolean readsFacts;
   final boolean readsRefs;
@@ -37,18 +49,26 @@ final class PullPlan {
    * One selection.
    *
    * @param attribute null for {@code db/id}, and for an attribute created after the basis
+   * @param place where the attribute is among those selected, if it is read forwards
    */
   record Step(
       PullPattern.Selection selection,
       @Nullable Attribute attribute,
       boolean reverse,
-      @Nullable PullPlan nested) {}
+      @Nullable PullPlan nested,
+      int place) {
+    Step among(int[] selected) {
+      return attribute == null
+          ? this
+          : new Step(
+              selection, attribute, reverse, nested, Arrays.binarySearch(selected, attribute.id()));
+    }
+  }
 
-  record Resolved(Schema schema, PullPlan plan) {}
+  record Resolved(WeakReference<Schema> schema, PullPlan plan) {}
 
-  private PullPlan(boolean wildcard, Step[] steps) {
+  private PullPlan(boolean wildcard, Step[] steps, Schema schema) {
     this.wildcard = wildcard;
-    this.steps = steps;
     selected =
         Arrays.stream(steps)
             .filter(step -> step.attribute() != null && !step.reverse())
@@ -56,21 +76,26 @@ final class PullPlan {
             .sorted()
             .distinct()
             .toArray();
+    this.steps = Arrays.stream(steps).map(step -> step.among(selected)).toArray(Step[]::new);
+    List<Keyword> keys = Arrays.stream(steps).map(step -> step.selection.options().key()).toList();
     keysMayRepeat =
-        wildcard
-            || Arrays.stream(steps).map(step -> step.selection().options().key()).distinct().count()
-                < steps.length;
+        Set.copyOf(keys).size() < keys.size()
+            || (wildcard && keys.stream().anyMatch(key -> isWildcardKey(key, schema)));
+    mark = steps.length == 0 ? 0 : steps[0].selection.place().hashCode();
+    boolean flat = !wildcard;
     boolean backward = false;
     boolean id = wildcard;
     boolean components = wildcard;
     boolean recursion = false;
     for (Step step : steps) {
+      flat &= step.attribute() == null || !(step.attribute().isRef() || step.attribute().many());
       recursion |= step.selection().recursion() > 0;
       id |= step.selection().name().equals(PullPattern.ID);
       components |= step.attribute() != null && step.attribute().component() && !step.reverse();
       backward |= step.attribute() != null && step.reverse();
     }
     readsFacts = wildcard || selected.length > 0;
+    isFlat = flat;
     readsRefs = backward;
     selectsId = id;
     descends = components;
@@ -80,11 +105,13 @@ final class PullPlan {
   /** Resolves every name, so that an unknown one is an error whatever the data. */
   @SuppressWarnings("ReferenceEquality")
   static PullPlan of(Db db, PullPattern pattern) {
-    Resolved known = pattern.resolved;
+    Schema schema = db.schema();
+    int slot = (int) schema.t() & (KEPT - 1);
+    Resolved known = pattern.resolved[slot];
     // Every database shares its first schema, and each has names of its own after that.
-    if (known == null || known.schema() != db.schema() || known.schema() == Schema.BUILT_IN) {
-      known = new Resolved(db.schema(), resolve(db, pattern));
-      pattern.resolved = known;
+    if (known == null || !known.schema().refersTo(schema) || schema == Schema.BUILT_IN) {
+      known = new Resolved(new WeakReference<>(schema), resolve(db, pattern));
+      pattern.resolved[slot] = known;
     }
     return known.plan();
   }
@@ -94,23 +121,20 @@ final class PullPlan {
     for (int i = 0; i < steps.length; i++) {
       steps[i] = step(db, pattern.selections.get(i));
     }
-    return new PullPlan(pattern.wildcard, steps);
+    return new PullPlan(pattern.wildcard, steps, db.schema());
   }
 
-  /** Tells whether a step takes an attribute away from the wildcard. */
-  boolean selects(int a) {
-    for (int id : selected) {
-      if (id == a) {
-        return true;
-      }
-    }
-    return false;
+  /** Tells whether a wildcard may give a key. It leaves the selected attributes to their steps. */
+  private boolean isWildcardKey(Keyword key, Schema schema) {
+    Attribute named = schema.attribute(key);
+    return key.equals(PullPattern.ID)
+        || (named != null && Arrays.binarySearch(selected, named.id()) < 0);
   }
 
   private static Step step(Db db, PullPattern.Selection selection) {
     Keyword name = selection.name();
     if (name.equals(PullPattern.ID)) {
-      return new Step(selection, null, false, null);
+      return new Step(selection, null, false, null, -1);
     }
     String text = name.text();
     int local = text.indexOf('/') + 1;
@@ -135,6 +159,6 @@ final class PullPlan {
               + attribute.type().label()
               + ", and only a ref can be followed");
     }
-    return new Step(selection, attribute, reverse, nested == null ? null : resolve(db, nested));
+    return new Step(selection, attribute, reverse, nested == null ? null : resolve(db, nested), -1);
   }
 }
