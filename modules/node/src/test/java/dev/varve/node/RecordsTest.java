@@ -159,6 +159,34 @@ class RecordsTest {
   }
 
   @Test
+  void namedColumnsAreReadByTheirNames() {
+    record Line(String number, long visitCount) {}
+
+    Database db = connection.db();
+    String query = "[:find ?v ?n %s :where [?c :claim/visits ?v] [?c :claim/number ?n] :limit 1]";
+    for (String kind : List.of(":keys", ":strs", ":syms")) {
+      String named = query.formatted(kind + " visit-count number");
+      assertThat(((Map<?, ?>) ((List<?>) db.query(named)).getFirst()).get("number"))
+          .isEqualTo("C-1");
+      assertThat(db.query(Line.class, named)).containsExactly(new Line("C-1", 2));
+    }
+    assertThatThrownBy(() -> db.query(Line.class, query.formatted(":keys visitCount claim")))
+        .hasMessage("Line needs a column named number, and the row has only [:visitCount, :claim]");
+  }
+
+  @Test
+  void anAttributeMayBeSpelledAsItsComponentIs() {
+    @Ident("claim")
+    record Closing(String number, Optional<Instant> closedAt) {}
+
+    connection.transact(
+        "[{:db/ident :claim/closedAt :db/valueType :db.type/instant :db/cardinality :db.cardinality/one}]");
+    connection.transact(List.of(Map.of("claim/number", "C-2", "claim/closedAt", NOON)));
+    assertThat(connection.db().pull(Closing.class, List.of("claim/number", "C-2")))
+        .isEqualTo(new Closing("C-2", Optional.of(NOON)));
+  }
+
+  @Test
   void aMistakeIsNamedAndNeverReadAsNull() {
     record Typo(@Ident("claim/nubmer") String number) {}
     record Mistyped(@Ident("claim/number") long number) {}

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One record class: the attribute of each component, and how to build it. See {@link Records}. */
@@ -28,7 +29,22 @@ final class RecordShape {
         }
       };
 
-  private record Component(Keyword attribute, ComponentReader reader) {}
+  /**
+   * One component.
+   *
+   * @param spellings the attributes that it may stand for, of which the first is preferred
+   * @param columns the names that a query may give its column
+   */
+  private record Component(List<Keyword> spellings, List<String> columns, ComponentReader reader) {
+    Keyword attribute(Schema schema) {
+      for (Keyword spelling : spellings) {
+        if (schema.attribute(spelling) != null) {
+          return spelling;
+        }
+      }
+      return spellings.getFirst();
+    }
+  }
 
   private final Class<?> type;
   private final List<Component> components;
@@ -42,7 +58,8 @@ final class RecordShape {
     }
     this.components =
         Arrays.stream(declared)
-            .map(one -> new Component(attribute(one), new ComponentReader(one)))
+            .map(one ->
+                new Component(spellings(one), names(one.getName()), new ComponentReader(one)))
             .toList();
     try {
       this.constructor =
@@ -74,17 +91,16 @@ final class RecordShape {
     edn.append('[');
     for (Component component : components) {
       Class<?> target = component.reader().target();
-      Attribute attribute = schema.attribute(component.attribute());
+      Keyword name = component.attribute(schema);
+      Attribute attribute = schema.attribute(name);
       // A reverse name is not in the schema, nor is an attribute that was created after the basis.
       boolean ref =
-          attribute == null
-              ? component.attribute().name().startsWith("_")
-              : attribute.type() == ValueType.REF;
+          attribute == null ? name.name().startsWith("_") : attribute.type() == ValueType.REF;
       if (!ref || !(target.isRecord() || component.reader().takesKeywords())) {
-        edn.append(component.attribute()).append(' ');
+        edn.append(name).append(' ');
         continue;
       }
-      edn.append('{').append(component.attribute()).append(' ');
+      edn.append('{').append(name).append(' ');
       if (component.reader().takesKeywords()) {
         edn.append("[:db/id :db/ident]");
       } else if (target == type) {
@@ -101,8 +117,10 @@ final class RecordShape {
   Object read(@Nullable Object result) {
     @Nullable Object[] values = new Object[components.size()];
     if (result instanceof Map<?, ?> entity) {
+      boolean isRow =
+          !entity.isEmpty() && entity.keySet().stream().noneMatch(this::couldBeAnAttribute);
       for (int i = 0; i < values.length; i++) {
-        values[i] = components.get(i).reader().read(entity.get(components.get(i).attribute()));
+        values[i] = components.get(i).reader().read(valueIn(entity, components.get(i), isRow));
       }
     } else if (result instanceof List<?> row && row.size() == values.length) {
       for (int i = 0; i < values.length; i++) {
@@ -122,21 +140,52 @@ final class RecordShape {
     }
   }
 
-  private static Keyword attribute(RecordComponent component) {
+  /** Finds a component's value in a pulled entity, or in a row whose columns have names. */
+  private @Nullable Object valueIn(Map<?, ?> map, Component component, boolean isRow) {
+    for (Keyword spelling : component.spellings()) {
+      Object value = map.get(spelling);
+      if (value != null) {
+        return value;
+      }
+    }
+    if (!isRow) {
+      return null;
+    }
+    for (String column : component.columns()) {
+      if (map.containsKey(column)) {
+        return map.get(column);
+      }
+    }
+    throw VarveException.invalid(
+        "%s needs a column named %s, and the row has only %s"
+            .formatted(type.getSimpleName(), component.columns().getLast(), map.keySet()));
+  }
+
+  private boolean couldBeAnAttribute(Object key) {
+    return key instanceof Keyword keyword
+        && (keyword.text().indexOf('/') > 0
+            || components.stream().anyMatch(one -> one.spellings().contains(keyword)));
+  }
+
+  private static List<Keyword> spellings(RecordComponent component) {
     Ident own = component.getAnnotation(Ident.class);
     if (own != null) {
-      return Keyword.of(own.value());
+      return List.of(Keyword.of(own.value()));
     }
     if (component.getName().equals("id")
         && (component.getType() == long.class || component.getType() == Long.class)) {
-      return ComponentReader.ID;
+      return List.of(ComponentReader.ID);
     }
     Class<?> record = component.getDeclaringRecord();
     Ident namespace = record.getAnnotation(Ident.class);
-    return Keyword.of(
-        (namespace != null ? namespace.value() : hyphenated(record.getSimpleName()))
-            + "/"
-            + hyphenated(component.getName()));
+    String prefix = namespace != null ? namespace.value() : hyphenated(record.getSimpleName());
+    return names(component.getName()).stream()
+        .map(name -> Keyword.of(prefix + "/" + name))
+        .toList();
+  }
+
+  private static List<String> names(String camelCase) {
+    return Stream.of(hyphenated(camelCase), camelCase).distinct().toList();
   }
 
   private static String hyphenated(String camelCase) {

@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  * Maps results to an application's records. Thread-safe.
  *
  * <p>A pulled entity is read by name: the component {@code lossDate} of the record {@code Claim} is
- * the attribute {@code claim/loss-date}, and a {@code long id} is the entity's id. {@link Ident}
- * gives other names. A row of a query, or a tuple, is read by position.
+ * the attribute {@code claim/loss-date}, or else {@code claim/lossDate}, and a {@code long id} is
+ * the entity's id. {@link Ident} gives other names. A row of a query, or a tuple, is read by
+ * position, unless {@code :keys} names its columns.
  *
  * <p>A component may have the class of its attribute's values, or be another record, or a {@code
  * List}, {@code Set} or {@code Optional} of those. Besides, a long may be read as an {@code int},

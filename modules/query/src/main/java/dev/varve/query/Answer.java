@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -187,10 +186,6 @@ public final class Answer implements Iterable<@Nullable Object> {
     if (find.keys().isEmpty()) {
       return Collections.<@Nullable Object>unmodifiableList(Arrays.asList(row));
     }
-    Map<Object, @Nullable Object> map = new LinkedHashMap<>();
-    for (int i = 0; i < row.length; i++) {
-      map.put(find.keys().get(i), row[i]);
-    }
-    return Collections.<Object, @Nullable Object>unmodifiableMap(map);
+    return new KeyedRow(find.keys(), row);
   }
 }
