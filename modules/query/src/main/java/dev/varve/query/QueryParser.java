@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,14 @@ final class QueryParser {
   private static final List<String> SECTIONS =
       List.of("find", "keys", "strs", "syms", "with", "in", "where", "order-by", "offset", "limit");
 
+  private static final Pattern STARTS_WITH_A_WORD = Pattern.compile("\\A\\s*:?\\p{L}");
+
   private final Map<String, List<@Nullable Object>> sections = new HashMap<>();
 
   QueryParser(Object textOrData) {
-    Object query = Syntax.read(textOrData);
+    // Text such as SQL gets the advice below, which helps more than an error about EDN.
+    boolean isProse = textOrData instanceof String text && STARTS_WITH_A_WORD.matcher(text).find();
+    Object query = isProse ? null : Syntax.read(textOrData);
     if (query instanceof Map<?, ?> map) {
       map.forEach((key, value) ->
           open(key)

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.ScratchFile;
 import java.lang.reflect.InvocationTargetException;
@@ -19,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,23 +212,7 @@ class ReportTest {
   @Test
   void everyFileIsClosedHoweverAQueryEnds() {
     List<ScratchFile> files = new ArrayList<>();
-    Host watched =
-        (Host)
-            Proxy.newProxyInstance(
-                Host.class.getClassLoader(),
-                new Class<?>[] {Host.class},
-                (_, method, args) -> {
-                  try {
-                    Object result = method.invoke(desk.host, args);
-                    if (result instanceof ScratchFile file) {
-                      files.add(file);
-                    }
-                    return result;
-                  } catch (InvocationTargetException e) {
-                    throw e.getCause();
-                  }
-                });
-    Datalog spilling = new Datalog(watched, db::allowance, 3, SPLIT);
+    Datalog spilling = spillingTo(files, _ -> Long.MAX_VALUE);
     String rows = "[:find ?r ?p :where" + PARTS;
     Desk.ask(spilling, db, LITTLE_BYTES, true, rows + "]").toList();
     Desk.ask(spilling, db, LITTLE_BYTES, true, rows + "]").close();
@@ -233,10 +220,57 @@ class ReportTest {
     assertThatThrownBy(() -> Desk.ask(spilling, db, LITTLE_BYTES, true, failing))
         .hasMessageContaining("by zero");
 
-    assertThat(files)
-        .hasSizeGreaterThan(6)
-        .allSatisfy(file ->
-            assertThatThrownBy(() -> file.read(0, new byte[1], 1)).hasMessageContaining("Closed"));
+    assertThat(files).hasSizeGreaterThan(6).allSatisfy(ReportTest::assertClosed);
+  }
+
+  @Test
+  void aReportThatWouldFillTheDiskIsRefusedAndRunsOnceThereIsRoom() {
+    List<ScratchFile> files = new ArrayList<>();
+    long[] diskBytes = {20_000};
+    LongSupplier usedBytes = () -> files.stream().mapToLong(ScratchFile::size).sum();
+    Datalog spilling = spillingTo(files, _ -> diskBytes[0] - usedBytes.getAsLong());
+    String rows = "[:find ?r ?p :where" + PARTS + "]";
+
+    assertThatThrownBy(() -> Desk.ask(spilling, db, LITTLE_BYTES, true, rows))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE))
+        .hasMessageContainingAll("the space left in", "java.io.tmpdir");
+    assertThat(usedBytes.getAsLong()).isBetween(1L, diskBytes[0]);
+    assertThat(files).allSatisfy(ReportTest::assertClosed);
+
+    diskBytes[0] = Long.MAX_VALUE;
+    assertThat(Desk.ask(spilling, db, LITTLE_BYTES, true, rows).toList()).hasSameSizeAs(parts);
+  }
+
+  @Test
+  void sqlIsToldWhatAQueryLooksLike() {
+    assertThatThrownBy(() -> ask(" select * from claims", LITTLE_BYTES))
+        .hasMessageContaining("such as [:find ?c :where");
+  }
+
+  /** Returns an engine that splits its queries, and adds each file that it opens to a list. */
+  private Datalog spillingTo(List<ScratchFile> files, ScratchFile.Room room) {
+    Host watched =
+        (Host)
+            Proxy.newProxyInstance(
+                Host.class.getClassLoader(),
+                new Class<?>[] {Host.class},
+                (_, method, args) -> {
+                  if (method.getName().equals("scratchFile")) {
+                    files.add(new ScratchFile(room));
+                    return files.getLast();
+                  }
+                  try {
+                    return method.invoke(desk.host, args);
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                });
+    return new Datalog(watched, db::allowance, 3, SPLIT);
+  }
+
+  private static void assertClosed(ScratchFile file) {
+    assertThatThrownBy(() -> file.read(0, new byte[1], 1)).hasMessageContaining("Closed");
   }
 
   private List<Object> ask(String query, long maxBytes) {

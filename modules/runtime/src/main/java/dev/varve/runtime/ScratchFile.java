@@ -22,14 +22,26 @@ public final class ScratchFile implements AutoCloseable {
   private static final long SPARED_BYTES = 1L << 30;
 
   private static final long CHECKED_EVERY_BYTES = 8 << 20;
+  private static final int FILES_AT_ONCE = 32;
+
+  /** Tells how many bytes may still be written to a disk. */
+  public interface Room {
+    long bytes(FileStore disk) throws IOException;
+  }
 
   private final Path folder = Path.of(System.getProperty("java.io.tmpdir"));
   private final FileChannel channel;
   private final FileStore disk;
+  private final Room room;
   private long size;
   private long checkAt;
 
   ScratchFile() {
+    this(ScratchFile::roomOnDisk);
+  }
+
+  public ScratchFile(Room room) {
+    this.room = room;
     try {
       disk = Files.getFileStore(folder);
       channel =
@@ -50,8 +62,7 @@ public final class ScratchFile implements AutoCloseable {
   public void append(byte[] bytes, int length) {
     try {
       if (size >= checkAt) {
-        checkAt = size + CHECKED_EVERY_BYTES;
-        checkRoom();
+        checkRoom(length);
       }
       for (ByteBuffer rest = ByteBuffer.wrap(bytes, 0, length); rest.hasRemaining(); ) {
         size += channel.write(rest, size);
@@ -83,8 +94,15 @@ public final class ScratchFile implements AutoCloseable {
     }
   }
 
-  private void checkRoom() throws IOException {
-    if (disk.getUsableSpace() < Math.min(SPARED_BYTES, disk.getTotalSpace() / 10)) {
+  private static long roomOnDisk(FileStore disk) throws IOException {
+    return disk.getUsableSpace() - Math.min(SPARED_BYTES, disk.getTotalSpace() / 10);
+  }
+
+  /** Checks more often as the room runs out, since other files take from it too. */
+  private void checkRoom(int length) throws IOException {
+    long roomBytes = room.bytes(disk);
+    checkAt = size + Math.min(CHECKED_EVERY_BYTES, roomBytes / FILES_AT_ONCE);
+    if (roomBytes < length) {
       throw new VarveException(
           ErrorCode.TOO_LARGE,
           "the query has too many rows for the space left in "
