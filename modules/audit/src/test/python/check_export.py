@@ -240,4 +240,9 @@ def main(export_file, key_file, kept_file=None):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    if len(sys.argv) not in (3, 4):
+        sys.exit(__doc__)
+    try:
+        main(*sys.argv[1:])
+    except OSError as error:
+        sys.exit(f"cannot read {error.filename}: {error.strerror}")
