@@ -1,6 +1,7 @@
 // Runs Datalog at any moment.
 
-/** @import { Basis, Value } from "./api.js" */
+/** @import { Basis, Tree, Value } from "./api.js" */
+/** @import { Names } from "./values.js" */
 import { allPages, basis, call, parseExactly } from "./api.js";
 import { csv, Time } from "./csv.js";
 import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
@@ -93,7 +94,9 @@ async function run({ q, args = "", at, db }, newest) {
   const entities = columns.flatMap((_, i) => (targets[i] === ENTITY ? [i] : []));
   const namesIn = (/** @type {Value[][]} */ some) =>
     names(
-      some.flatMap((row) => entities.map((i) => idOf(row[i]))).filter(Number.isSafeInteger),
+      some
+        .flatMap((row) => [...entities.map((i) => idOf(row[i])), ...row.flatMap(bareRefs)])
+        .filter(Number.isSafeInteger),
       moment,
     );
   const known = await namesIn(rows);
@@ -117,7 +120,9 @@ async function run({ q, args = "", at, db }, newest) {
           [...columns, ...entities.map((i) => `${columns[i]} id`)],
           ...all.map((row) => [
             ...row.map((value, i) =>
-              targets[i] === ENTITY ? (named.get(idOf(value))?.text ?? value) : value,
+              targets[i] === ENTITY
+                ? (named.get(idOf(value))?.text ?? value)
+                : withNames(value, named),
             ),
             ...entities.map((i) => row[i]),
           ]),
@@ -129,7 +134,7 @@ async function run({ q, args = "", at, db }, newest) {
         "tr",
         {},
         row.map((value, i) => {
-          const shown = value !== null && text(asText(value));
+          const shown = value !== null && text(asText(withNames(value, known)));
           const to = targets[i];
           if (to === ENTITY) {
             return h("td", {}, shown && entityLink(idOf(value), known, moment.t));
@@ -144,6 +149,44 @@ async function run({ q, args = "", at, db }, newest) {
 /** @param {Value} value */
 function idOf(value) {
   return Number(asText(value));
+}
+
+/** Tells whether a value is a ref that a pull has not followed. @param {Value} value */
+function isBareRef(value) {
+  return isTree(value) && Object.keys(value).join() === "db/id";
+}
+
+/** Lists the ids of the bare refs in a pulled tree. @param {Value} value @returns {number[]} */
+function bareRefs(value) {
+  if (!isTree(value)) {
+    return [];
+  }
+  const parts = Object.values(value);
+  return isBareRef(value) ? parts.map(idOf) : parts.flatMap(bareRefs);
+}
+
+/**
+ * Adds to each bare ref in a pulled tree the name of its record.
+ * @param {Value} value @param {Names} known @returns {Value}
+ */
+function withNames(value, known) {
+  if (!isTree(value)) {
+    return value;
+  }
+  if (Array.isArray(value)) {
+    return value.map((part) => withNames(part, known));
+  }
+  const name = isBareRef(value) && known.get(idOf(value["db/id"]));
+  return name
+    ? { [name.attribute]: name.text, ...value }
+    : Object.fromEntries(Object.entries(value).map(([key, part]) => [key, withNames(part, known)]));
+}
+
+/** @param {Value} value @returns {value is Value[] | Tree} */
+function isTree(value) {
+  return (
+    Array.isArray(value) || (value !== null && Object.getPrototypeOf(value) === Object.prototype)
+  );
 }
 
 /** Numbers go to the peer digit for digit. @param {string} typed */

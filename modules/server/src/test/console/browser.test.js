@@ -230,6 +230,19 @@ test("a query shows names and dates in the zone, and its draft outlives a change
   await see("2024-05-28 16:30:00");
 });
 
+test("a pull names its refs, and a wide answer breaks no word", async () => {
+  await follow("Query");
+  await see("Attributes");
+  await page.getByLabel("Datalog").fill(`[:find ?s (pull ?c [*])
+ :where [?c :claim/number "C-1001"] [?c :claim/status ?s]]`);
+  await press("Run");
+  await see('"claim/adjuster":{"party/name":"Large loss desk","db/id":');
+  await shoot("pull");
+  assert.match(readFileSync(await saved("All rows as CSV"), "utf8"), /Large loss desk/);
+  const status = await page.getByText("status/closed", { exact: true }).boundingBox();
+  assert.ok(status && status.height < 30, "the status takes more than one line");
+});
+
 test("the URL of now keeps its moment", async () => {
   await transact({ data: [{ "claim/number": "C-moving", "claim/reserve": "1.00" }] });
   await find("C-moving");
