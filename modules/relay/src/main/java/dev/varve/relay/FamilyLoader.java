@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -52,28 +53,36 @@ final class FamilyLoader implements AutoCloseable {
   private final BooleanSupplier isLive;
   private final int maxDatoms;
   private final Loop loop;
+  private final @Nullable Sharer sharer;
   private final LongAdder loaded;
   private volatile int warmAfterJumps = -1;
   private volatile boolean closed;
 
   /** Starts loading once the database is live, since an import makes a relay jump all the time. */
-  FamilyLoader(Host host, RelayDb db, BooleanSupplier isLive, int maxDatoms) {
+  FamilyLoader(
+      Host host, RelayDb db, @Nullable SharedCache file, BooleanSupplier isLive, int maxDatoms) {
     this.host = host;
     this.db = db;
     this.isLive = isLive;
     this.maxDatoms = maxDatoms;
     this.loop = host.newLoop("relay-loader");
+    this.sharer = file == null ? null : new Sharer(host, db, file, this::isLoaded);
     this.loaded =
         host.metrics().counter("relay_loaded_families", "Families loaded in the background");
     host.metrics()
         .gauge(
             "relay_warm",
-            "1 once the recently written families are loaded",
+            "1 once the recently written families are loaded and shared",
             () -> isWarm() ? 1 : 0);
     loop.execute(this::step);
   }
 
+  /** Tells whether the recently written families are loaded, and shared if there is a file. */
   boolean isWarm() {
+    return isLoaded() && (sharer == null || sharer.isWarm());
+  }
+
+  private boolean isLoaded() {
     return warmAfterJumps == db.jumps();
   }
 
@@ -81,11 +90,14 @@ final class FamilyLoader implements AutoCloseable {
   public void close() {
     closed = true;
     loop.close();
+    if (sharer != null) {
+      sharer.close();
+    }
   }
 
   private void step() {
     try {
-      if (isWarm()) {
+      if (isLoaded()) {
         db.forgetOldWrites();
         new Load(db.takeWanted(), true).run();
       } else if (isLive.getAsBoolean()) {

@@ -1,7 +1,10 @@
 package dev.varve.relay;
 
 import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
+import dev.varve.feed.CacheFile;
+import dev.varve.feed.Cell;
 import dev.varve.model.Ids;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +37,10 @@ final class FamilyStore {
    * Where one history lies. Immutable.
    *
    * @param bounds 0, and then for each layer where its head ends and where its body does
+   * @param seals for each layer its last t and its checksum, by which peers read it
    */
-  private record Placement(int[] pages, int[] bounds) {
-    static final Placement EMPTY = new Placement(new int[0], new int[1]);
+  private record Placement(int[] pages, int[] bounds, long[] seals) {
+    static final Placement EMPTY = new Placement(new int[0], new int[1], new long[0]);
 
     int layers() {
       return bounds.length / 2;
@@ -60,6 +65,7 @@ final class FamilyStore {
   }
 
   private final Pages pages;
+  private final @Nullable SharedTable table;
   private final long maxFamilies;
   private final int maxFamilyBytes;
   private final Map<Long, Placement> placements = new ConcurrentHashMap<>();
@@ -70,10 +76,12 @@ final class FamilyStore {
   private volatile long usedBytes;
 
   /**
+   * @param table where to tell peers of each family's place, if the pages are shared
    * @param heapBytes the most heap that its index may take, which limits how many families it holds
    */
-  FamilyStore(long maxBytes, long heapBytes, int maxFamilyBytes) {
-    this.pages = new Pages(maxBytes);
+  FamilyStore(Pages pages, @Nullable SharedTable table, long heapBytes, int maxFamilyBytes) {
+    this.pages = pages;
+    this.table = table;
     this.maxFamilies = Math.max(1, heapBytes / FAMILY_HEAP_BYTES);
     this.maxFamilyBytes =
         (int) Math.min(maxFamilyBytes, pages.capacity() / 4 * (long) Pages.PAGE_BYTES);
@@ -149,6 +157,21 @@ final class FamilyStore {
     return pages.available() <= pages.capacity() / 64 || placements.size() >= maxFamilies;
   }
 
+  /** Shows a visitor the families that are held. */
+  void forEach(LongConsumer visitor) {
+    byLastWrite.forEach(visitor::accept);
+  }
+
+  /** Tells peers where a family lies, and returns whether it is held. */
+  boolean share(long family) {
+    Placement placement = placements.get(family);
+    if (placement != null && table != null) {
+      Key key = Key.family(family);
+      table.put(key.hash(), true, record(key, placement));
+    }
+    return placement != null;
+  }
+
   void clear() {
     while (!byLastWrite.isEmpty()) {
       remove(byLastWrite.getFirst());
@@ -162,11 +185,15 @@ final class FamilyStore {
     ByteWriter tail = new ByteWriter(Pages.PAGE_BYTES + History.of(layers).heapBytes());
     tail.writeRaw(pages.copy(old.pages, start, old.start(kept) - start));
     int[] bounds = Arrays.copyOf(old.bounds, 2 * (kept + layers.size()) + 1);
+    long[] seals = Arrays.copyOf(old.seals, bounds.length - 1);
     for (int i = 0; i < layers.size(); i++) {
+      int layerStart = tail.size();
       layers.get(i).writeHead(tail);
       bounds[2 * (kept + i) + 1] = start + tail.size();
       layers.get(i).writeBody(tail);
       bounds[2 * (kept + i) + 2] = start + tail.size();
+      seals[2 * (kept + i)] = History.of(layers.subList(i, i + 1)).lastT();
+      seals[2 * (kept + i) + 1] = Cell.checksum(tail.buffer(), layerStart, tail.size());
     }
     if (start + tail.size() > maxFamilyBytes) {
       remove(family);
@@ -174,20 +201,48 @@ final class FamilyStore {
     }
     byLastWrite.addLast(family);
     int added = Pages.needed(tail.size());
-    while (pages.available() < added || byLastWrite.size() > maxFamilies) {
+    while (!pages.hasRoomFor(added) || byLastWrite.size() > maxFamilies) {
       remove(byLastWrite.getFirst());
+      if (byLastWrite.isEmpty()) {
+        return false;
+      }
     }
     int[] next = Arrays.copyOf(old.pages, keptPages + added);
     for (int i = keptPages; i < next.length; i++) {
       next[i] = pages.allocate();
     }
     pages.write(next, keptPages, tail.buffer(), tail.size());
-    placements.put(family, new Placement(next, bounds));
+    placements.put(family, new Placement(next, bounds, seals));
+    share(family);
     free(old, keptPages);
     return true;
   }
 
+  /** Encodes a placement as {@link CacheFile} lays it out. */
+  private static ByteWriter record(Key key, Placement placement) {
+    ByteWriter out = new ByteWriter(128);
+    key.write(out);
+    out.writeVarLong(placement.layers());
+    for (int i = 0; i < placement.layers(); i++) {
+      out.writeVarLong(placement.start(i + 1)).writeVarLong(placement.seals[2 * i]);
+      out.writeInt((int) placement.seals[2 * i + 1]);
+    }
+    int[] pages = placement.pages;
+    for (int first = 0, end; first < pages.length; first = end) {
+      end = first + 1;
+      while (end < pages.length && pages[end] == pages[end - 1] + 1) {
+        end++;
+      }
+      out.writeSigned(pages[first] - (first == 0 ? 0 : pages[first - 1] + 1L));
+      out.writeVarLong((long) end - first);
+    }
+    return out;
+  }
+
   private void remove(long family) {
+    if (table != null) {
+      table.remove(Key.family(family).hash());
+    }
     byLastWrite.remove(family);
     Placement old = placements.remove(family);
     if (old != null) {

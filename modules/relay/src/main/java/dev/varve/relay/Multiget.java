@@ -124,18 +124,7 @@ final class Multiget {
     if (family.history().heapBytes() > MOST_GUESSED_BYTES) {
       return;
     }
-    Set<Key> shared = new LinkedHashSet<>();
-    family
-        .history()
-        .visitOutwardRefs(
-            schema,
-            e -> {
-              if (Ids.isOrdinary(e) && Ids.family(e) != family.key().id()) {
-                shared.add(Key.holding(e));
-              }
-              return shared.size() < MOST_SHARED_FAMILIES;
-            });
-    for (Key key : shared) {
+    for (Key key : referredBy(family.key().id(), family.history(), schema)) {
       History held = db.peek(key, t);
       if (held == null) {
         CompletableFuture<Map<Key, History>> loading =
@@ -148,9 +137,24 @@ final class Multiget {
     }
   }
 
+  /** Returns the first few other families that a family refers to. */
+  static Set<Key> referredBy(long family, History history, Schema schema) {
+    Set<Key> referred = new LinkedHashSet<>();
+    history.visitOutwardRefs(
+        schema,
+        e -> {
+          if (Ids.isOrdinary(e) && Ids.family(e) != family) {
+            referred.add(Key.holding(e));
+          }
+          return referred.size() < MOST_SHARED_FAMILIES;
+        });
+    return referred;
+  }
+
   /** Leaves out the layers that the peer holds. A history may have grown past t, and says so. */
   private void add(Want want, @Nullable History history) {
     if (history != null && bytes < REPLY_BYTES) {
+      db.noteAnswered(want.key(), history);
       History later = history.layersAfter(want.heldT());
       long afterT = history.layersUpTo(want.heldT()).lastT();
       found.add(new Found(want.key(), afterT, Math.max(t, history.lastT()), later));

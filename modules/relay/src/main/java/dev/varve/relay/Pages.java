@@ -1,10 +1,12 @@
 package dev.varve.relay;
 
 import com.carrotsearch.hppc.IntArrayList;
+import dev.varve.feed.CacheFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.ref.Cleaner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Memory outside the heap, in pages of one size, so that it never fragments. It is taken from the
@@ -12,7 +14,7 @@ import java.lang.ref.Cleaner;
  * allocates, writes and frees, and any may copy.
  */
 final class Pages {
-  static final int PAGE_BYTES = 512;
+  static final int PAGE_BYTES = CacheFile.PAGE_BYTES;
 
   /** Small, since the thread that follows the feed waits while a new slab is cleared. */
   private static final int SLAB_PAGES = 2048;
@@ -24,13 +26,21 @@ final class Pages {
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment[] slabs;
-  private final int capacity;
+  private final @Nullable SharedCache file;
+  private int capacity;
   private final IntArrayList freed = new IntArrayList();
+  private int backed;
   private int neverUsed;
 
-  Pages(long maxBytes) {
+  /** Takes its pages from a file if there is one, or else from private memory. */
+  Pages(long maxBytes, @Nullable SharedCache file) {
+    this.file = file;
     CLEANER.register(this, arena::close);
-    capacity = Math.clamp(maxBytes / PAGE_BYTES, 0, Integer.MAX_VALUE);
+    capacity =
+        Math.clamp(
+            (maxBytes - (file == null ? 0 : file.layout.pages())) / PAGE_BYTES,
+            0,
+            Integer.MAX_VALUE);
     slabs = new MemorySegment[Math.ceilDiv(capacity, SLAB_PAGES)];
   }
 
@@ -46,16 +56,28 @@ final class Pages {
     return capacity - neverUsed + freed.size();
   }
 
-  /** Takes a page, of which one must be {@link #available}. */
+  /** Tells whether so many pages can be allocated now. If the system has no more, it shrinks. */
+  boolean hasRoomFor(int count) {
+    while (backed - neverUsed + freed.size() < count && backed < capacity) {
+      int pages = Math.min(SLAB_PAGES, capacity - backed);
+      long bytes = (long) pages * PAGE_BYTES;
+      MemorySegment slab =
+          file == null
+              ? arena.allocate(bytes)
+              : file.reserve(file.layout.pages() + (long) backed * PAGE_BYTES, bytes);
+      if (slab == null) {
+        capacity = backed;
+      } else {
+        slabs[backed / SLAB_PAGES] = slab;
+        backed += pages;
+      }
+    }
+    return available() >= count;
+  }
+
+  /** Takes a page, for which there must be {@link #hasRoomFor room}. */
   int allocate() {
-    if (!freed.isEmpty()) {
-      return freed.removeLast();
-    }
-    if (slabs[neverUsed / SLAB_PAGES] == null) {
-      int pages = Math.min(SLAB_PAGES, capacity - neverUsed);
-      slabs[neverUsed / SLAB_PAGES] = arena.allocate((long) pages * PAGE_BYTES);
-    }
-    return neverUsed++;
+    return freed.isEmpty() ? neverUsed++ : freed.removeLast();
   }
 
   /** Gives back the pages from a place on, so that they are next allocated in the same order. */

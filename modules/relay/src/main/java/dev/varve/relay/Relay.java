@@ -1,6 +1,7 @@
 package dev.varve.relay;
 
 import dev.varve.db.TieredDb;
+import dev.varve.feed.CacheFile;
 import dev.varve.feed.FeedConfig;
 import dev.varve.feed.FeedServer;
 import dev.varve.feed.FeedWriter;
@@ -105,11 +106,17 @@ public final class Relay implements AutoCloseable {
       return;
     }
     int maxDatoms = config.db().maxFamilyDatoms();
+    SharedCache file = SharedCache.create(host, root.root().database(), config);
+    SharedTable table = file == null ? null : file.table;
     RelayDb db =
         new RelayDb(
             new TieredDb(host, root.runs(), stored::newestRuns, config.db()),
             new FamilyStore(
-                config.cacheBytes(), config.indexBytes(), maxDatoms * FAMILY_BYTES_PER_DATOM),
+                new Pages(config.cacheBytes(), file),
+                table,
+                config.indexBytes(),
+                maxDatoms * FAMILY_BYTES_PER_DATOM),
+            table,
             host.metrics());
     feed.open(root.root().indexed(), null);
     Follower follower =
@@ -120,8 +127,12 @@ public final class Relay implements AutoCloseable {
             db,
             feedConfig.forRelay(PACE, config.noveltyBytes()),
             new Downstream());
-    FamilyLoader loader = new FamilyLoader(host, db, () -> follower.position().live(), maxDatoms);
+    FamilyLoader loader =
+        new FamilyLoader(host, db, file, () -> follower.position().live(), maxDatoms);
     closers.addAll(List.of(loader::close, follower::close));
+    if (file != null) {
+      closers.add(file::close);
+    }
     t = () -> follower.position().t();
 
     Admission batches = new Admission(host, "lists", BATCHES_PER_CORE * host.cores());
@@ -143,6 +154,8 @@ public final class Relay implements AutoCloseable {
     network.serve(
         RelayProtocol.ESTIMATE,
         (_, scan) -> CompletableFuture.completedFuture(db.latest().estimate(scan)));
+    CacheFile.Offer offer = file == null ? new CacheFile.Offer(null, 0) : file.offer();
+    network.serve(CacheFile.OFFER, (_, _) -> CompletableFuture.completedFuture(offer));
     network.serve(RelayProtocol.OPEN, (_, _) -> CompletableFuture.completedFuture(database));
   }
 

@@ -2,18 +2,31 @@ package dev.varve.relay;
 
 import dev.varve.db.DbConfig;
 import dev.varve.index.run.RunConfig;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A relay's memory. None of it changes an answer.
  *
- * @param cacheBytes the memory outside the heap for recently written families
+ * @param cacheBytes the memory outside the heap for recently written families and all that is
+ *     shared
  * @param indexBytes the heap for finding them
  * @param noveltyBytes the most heap for unindexed transactions
  * @param db the heap for other histories, single values and the holders of common values
  * @param runs the heap for blocks and filters
+ * @param group a group whose members may read the cache, besides the relay's own user
  */
 public record RelayConfig(
-    long cacheBytes, long indexBytes, long noveltyBytes, DbConfig db, RunConfig runs) {
+    long cacheBytes,
+    long indexBytes,
+    long noveltyBytes,
+    DbConfig db,
+    RunConfig runs,
+    @Nullable String group) {
+  public RelayConfig(
+      long cacheBytes, long indexBytes, long noveltyBytes, DbConfig db, RunConfig runs) {
+    this(cacheBytes, indexBytes, noveltyBytes, db, runs, null);
+  }
+
   /**
    * Divides up a heap, of which about a third is left for garbage, and takes twice as much outside
    * it.
@@ -34,6 +47,10 @@ public record RelayConfig(
   }
 
   public RelayConfig withCacheBytes(long bytes) {
-    return new RelayConfig(bytes, indexBytes, noveltyBytes, db, runs);
+    return new RelayConfig(bytes, indexBytes, noveltyBytes, db, runs, group);
+  }
+
+  public RelayConfig withGroup(@Nullable String name) {
+    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, runs, name);
   }
 }

@@ -8,9 +8,15 @@ import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
+import dev.varve.model.Attribute;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Schema;
+import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Metrics;
+import java.util.BitSet;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -26,13 +32,30 @@ import org.roaringbitmap.RoaringBitmap;
  *   <li>A family enters at its birth, or with a fetched history that is first brought up to date.
  *   <li>The store is emptied before a jump, since the frames that are jumped over never reach it.
  * </ol>
+ *
+ * <p>If the store is shared, its table also has small histories, which are not extended. One enters
+ * when it has been brought up to date, and leaves before the t of a change to it is published.
  */
 final class RelayDb implements LiveDb {
   /** Families that were written once while absent are forgotten when there are this many. */
   private static final int MOST_WRITTEN_ONCE = 1 << 20;
 
+  /** A history that takes more heap would not fit a record of the table. */
+  private static final int MOST_SMALL_BYTES = 2 << 10;
+
   final TieredDb tiered;
   final FamilyStore families;
+
+  /** Keys that a peer called for, which the table may lack. */
+  final BlockingQueue<Key> answered = new ArrayBlockingQueue<>(4096);
+
+  private final @Nullable SharedTable table;
+
+  /** The topics of the small histories in the table. */
+  private final BitSet sharedTopics = new BitSet();
+
+  /** Held families whose small histories have yet to be shared. */
+  private final RoaringBitmap entered = new RoaringBitmap();
 
   /** One write is most likely a late change to a closed record, which is no reason to load it. */
   private final RoaringBitmap writtenOnce = new RoaringBitmap();
@@ -41,9 +64,11 @@ final class RelayDb implements LiveDb {
   private RoaringBitmap wanted = new RoaringBitmap();
   private volatile int jumps;
 
-  RelayDb(TieredDb tiered, FamilyStore families, Metrics metrics) {
+  RelayDb(TieredDb tiered, FamilyStore families, @Nullable SharedTable table, Metrics metrics) {
     this.tiered = tiered;
     this.families = families;
+    this.table = table;
+    publish(tiered.latest());
     metrics.gauge(
         "relay_families", "Families held outside the heap", () -> (double) families.size());
     metrics.gauge(
@@ -58,8 +83,10 @@ final class RelayDb implements LiveDb {
   @Override
   public synchronized void append(Frame frame) {
     try {
-      addToFamilies(PackedDatoms.of(frame), tiered.latest().nextFamily());
+      Db before = tiered.latest();
+      addToFamilies(PackedDatoms.of(frame), before.nextFamily());
       tiered.append(frame);
+      publish(before);
     } catch (RuntimeException | Error e) {
       // The frame will come again, and some families have it already.
       forgetFamilies();
@@ -73,6 +100,7 @@ final class RelayDb implements LiveDb {
       forgetFamilies();
     }
     tiered.adopt(runs);
+    publish(tiered.latest());
   }
 
   @Override
@@ -130,8 +158,94 @@ final class RelayDb implements LiveDb {
       wanted.add((int) family);
     } else if (history.isGiant() || !families.put(family, history)) {
       markTooLarge(family);
-    } else if (!written) {
-      families.demote(family);
+    } else {
+      enter(family);
+      if (!written) {
+        families.demote(family);
+      }
+    }
+  }
+
+  /** Notes a history that was sent to a peer, in case it belongs in the table. */
+  void noteAnswered(Key key, History history) {
+    if (table != null && (isHeld(key) || isSmall(key, history))) {
+      answered.offer(key);
+    }
+  }
+
+  /** Returns, and forgets, some of the families that have entered the store, newest first. */
+  synchronized int[] takeEntered(int most) {
+    int[] taken = new int[Math.min(most, entered.getCardinality())];
+    for (int i = 0; i < taken.length; i++) {
+      taken[i] = entered.last();
+      entered.remove(taken[i]);
+    }
+    return taken;
+  }
+
+  /** Puts a key in the table if it is a held family, and tells whether it is. */
+  synchronized boolean shareIfHeld(Key key) {
+    return isHeld(key) && families.share(key.id());
+  }
+
+  /** Offers the table a history that was loaded as of a database value. */
+  synchronized void share(Key key, History loaded, Db asOf) {
+    // Changes to a value are not listed while its attribute has no index.
+    if (table == null || isHeld(key) || asOf.schema().t() != tiered.schema().t()) {
+      return;
+    }
+    History history =
+        isSmall(key, loaded)
+            ? tiered.caughtUp(key, loaded, Math.max(asOf.t(), loaded.lastT()))
+            : null;
+    if (history != null && isSmall(key, history)) {
+      ByteWriter record = new ByteWriter(history.heapBytes());
+      key.write(record);
+      history.write(record);
+      sharedTopics.set(key.topic());
+      table.put(key.hash(), false, record);
+    }
+  }
+
+  private boolean isHeld(Key key) {
+    return key.kind() == Key.Kind.FAMILY && families.holds(key.id());
+  }
+
+  private boolean isSmall(Key key, History history) {
+    Attribute attribute = key.kind() == Key.Kind.VALUE ? tiered.schema().attribute(key.id()) : null;
+    return !history.isGiant()
+        && history.heapBytes() <= MOST_SMALL_BYTES
+        && (key.kind() == Key.Kind.FAMILY || (attribute != null && attribute.isUnique()));
+  }
+
+  /** Removes the small histories that have changed since a database value, and shows the new t. */
+  private void publish(Db before) {
+    if (table == null) {
+      return;
+    }
+    long t = tiered.latest().t();
+    long[] changed = tiered.changedKeys(sharedTopics, before.t(), t, Integer.MAX_VALUE);
+    if (changed == null || hasLostAnIndex(before.schema())) {
+      table.clear();
+      families.forEach(this::enter);
+    } else {
+      for (long hash : changed) {
+        table.removeUnpaged(hash);
+      }
+    }
+    table.publish(t);
+  }
+
+  private boolean hasLostAnIndex(Schema before) {
+    Schema now = tiered.schema();
+    return now.t() != before.t()
+        && before.attributes().stream()
+            .anyMatch(old -> Key.hasValueKeys(old) && !Key.hasValueKeys(now.attribute(old.id())));
+  }
+
+  private void enter(long family) {
+    if (table != null) {
+      entered.add((int) family);
     }
   }
 
@@ -145,6 +259,8 @@ final class RelayDb implements LiveDb {
       if (family >= firstNew || families.holds(family)) {
         if (!families.append(family, Layer.of(datoms, first, end))) {
           markTooLarge(family);
+        } else if (family >= firstNew) {
+          enter(family);
         }
       } else if (!tooLarge.contains((int) family) && !writtenOnce.checkedAdd((int) family)) {
         writtenOnce.remove((int) family);
@@ -155,7 +271,11 @@ final class RelayDb implements LiveDb {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only under the lock.
   private void forgetFamilies() {
+    if (table != null) {
+      table.clear();
+    }
     families.clear();
+    entered.clear();
     jumps++;
   }
 

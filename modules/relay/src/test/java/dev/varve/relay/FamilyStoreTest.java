@@ -33,7 +33,7 @@ class FamilyStoreTest {
 
   @Test
   void everyFamilyReadsAsItWasWrittenAtAnyT() {
-    FamilyStore store = new FamilyStore(1 << 20, 1 << 20, 1 << 18);
+    FamilyStore store = new FamilyStore(new Pages(1 << 20, null), null, 1 << 20, 1 << 18);
     Random random = new Random(1);
     Map<Long, List<Long>> written = new HashMap<>();
     for (long t = 1; t <= 2000; t++) {
@@ -52,7 +52,8 @@ class FamilyStoreTest {
 
   @Test
   void theFamilyWrittenLongestAgoMakesRoomHoweverOftenItIsRead() {
-    FamilyStore store = new FamilyStore(16L * Pages.PAGE_BYTES, 1 << 20, 1 << 18);
+    FamilyStore store =
+        new FamilyStore(new Pages(16L * Pages.PAGE_BYTES, null), null, 1 << 20, 1 << 18);
     for (long family = 1; family <= 15; family++) {
       store.append(family, change(family, family));
     }
@@ -66,7 +67,7 @@ class FamilyStoreTest {
 
   @Test
   void aFamilyThatOutgrowsTheLimitIsDroppedWithItsPages() {
-    FamilyStore store = new FamilyStore(1 << 20, 1 << 20, 4096);
+    FamilyStore store = new FamilyStore(new Pages(1 << 20, null), null, 1 << 20, 4096);
     long t = 1;
     while (store.append(1, change(1, t))) {
       t++;
@@ -78,7 +79,7 @@ class FamilyStoreTest {
 
   @Test
   void itsIndexStaysWithinItsHeap() {
-    FamilyStore store = new FamilyStore(1 << 20, 10 * 256, 1 << 18);
+    FamilyStore store = new FamilyStore(new Pages(1 << 20, null), null, 10 * 256, 1 << 18);
     LongStream.rangeClosed(1, 100).forEach(family -> store.append(family, change(family, family)));
     assertThat(store.size()).isEqualTo(10);
   }
@@ -86,7 +87,8 @@ class FamilyStoreTest {
   /** The store is so small that a page is reused within a few writes. */
   @Test
   void readersNeverSeeAPageThatWasReused() throws Exception {
-    FamilyStore store = new FamilyStore(64L * Pages.PAGE_BYTES, 1 << 20, 4096);
+    FamilyStore store =
+        new FamilyStore(new Pages(64L * Pages.PAGE_BYTES, null), null, 1 << 20, 4096);
     AtomicBoolean writing = new AtomicBoolean(true);
     try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
       Callable<Long> reader =

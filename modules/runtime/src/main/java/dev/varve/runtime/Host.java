@@ -1,6 +1,7 @@
 package dev.varve.runtime;
 
 import dev.varve.model.VarveException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -120,6 +121,11 @@ public interface Host extends AutoCloseable {
   /** Opens a temporary file, which needs no data directory. Calls of it may block. */
   default ScratchFile scratchFile() {
     return new ScratchFile();
+  }
+
+  /** Returns the memory that this node can share with the others on its machine. */
+  default SharedMemory sharedMemory() {
+    return new SystemSharedMemory(Path.of("/dev/shm"));
   }
 
   Metrics metrics();

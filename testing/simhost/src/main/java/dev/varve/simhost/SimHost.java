@@ -9,6 +9,7 @@ import dev.varve.runtime.Hurry;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
+import dev.varve.runtime.SharedMemory;
 import dev.varve.runtime.Strand;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
@@ -87,6 +88,7 @@ public final class SimHost implements Host, HeapBudget.Holder {
   private final SimNetwork.Endpoint endpoint;
   private final SimDisk disk;
   private final Disk mounted;
+  private final SharedMemory sharedMemory;
   private final RandomGenerator random;
   private final Metrics metrics = new Metrics();
   private final List<Scheduler.Event> overdue = new ArrayList<>();
@@ -99,11 +101,13 @@ public final class SimHost implements Host, HeapBudget.Holder {
       Scheduler scheduler,
       SimNetwork network,
       SimDisk disk,
+      SharedMemory sharedMemory,
       Network.Caller identity,
       @Nullable Address address) {
     this.scheduler = scheduler;
     this.identity = identity;
     this.disk = disk;
+    this.sharedMemory = sharedMemory;
     random = scheduler.random.split();
     originNs = random.nextLong(-1L << 50, 1L << 50);
     endpoint = network.attach(this, address);
@@ -274,6 +278,11 @@ public final class SimHost implements Host, HeapBudget.Holder {
   @Override
   public Disk disk() {
     return mounted;
+  }
+
+  @Override
+  public SharedMemory sharedMemory() {
+    return sharedMemory;
   }
 
   @Override

@@ -30,6 +30,7 @@ public final class SimWorld {
   private final RandomGenerator random;
   private final Map<String, SimHost> hosts = new HashMap<>();
   private final Map<String, SimDisk> disks = new HashMap<>();
+  private final SimSharedMemory sharedMemory = new SimSharedMemory();
   private final SimHost tester;
 
   public SimWorld(long seed) {
@@ -46,7 +47,8 @@ public final class SimWorld {
       earlier.kill();
     }
     SimHost host =
-        new SimHost(scheduler, network, disk(name), new Network.Caller(name, role), address);
+        new SimHost(
+            scheduler, network, disk(name), sharedMemory, new Network.Caller(name, role), address);
     hosts.put(name, host);
     return host;
   }

@@ -46,6 +46,7 @@ class CallsTest {
             "notary.sign",
             "ref.peek",
             "relay.estimate",
+            "relay.file1",
             "relay.holders",
             "relay.open",
             "relay.read",

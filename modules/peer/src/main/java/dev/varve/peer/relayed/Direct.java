@@ -12,6 +12,7 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -35,7 +36,7 @@ final class Direct implements AutoCloseable {
   private final ReadMemory readMemory;
   private @Nullable CompletableFuture<Opened> opening;
   private long usedNs;
-  private boolean closed;
+  private final CompletableFuture<Unit> closed = new CompletableFuture<>();
 
   Direct(
       Host host,
@@ -89,6 +90,10 @@ final class Direct implements AutoCloseable {
     return opening != null;
   }
 
+  CompletableFuture<Unit> whenClosed() {
+    return closed;
+  }
+
   synchronized void closeIfIdle() {
     if (host.nowNs() - usedNs > IDLE.toNanos()) {
       letGo();
@@ -97,7 +102,7 @@ final class Direct implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    closed = true;
+    closed.complete(Unit.UNIT);
     letGo();
   }
 
@@ -113,7 +118,7 @@ final class Direct implements AutoCloseable {
   }
 
   private synchronized CompletableFuture<Opened> start() {
-    if (closed) {
+    if (closed.isDone()) {
       throw new VarveException(ErrorCode.UNAVAILABLE, "the connection has been closed");
     }
     usedNs = host.nowNs();

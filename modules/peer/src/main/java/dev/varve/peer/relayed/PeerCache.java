@@ -111,12 +111,17 @@ final class PeerCache {
     return instants.tAt(instantMicros, t);
   }
 
+  /** Has the news cover a key from now on. */
+  void follow(Key key) {
+    if (!topics.get(key.topic())) {
+      addTopic(key);
+    }
+  }
+
   /** Returns what to tell a relay, so that its news covers these keys too from now on. */
   Heard heard(List<Want> wants) {
     for (Want want : wants) {
-      if (!topics.get(want.key().topic())) {
-        addTopic(want.key());
-      }
+      follow(want.key());
     }
     Db newest = state.view.db();
     return new Heard(newest.t(), newest.schema().t(), topics);
@@ -124,7 +129,7 @@ final class PeerCache {
 
   /**
    * Takes a relay's news, which was asked for with {@code heard}. News that lacks a topic is passed
-   * over, since the request that added the topic brings its own.
+   * over, since the next request brings all of it.
    */
   @SuppressWarnings("ReferenceEquality") // A set of topics is replaced, never changed.
   synchronized void apply(Heard heard, News news) {

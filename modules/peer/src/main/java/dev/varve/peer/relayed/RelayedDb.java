@@ -18,6 +18,7 @@ import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.feed.RelayProtocol.Values;
 import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.RelayProtocol.Want;
+import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
@@ -43,8 +44,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The backend of a peer that reads through relays. What its cache lacks costs one call, made on the
- * reading thread, so every future that it returns is complete. Thread-safe.
+ * The backend of a peer that reads through relays. What its cache lacks is copied from the relay's
+ * file or costs one call, both on the reading thread, so every future that it returns is complete.
+ * Thread-safe.
  */
 final class RelayedDb implements Backend {
   /** How long a relay that is a little behind this peer may take to catch up. */
@@ -58,6 +60,7 @@ final class RelayedDb implements Backend {
 
   private record Estimate(long datoms, long t, long madeNs) {}
 
+  final LocalFile file;
   private final Host host;
   private final Relays relays;
   private final Direct direct;
@@ -80,6 +83,8 @@ final class RelayedDb implements Backend {
     this.heardNs = host.nowNs();
     this.heap = HeapBudget.of(host);
     limitCache(cacheBytes);
+    this.file = new LocalFile(host, relays, () -> state().view().db().t());
+    direct.whenClosed().thenRun(file::close);
   }
 
   /** Sets the most heap that the cache may take. For one thread. */
@@ -160,8 +165,9 @@ final class RelayedDb implements Backend {
     Map<Key, Held> missing = new LinkedHashMap<>();
     for (Key key : keys) {
       Held held = cache.get(key);
-      if (held.coversT() >= t) {
-        found.put(key, held.history());
+      History history = held.coversT() >= t ? held.history() : copy(key, held, t);
+      if (history != null) {
+        found.put(key, history);
       } else {
         missing.put(key, held);
       }
@@ -184,6 +190,10 @@ final class RelayedDb implements Backend {
   @Override
   public CompletableFuture<Long> tAt(long instantMicros, long t, Collection<Key> alongside) {
     long recent = cache.tAt(instantMicros, t);
+    FileReader shared = file.reader();
+    if (recent < 0 && shared != null) {
+      recent = shared.tAt(instantMicros, t);
+    }
     if (recent >= 0) {
       return CompletableFuture.completedFuture(recent);
     }
@@ -259,6 +269,37 @@ final class RelayedDb implements Backend {
     return readMemory;
   }
 
+  /** Extends a held history from the relay's file and caches it, or returns null. */
+  private @Nullable History copy(Key key, Held held, long t) {
+    FileReader shared = file.reader();
+    if (shared == null || !mayBeShared(key)) {
+      return null;
+    }
+    // An entry that covers the newest t stays current.
+    long reachedT = shared.reach(Math.max(t, state().view().db().t()));
+    Found found = reachedT < t ? null : shared.read(key, held.coversT(), t);
+    if (found == null) {
+      return null;
+    }
+    cache.follow(key);
+    return keep(found, held);
+  }
+
+  private boolean mayBeShared(Key key) {
+    Attribute attribute = key.kind() == Key.Kind.VALUE ? schema().attribute(key.id()) : null;
+    return key.kind() == Key.Kind.FAMILY || (attribute != null && attribute.isUnique());
+  }
+
+  /** Joins what was found to what was held, and caches it. */
+  private History keep(Found found, Held held) {
+    History history =
+        found.afterT() < 0
+            ? found.history()
+            : held.history().upTo(found.afterT()).plus(found.history());
+    cache.put(found.key(), history, found.coversT());
+    return history;
+  }
+
   private record Fetched(Map<Key, History> histories, long dateT) {}
 
   /** Asks a relay for what follows the held histories, and joins and caches what it sends. */
@@ -277,15 +318,9 @@ final class RelayedDb implements Backend {
     }
     Map<Key, History> histories = new HashMap<>();
     for (Found found : reply.found()) {
-      History history =
-          found.afterT() < 0
-              ? found.history()
-              : Objects.requireNonNull(missing.get(found.key()))
-                  .history()
-                  .upTo(found.afterT())
-                  .plus(found.history());
-      cache.put(found.key(), history, found.coversT());
-      histories.put(found.key(), history);
+      Held held =
+          found.afterT() < 0 ? Held.NOTHING : Objects.requireNonNull(missing.get(found.key()));
+      histories.put(found.key(), keep(found, held));
     }
     return new Fetched(histories, reply.dateT());
   }

@@ -1,0 +1,178 @@
+package dev.varve.peer.relayed;
+
+import static dev.varve.feed.CacheFile.BLOCK_BYTES;
+import static dev.varve.feed.CacheFile.PAGE_BYTES;
+
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.db.history.Layer;
+import dev.varve.feed.CacheFile;
+import dev.varve.feed.Cell;
+import dev.varve.feed.RelayProtocol.Found;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.runtime.Metrics;
+import dev.varve.runtime.SharedMemory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Copies histories out of a relay's {@link CacheFile}. Any doubt is a miss. Thread-safe. */
+public final class FileReader implements AutoCloseable {
+  /** A cell that was being written is most likely whole a moment later. */
+  private static final int TRIES = 3;
+
+  private static final ThreadLocal<Cell> BLOCK =
+      ThreadLocal.withInitial(() -> new Cell(BLOCK_BYTES));
+
+  private record Header(long t, int epoch) {}
+
+  final CacheFile layout;
+  private final SharedMemory.Reader file;
+  private final FileDates dates;
+  private final LongAdder hits;
+  private final LongAdder misses;
+  private final LongAdder doubts;
+  private final LongAdder reads;
+
+  /** Any header that has been read will do, since records only get newer. */
+  private volatile Header header = new Header(-1, 0);
+
+  public FileReader(SharedMemory.Reader file, CacheFile layout, Metrics metrics) {
+    this.file = file;
+    this.layout = layout;
+    dates = new FileDates(this, layout);
+    hits = metrics.counter("peer_shared_hits", "Histories copied from the relay's file");
+    misses = metrics.counter("peer_shared_misses", "Histories that the file lacked");
+    doubts = metrics.counter("peer_shared_doubts", "Copies that were changed as they were made");
+    reads = metrics.counter("peer_shared_reads", "Reads of the file");
+  }
+
+  /** Returns how far the file is complete, and looks again unless that is known to reach t. */
+  public long reach(long t) {
+    return header(t).t;
+  }
+
+  /** Returns what follows {@code heldT} in a key's history, up to t at least, or null. */
+  public @Nullable Found read(Key key, long heldT, long t) {
+    Header known = header(t);
+    Found found = known.t < t ? null : find(key, heldT, known);
+    (found == null ? misses : hits).increment();
+    return found;
+  }
+
+  /** Finds the last transaction up to t that is at or before an instant, or returns -1. */
+  public long tAt(long instantMicros, long t) {
+    return Math.min(t, dates.tAt(instantMicros));
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  /** Returns a whole copy of a cell, which lasts until this thread's next, or null. */
+  @Nullable Cell cell(long offset, int bytes) {
+    Cell cell = BLOCK.get();
+    for (int i = 0; i < TRIES; i++) {
+      if (!copy(offset, cell.bytes, 0, bytes) || cell.end() == 0) {
+        return null;
+      }
+      if (cell.isWhole(bytes)) {
+        return cell;
+      }
+      doubts.increment();
+    }
+    return null;
+  }
+
+  boolean copy(long offset, byte[] into, int start, int length) {
+    reads.increment();
+    return file.read(offset, into, start, length);
+  }
+
+  private Header header(long t) {
+    Header known = header;
+    Cell cell = known.t >= t ? null : cell(CacheFile.HEADER, CacheFile.HEADER_BYTES);
+    if (cell != null) {
+      known =
+          new Header(cell.fields.getLong(Cell.START), cell.fields.getInt(Cell.START + Long.BYTES));
+      header = known;
+    }
+    return known;
+  }
+
+  private @Nullable Found find(Key key, long heldT, Header known) {
+    Cell bucket = cell(layout.bucket(layout.bucketOf(key.hash())), BLOCK_BYTES);
+    if (bucket == null || bucket.fields.getInt(Cell.START) < known.epoch) {
+      return null;
+    }
+    int record = CacheFile.find(bucket, key.hash());
+    if (record < 0) {
+      return null;
+    }
+    ByteReader in =
+        new ByteReader(
+            bucket.bytes, record + CacheFile.RECORD_KEY, record + CacheFile.length(bucket, record));
+    if (!Key.read(in).equals(key)) {
+      return null;
+    }
+    if (CacheFile.isPaged(bucket, record)) {
+      return fromPages(key, heldT, known.t, in);
+    }
+    History history = History.read(in);
+    return new Found(key, -1, Math.max(known.t, history.lastT()), history);
+  }
+
+  /** Leaves out the layers that the peer holds. */
+  private @Nullable Found fromPages(Key key, long heldT, long fileT, ByteReader record) {
+    int count = record.readVarInt();
+    int[] starts = new int[count + 1];
+    int[] checksums = new int[count];
+    int first = 0;
+    long afterT = -1;
+    long lastT = -1;
+    for (int i = 0; i < count; i++) {
+      starts[i + 1] = record.readVarInt();
+      lastT = record.readVarLong();
+      checksums[i] = record.readInt();
+      if (lastT <= heldT) {
+        first = i + 1;
+        afterT = lastT;
+      }
+    }
+    int from = starts[first];
+    byte[] bytes = new byte[starts[count] - from];
+    if (!copyRuns(record, from, bytes)) {
+      return null;
+    }
+    ByteReader copied = new ByteReader(bytes);
+    List<Layer> layers = new ArrayList<>(count - first);
+    for (int i = first; i < count; i++) {
+      if (Cell.checksum(bytes, starts[i] - from, starts[i + 1] - from) != checksums[i]) {
+        doubts.increment();
+        return null;
+      }
+      layers.add(Layer.read(copied, (_, length) -> copied.readRaw(length)));
+    }
+    return new Found(key, afterT, Math.max(fileT, lastT), History.of(layers));
+  }
+
+  /** Fills an array with what a record's runs of pages hold from a place on. */
+  private boolean copyRuns(ByteReader runs, int from, byte[] into) {
+    long page = 0;
+    for (int at = 0, to = from + into.length; at < to; ) {
+      page += runs.readSigned();
+      int pages = runs.readVarInt();
+      int start = Math.max(at, from);
+      int end = Math.min(at + pages * PAGE_BYTES, to);
+      long offset = layout.pages() + page * PAGE_BYTES + start - at;
+      if (start < end && !copy(offset, into, start - from, end - start)) {
+        return false;
+      }
+      at += pages * PAGE_BYTES;
+      page += pages;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.varve.relay;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import dev.varve.feed.CacheFile;
+import dev.varve.feed.Cell;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.SharedMemory;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A relay's {@link CacheFile}. Each part is reserved before it is first touched, so a folder that
+ * fills up stops the cache from growing and does no other harm. Thread-safe.
+ */
+final class SharedCache implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedCache.class);
+
+  final CacheFile layout;
+  final SharedTable table = new SharedTable(this);
+  private final SharedMemory.Writer file;
+  private final LongAdder refusals;
+
+  SharedCache(SharedMemory.Writer file, LongAdder refusals) {
+    this.file = file;
+    this.refusals = refusals;
+    layout = new CacheFile(file.memory().byteSize());
+  }
+
+  /** Makes the file, or says why it cannot and returns null. */
+  static @Nullable SharedCache create(Host host, DatabaseInfo database, RelayConfig config) {
+    SharedCache made =
+        config.cacheBytes() < CacheFile.LEAST_BYTES ? null : tryCreate(host, database, config);
+    host.metrics()
+        .gauge(
+            "relay_shared",
+            "1 if the peers on this machine can read the cache without a call",
+            () -> made == null ? 0 : 1);
+    return made;
+  }
+
+  private static @Nullable SharedCache tryCreate(
+      Host host, DatabaseInfo database, RelayConfig config) {
+    try {
+      String folder = CacheFile.FORMAT + "-" + database.id();
+      SharedMemory.Writer file =
+          host.sharedMemory().create(folder, host.name(), config.cacheBytes(), config.group());
+      if (!file.reserve(0, CacheFile.BLOCK_BYTES)) {
+        file.close();
+        throw new IOException("there is no room for " + file.handle().path());
+      }
+      LOG.info("Sharing the cache in {}", file.handle().path());
+      return new SharedCache(
+          file,
+          host.metrics()
+              .counter("relay_shared_refusals", "Times that the cache's folder had no more room"));
+    } catch (IOException e) {
+      LOG.warn(
+          "Keeping the cache in private memory, so the peers on this machine will read more slowly: {}",
+          e.toString());
+      return null;
+    }
+  }
+
+  CacheFile.Offer offer() {
+    return new CacheFile.Offer(file.handle(), layout.bytes());
+  }
+
+  /** Returns a part of the file, or null if there is no room for it. */
+  @Nullable MemorySegment reserve(long offset, long length) {
+    if (file.reserve(offset, length)) {
+      return file.memory().asSlice(offset, length);
+    }
+    if (refusals.sum() == 0) {
+      LOG.warn("The cache cannot grow, since the folder of {} is full", file.handle().path());
+    }
+    refusals.increment();
+    return null;
+  }
+
+  /** Copies a cell that has been written. */
+  void load(long offset, Cell cell) {
+    MemorySegment.copy(file.memory(), JAVA_BYTE, offset, cell.bytes, 0, Cell.START);
+    MemorySegment.copy(file.memory(), JAVA_BYTE, offset, cell.bytes, 0, cell.end());
+  }
+
+  /** Seals a cell and writes it to a reserved place, where it shows after all earlier writes. */
+  void store(long offset, Cell cell, int end) {
+    cell.seal(end);
+    VarHandle.storeStoreFence();
+    MemorySegment.copy(cell.bytes, 0, file.memory(), JAVA_BYTE, offset, end);
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

@@ -1,0 +1,126 @@
+package dev.varve.relay;
+
+import static dev.varve.feed.CacheFile.BLOCK_BYTES;
+import static dev.varve.feed.CacheFile.RECORDS;
+import static dev.varve.feed.CacheFile.RECORD_KEY;
+
+import dev.varve.feed.CacheFile;
+import dev.varve.feed.Cell;
+import dev.varve.model.codec.ByteWriter;
+import java.util.BitSet;
+
+/**
+ * The header and the buckets of a {@link CacheFile}. Thread-safe.
+ *
+ * <p>A bucket holds its records themselves, oldest first, so a peer finds one with a single read
+ * and there is nothing to allocate. A full bucket drops its oldest history, or else its oldest
+ * record.
+ */
+final class SharedTable {
+  private static final int MOST_RECORD_BYTES = BLOCK_BYTES / 2;
+
+  private final SharedCache file;
+  private final BitSet reserved = new BitSet();
+  private final Cell header = new Cell(CacheFile.HEADER_BYTES);
+  private int epoch;
+
+  // The bucket that is being changed.
+  private final Cell bucket = new Cell(BLOCK_BYTES);
+  private int number;
+  private int end;
+
+  SharedTable(SharedCache file) {
+    this.file = file;
+  }
+
+  /** Says that every record is complete up to t. */
+  synchronized void publish(long t) {
+    header.fields.putLong(Cell.START, t).putInt(Cell.START + Long.BYTES, epoch);
+    file.store(CacheFile.HEADER, header, CacheFile.HEADER_BYTES);
+  }
+
+  /** Drops every record at once. They stay right up to the t that was last published. */
+  synchronized void clear() {
+    epoch++;
+  }
+
+  synchronized boolean has(long hash) {
+    return load(hash) >= 0;
+  }
+
+  /** Replaces the record of a hash. If there is no room for the new one, it is left with none. */
+  synchronized void put(long hash, boolean paged, ByteWriter contents) {
+    int length = RECORD_KEY + contents.size();
+    if (length > MOST_RECORD_BYTES) {
+      remove(hash);
+      return;
+    }
+    int old = load(hash);
+    if (!reserved.get(number) && file.reserve(file.layout.bucket(number), BLOCK_BYTES) == null) {
+      return;
+    }
+    reserved.set(number);
+    if (old >= 0) {
+      cut(old);
+    }
+    while (end + length > BLOCK_BYTES) {
+      cut(victim());
+    }
+    bucket.fields.position(end).putLong(hash).putShort((short) length).put((byte) (paged ? 1 : 0));
+    bucket.fields.put(contents.buffer(), 0, contents.size());
+    end += length;
+    store();
+  }
+
+  synchronized void remove(long hash) {
+    int record = load(hash);
+    if (record >= 0) {
+      cut(record);
+      store();
+    }
+  }
+
+  /** Removes the record of a hash if it holds its history itself. */
+  synchronized void removeUnpaged(long hash) {
+    int record = load(hash);
+    if (record >= 0 && !CacheFile.isPaged(bucket, record)) {
+      cut(record);
+      store();
+    }
+  }
+
+  /** Takes up a hash's bucket, and returns where its record is, or -1. */
+  private int load(long hash) {
+    number = file.layout.bucketOf(hash);
+    end = RECORDS;
+    if (!reserved.get(number)) {
+      return -1;
+    }
+    file.load(file.layout.bucket(number), bucket);
+    if (bucket.fields.getInt(Cell.START) != epoch) {
+      return -1;
+    }
+    end = bucket.end();
+    return CacheFile.find(bucket, hash);
+  }
+
+  private void store() {
+    bucket.fields.putInt(Cell.START, epoch);
+    file.store(file.layout.bucket(number), bucket, end);
+  }
+
+  private int victim() {
+    for (int at = RECORDS; at < end; at += CacheFile.length(bucket, at)) {
+      if (!CacheFile.isPaged(bucket, at)) {
+        return at;
+      }
+    }
+    return RECORDS;
+  }
+
+  private void cut(int record) {
+    int length = CacheFile.length(bucket, record);
+    end -= length;
+    System.arraycopy(bucket.bytes, record + length, bucket.bytes, record, end - record);
+  }
+}
