@@ -27,12 +27,15 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.text.Edn;
+import dev.varve.peer.relayed.Backoff;
 import dev.varve.peer.relayed.RelayFollower;
 import dev.varve.query.Datalog;
 import dev.varve.query.Steering;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.storage.SegmentReader;
+import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.TxRules;
 import java.time.Duration;
@@ -75,14 +78,15 @@ public final class Peer implements Connection {
     this.cluster = cluster;
     this.onClose = onClose;
     this.tail = new TailClient(host, cluster);
+    SegmentReader segments = Backoff.around(host, new SegmentClient(host, cluster, tail));
     if (cluster.nodes(Role.RELAY).isEmpty()) {
-      this.stored = StoredReader.of(host, cluster, tail, config.runs());
+      this.stored = new StoredReader(host, tail, tail, segments, config.runs());
       StoredDatabase.Opened root = open(() -> host.await(stored.newest()), config.connectTimeout());
       LiveDb live = new TieredDb(host, root.runs(), stored::newestRuns, config.db());
       this.info = root.root().database();
       this.follower = Follower.start(host, cluster, stored, root, live, config.feed());
     } else {
-      this.stored = StoredReader.of(host, cluster, tail, config.runs().besideRelay());
+      this.stored = new StoredReader(host, tail, tail, segments, config.runs().besideRelay());
       RelayFollower relayed =
           RelayFollower.start(host, cluster, stored, config.db(), config.feed());
       this.follower = relayed;

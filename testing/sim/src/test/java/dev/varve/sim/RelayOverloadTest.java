@@ -154,7 +154,8 @@ class RelayOverloadTest {
     }
 
     private static boolean isElsewhere(SimNetwork.Message message) {
-      return message.rpc().equals("segments.read") || message.to().equals("r2");
+      return message.rpc().equals("segments.read")
+          || (message.to().equals("r2") && !message.rpc().equals(RelayProtocol.OPEN.name()));
     }
 
     double figure(String name) {

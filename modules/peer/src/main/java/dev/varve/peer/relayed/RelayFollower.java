@@ -11,6 +11,7 @@ import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
@@ -26,8 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a peer that reads through relays up to date. Reads bring the news with their replies, so it
- * polls only when there has been none for a moment. Those polls also tell a dead or frozen relay
- * from a busy one.
+ * polls only when there has been none for a moment. So a running relay is never silent for long.
  */
 public final class RelayFollower implements Following {
   private static final Logger LOG = LoggerFactory.getLogger(RelayFollower.class);
@@ -36,9 +36,6 @@ public final class RelayFollower implements Following {
    * The share of the cache that is left for what relays send, while the peer also reads for itself.
    */
   private static final int RELAYED_SHARE = 3;
-
-  /** The first poll of a relay has to make a connection too. */
-  private static final Duration FIRST_POLL_PATIENCE = Duration.ofSeconds(3);
 
   /** How long the position may stand still before the log is asked whether it has moved on. */
   private static final long SUSPICION_NS = Duration.ofMillis(600).toNanos();
@@ -55,8 +52,8 @@ public final class RelayFollower implements Following {
   private volatile @Nullable Position logged;
 
   // These belong to the loop.
-  private int answeringPlace = -1;
   private Position lastSeen = Position.start(false);
+  private int lastPlace;
   private long quietSinceNs;
 
   private RelayFollower(
@@ -67,7 +64,7 @@ public final class RelayFollower implements Following {
     cacheBytes = dbConfig.cacheBytes();
     DbConfig directConfig = dbConfig.withCacheBytes(cacheBytes - cacheBytes / RELAYED_SHARE);
     ReadMemory memory = new ReadMemory(dbConfig.readBytes(), host);
-    relays = new Relays(host, cluster);
+    relays = new Relays(host, cluster, this::probe);
     direct = new Direct(host, cluster, stored, directConfig, config, memory);
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
     loop = host.newLoop("follower");
@@ -78,6 +75,7 @@ public final class RelayFollower implements Following {
   public static RelayFollower start(
       Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
     RelayFollower follower = new RelayFollower(host, cluster, stored, dbConfig, config);
+    follower.relays.watchdog().start();
     follower.loop.execute(follower::step);
     return follower;
   }
@@ -123,16 +121,8 @@ public final class RelayFollower implements Following {
     long startNs = host.nowNs();
     int place = relays.current();
     if (place < relays.size() && limit.compareTo(config.hold()) > 0 && goal.isAfter(position())) {
-      Read poll = db.poll(new Wait(goal, (int) config.pace().toMillis(), true));
       try {
-        db.hear(
-            poll,
-            host.exchange(
-                relays.at(place),
-                RelayProtocol.READ,
-                poll,
-                limit,
-                () -> relays.current() <= place));
+        poll(place, goal, true, limit);
       } catch (VarveException e) {
         LOG.debug("No news from {}: {}", relays.at(place).node(), e.getMessage());
       }
@@ -153,12 +143,17 @@ public final class RelayFollower implements Following {
   @Override
   public void close() {
     closed = true;
+    relays.watchdog().close();
     direct.close();
   }
 
   private void ask(int place, Wait until) {
     Read poll = db.poll(until);
     db.hear(poll, relays.call(place, RelayProtocol.READ, poll));
+  }
+
+  private Read probe() {
+    return db.poll(new Wait(position(), (int) config.hold().toMillis(), false));
   }
 
   private void step() {
@@ -169,10 +164,7 @@ public final class RelayFollower implements Following {
     try {
       db.limitCache(direct.isOpen() ? cacheBytes / RELAYED_SHARE : cacheBytes);
       int place = relays.current();
-      if (place > 0) {
-        relays.probe(
-            db.poll(new Wait(position(), (int) config.hold().toMillis(), false)), position());
-      }
+      relays.probe();
       if (place == relays.size()) {
         followDirectly();
       } else {
@@ -187,7 +179,6 @@ public final class RelayFollower implements Following {
   }
 
   private void followDirectly() {
-    answeringPlace = -1;
     Follower own = direct.open().follower();
     own.await(justAfter(position()), config.hold());
     db.hear(own);
@@ -200,26 +191,22 @@ public final class RelayFollower implements Following {
     if (restNs > 0 && !wanted.isDone()) {
       host.awaitAtMost(Duration.ofNanos(restNs), wanted);
     } else {
-      poll(place, wanted.isDone());
+      try {
+        poll(place, justAfter(position()), wanted.isDone(), relays.watchdog().grace());
+      } catch (VarveException e) {
+        // Silence is for the watchdog to judge.
+        if (e.code() != ErrorCode.UNKNOWN_OUTCOME) {
+          relays.leave(place, String.valueOf(e.getMessage()));
+        }
+      }
     }
     checkProgress(place);
     direct.closeIfIdle();
   }
 
-  private void poll(int place, boolean urgent) {
-    Read poll = db.poll(new Wait(justAfter(position()), (int) config.hold().toMillis(), urgent));
-    Duration patience = place == answeringPlace ? config.patience() : FIRST_POLL_PATIENCE;
-    long heardNs = db.heardNs();
-    try {
-      db.hear(
-          poll, host.exchange(relays.at(place), RelayProtocol.READ, poll, patience, () -> !closed));
-      answeringPlace = place;
-    } catch (VarveException e) {
-      // Another reply excuses a missed poll only if it is recent, since a first poll waits long.
-      if (db.heardNs() == heardNs || host.nowNs() - db.heardNs() >= config.patience().toNanos()) {
-        relays.leave(place, String.valueOf(e.getMessage()));
-      }
-    }
+  private void poll(int place, Position goal, boolean urgent, Duration limit) {
+    Read poll = db.poll(new Wait(goal, (int) config.pace().toMillis(), urgent));
+    db.hear(poll, relays.poll(place, poll, limit));
   }
 
   /**
@@ -228,11 +215,15 @@ public final class RelayFollower implements Following {
    */
   private void checkProgress(int place) {
     Position now = position();
-    if (now.isAfter(lastSeen)) {
+    Watchdog watchdog = relays.watchdog();
+    Duration period =
+        place + 1 < relays.size() ? watchdog.patience() : watchdog.grace().dividedBy(2);
+    if (now.isAfter(lastSeen) || place != lastPlace) {
+      lastPlace = place;
       lastSeen = now;
       logged = null;
       quietSinceNs = host.nowNs();
-    } else if (host.nowNs() - quietSinceNs > SUSPICION_NS) {
+    } else if (host.nowNs() - quietSinceNs > Math.max(SUSPICION_NS, period.toNanos())) {
       quietSinceNs = host.nowNs();
       Position end = logged;
       logged = null;

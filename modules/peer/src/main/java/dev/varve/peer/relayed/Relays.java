@@ -2,21 +2,24 @@ package dev.varve.peer.relayed;
 
 import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Read;
+import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.feed.Upstream;
 import dev.varve.model.ErrorCode;
-import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Outlined;
+import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -30,24 +33,30 @@ import org.slf4j.LoggerFactory;
  * order that differs for each peer. The <em>current</em> place in that order moves in two ways:
  *
  * <ul>
- *   <li>Forward, when its relay misses a poll, falls behind the log, or fails a read that the next
- *       source then answers. Past the last relay, the peer reads storage itself.
+ *   <li>Away, when the {@link Watchdog} finds that its relay has stopped, or that relay falls
+ *       behind the log, or fails a read that the next source then answers. Past the last relay, the
+ *       peer reads storage itself.
  *   <li>Back, when an earlier relay answers a probe and is warm and up to date. Probes are made at
  *       random moments, so a relay gets its peers back one by one.
  * </ul>
  *
  * <p>A slow read moves nothing and is not sent again. A refused one is sent again to the same
- * relay, after a growing pause.
+ * relay, after a {@link Backoff}.
  */
 final class Relays {
   private static final Logger LOG = LoggerFactory.getLogger(Relays.class);
 
-  /** Longer than a relay waits for storage, so that its own account of a failure comes first. */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
-
-  private static final Duration FIRST_BACKOFF = Duration.ofMillis(4);
-  private static final Duration LAST_BACKOFF = Duration.ofSeconds(2);
+  /**
+   * Probes slow down from the one pace to the other while a relay is away. One that was restarted
+   * then gets its peers over several seconds, in which it compiles its code.
+   */
   private static final Duration PROBE_PACE = Duration.ofSeconds(1);
+
+  private static final Duration SLOWEST_PROBE_PACE = Duration.ofSeconds(5);
+  private static final int ABSENCE_PER_PACE = 4;
+
+  /** The next relay is called this often, so that turning to it needs no handshake. */
+  private static final Duration SPARE_PACE = Duration.ofSeconds(5);
 
   /**
    * A probe cannot tell whether a relay reaches storage. So one that kept a read waiting and then
@@ -56,8 +65,8 @@ final class Relays {
   private static final int REST_PER_WAIT = 4;
 
   /**
-   * If two relays fail a read, the fault is most likely in storage, and a third would only add
-   * load.
+   * If two running relays fail a read, the fault is most likely in storage, and a third would only
+   * add load.
    */
   private static final int TRIED_PER_READ = 2;
 
@@ -71,16 +80,28 @@ final class Relays {
 
   private final Host host;
   private final List<Address> order;
+  private final Supplier<Read> probe;
+  private final Watchdog watchdog;
   private final long[] nextProbeNs;
   private final LongAdder calls;
   private final LongAdder refusals;
   private volatile int current;
+  private long movedNs;
+  private long nextSpareNs;
 
-  Relays(Host host, Cluster cluster) {
+  /** The place that was last left for its silence alone, or -1. */
+  private volatile int suspect = -1;
+
+  /** Takes a source of requests for the news that an up-to-date relay answers at once. */
+  Relays(Host host, Cluster cluster, Supplier<Read> probe) {
     this.host = host;
+    this.probe = probe;
     order = Upstream.relays(host, cluster);
+    watchdog = new Watchdog(host, this);
+    movedNs = host.nowNs();
+    nextSpareNs = movedNs;
     nextProbeNs = new long[order.size()];
-    Arrays.fill(nextProbeNs, host.nowNs());
+    Arrays.fill(nextProbeNs, movedNs);
     calls = host.metrics().counter("peer_relay_calls", "Calls that reads made to relays");
     refusals =
         host.metrics().counter("peer_relay_refusals", "Of those, the ones refused as overload");
@@ -104,6 +125,10 @@ final class Relays {
     return order.get(place);
   }
 
+  Watchdog watchdog() {
+    return watchdog;
+  }
+
   /**
    * Makes a read, on this thread.
    *
@@ -115,92 +140,165 @@ final class Relays {
   }
 
   private <R> R readFromFirstThatAnswers(IntFunction<R> relayed, Supplier<R> direct) {
-    int first = current;
-    int end = Math.min(order.size(), first + TRIED_PER_READ);
-    String why = "";
     long startNs = host.nowNs();
-    long waitedNs = 0;
-    for (int place = first; ; place++) {
+    int first = current;
+    int place = first;
+    int failures = 0;
+    int breaks = 0;
+    String why = "";
+    Duration waited = Duration.ZERO;
+    while (true) {
+      boolean relay = place < order.size() && failures < TRIED_PER_READ;
       try {
-        R answer = place < end ? relayed.apply(place) : direct.get();
+        R answer = relay ? relayed.apply(place) : direct.get();
         for (int failed = first; failed < place; failed++) {
-          leave(failed, PROBE_PACE.plusNanos(REST_PER_WAIT * waitedNs), why);
+          move(failed, failed + 1, waited.multipliedBy(REST_PER_WAIT), why);
         }
         return answer;
       } catch (VarveException e) {
-        if (place >= end || !ANOTHER_MAY_ANSWER.contains(e.code())) {
+        if (!relay || !ANOTHER_MAY_ANSWER.contains(e.code())) {
           throw e;
         }
         why = String.valueOf(e.getMessage());
-        waitedNs = host.nowNs() - startNs;
+        waited = Duration.ofNanos(host.nowNs() - startNs);
+        boolean overdue = waited.compareTo(Backoff.READ_TIMEOUT) >= 0;
+        // A relay that lacks the read's t, or whose connection was replaced, may be only slow.
+        boolean slow =
+            e.code() == ErrorCode.NOT_READY
+                ? waited.compareTo(watchdog.grace()) < 0
+                : e.code() == ErrorCode.UNKNOWN_OUTCOME && !overdue && breaks++ == 0;
+        if (current != first && !overdue) {
+          first = current;
+          place = first;
+        } else if (!slow) {
+          place++;
+          failures += Refusal.caused(e) ? 0 : 1;
+          if (overdue && current < size() && (place >= size() || failures >= TRIED_PER_READ)) {
+            throw new VarveException(ErrorCode.TIMEOUT, "no relay answered in time: " + why, e);
+          }
+        }
       }
     }
   }
 
   /** Calls the relay at a place, and gives up early if that relay is left meanwhile. */
   <Q, R> R call(int place, Rpc<Q, R> rpc, Q request) {
-    for (Duration backoff = FIRST_BACKOFF; ; backoff = backoff.multipliedBy(2)) {
+    for (Backoff backoff = new Backoff(host); ; ) {
       try {
         calls.increment();
-        return host.exchange(at(place), rpc, request, READ_TIMEOUT, () -> current <= place);
+        return exchange(place, rpc, request, backoff.left());
       } catch (VarveException e) {
-        if (e.code() != ErrorCode.OVERLOADED || backoff.compareTo(LAST_BACKOFF) > 0) {
-          throw e;
-        }
-        refusals.increment();
-        host.await(host.delay(jittered(backoff)));
+        refusals.add(e.code() == ErrorCode.OVERLOADED ? 1 : 0);
+        host.await(backoff.after(e));
       }
     }
   }
 
+  /** Asks the relay at a place for the news, once. */
+  Reply poll(int place, Read poll, Duration limit) {
+    return exchange(place, RelayProtocol.READ, poll, limit);
+  }
+
+  private <Q, R> R exchange(int place, Rpc<Q, R> rpc, Q request, Duration limit) {
+    // A call that began before a return to an earlier relay is left to finish.
+    R reply =
+        host.exchange(at(place), rpc, request, limit, () -> current <= place && suspect != place);
+    if (place == current && reply instanceof Reply) {
+      watchdog.heard(true);
+    }
+    return reply;
+  }
+
   /** Moves past the relay at a place, if it is the current one. */
   void leave(int place, String why) {
-    leave(place, PROBE_PACE, why);
+    move(place, place + 1, Duration.ZERO, why);
+  }
+
+  /** Moves from a silent relay to one that answers, until the first is {@link #excuse excused}. */
+  synchronized void turn(int from, int to, String why) {
+    if (current == from) {
+      move(from, to, Duration.ZERO, why);
+      suspect = from;
+    }
+  }
+
+  /** Takes note that a suspected relay has answered. */
+  synchronized void excuse(int place) {
+    if (place == current) {
+      watchdog.heard(false);
+    } else if (place == suspect) {
+      suspect = -1;
+      returnTo(place);
+    }
+  }
+
+  /** Asks whether a relay is worth turning to. The future may also fail. */
+  CompletableFuture<Boolean> isFit(int place) {
+    Read request = probe.get();
+    return host.network()
+        .call(at(place), RelayProtocol.READ, request, watchdog.grace())
+        .thenApply(reply -> {
+          Status status = reply.news().status();
+          // Even a cold relay is better than none, since its peers share what it fetches.
+          return !request.until().goal().isAfter(status.position())
+              && (status.warm() || current == order.size());
+        });
   }
 
   /**
-   * Probes the first earlier relay that is due. Does not block.
-   *
-   * @param poll a request for the news that the relay answers at once
-   * @param held a relay that is behind this position is not returned to
+   * Probes the first earlier relay that is due, and keeps in touch with the next. Does not block.
    */
-  synchronized void probe(Read poll, Position held) {
+  synchronized void probe() {
+    long nowNs = host.nowNs();
+    if (current + 1 < order.size() && nowNs - nextSpareNs >= 0) {
+      nextSpareNs = nowNs + jitteredNs(SPARE_PACE.toNanos());
+      var _ = host.network().call(at(current + 1), RelayProtocol.OPEN, Unit.UNIT, SPARE_PACE);
+    }
     for (int place = 0; place < current; place++) {
-      if (host.nowNs() - nextProbeNs[place] >= 0) {
-        nextProbeNs[place] = host.nowNs() + jittered(PROBE_PACE).toNanos();
+      if (nowNs - nextProbeNs[place] >= 0) {
+        long absenceNs = current == order.size() ? 0 : nowNs - movedNs;
+        long paceNs =
+            Math.clamp(
+                absenceNs / ABSENCE_PER_PACE, PROBE_PACE.toNanos(), SLOWEST_PROBE_PACE.toNanos());
+        nextProbeNs[place] = nowNs + jitteredNs(paceNs);
         int probed = place;
-        host.network()
-            .call(at(place), RelayProtocol.READ, poll, PROBE_PACE)
-            .thenAccept(reply -> consider(probed, reply.news().status(), held));
+        isFit(place)
+            .thenAccept(fit -> {
+              if (fit) {
+                returnTo(probed);
+              }
+            });
         return;
       }
     }
   }
 
-  private synchronized void consider(int place, Status status, Position held) {
-    // Even a cold relay is better than none, since its peers share what it fetches.
-    if (place < current
-        && !held.isAfter(status.position())
-        && (status.warm() || current == order.size())) {
+  private synchronized void returnTo(int place) {
+    if (place < current) {
       LOG.info("Reading through {} again", at(place).node());
-      current = place;
+      settleOn(place);
     }
   }
 
-  private synchronized void leave(int place, Duration rest, String why) {
-    if (current == place) {
-      current = place + 1;
-      nextProbeNs[place] = host.nowNs() + jittered(rest).toNanos();
+  private synchronized void move(int from, int to, Duration rest, String why) {
+    if (current == from) {
+      nextProbeNs[from] = host.nowNs() + jitteredNs(PROBE_PACE.plus(rest).toNanos());
+      settleOn(to);
       LOG.info(
-          "Leaving {} for {}: {}",
-          at(place).node(),
-          current < order.size() ? at(current).node() : "storage",
-          why);
+          "Leaving {} for {}: {}", at(from).node(), to < size() ? at(to).node() : "storage", why);
     }
+  }
+
+  private void settleOn(int place) {
+    watchdog.heard(false);
+    current = place;
+    suspect = -1;
+    movedNs = host.nowNs();
+    nextSpareNs = movedNs;
   }
 
   /** Returns from once to twice a duration. */
-  private Duration jittered(Duration least) {
-    return least.plusNanos(host.random().nextLong(least.toNanos()));
+  private long jitteredNs(long leastNs) {
+    return leastNs + host.random().nextLong(leastNs);
   }
 }

@@ -1,0 +1,160 @@
+package dev.varve.peer.relayed;
+
+import dev.varve.runtime.Host;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a relay that has stopped from one that is slow. Thread-safe.
+ *
+ * <p>A relay is suspected once it has sent no news for the {@link #patience}. That follows the
+ * longest recent delay, of the relay or of this peer's own timers, so it is short on a healthy
+ * machine and long on a starved one. Suspicion alone moves nobody, because the fault may be the
+ * peer's own. The peer moves when another relay has answered it meanwhile, and moves back if the
+ * first one answers after all. With no such witness it waits for seconds, since reading storage
+ * from cold costs a slow machine far more than waiting does.
+ */
+final class Watchdog {
+  private static final long LEAST_PATIENCE_NS = Duration.ofMillis(100).toNanos();
+  private static final long MOST_PATIENCE_NS = Duration.ofSeconds(2).toNanos();
+  private static final double HALF_LIFE_NS = (double) Duration.ofSeconds(10).toNanos();
+  private static final Duration LEAST_GRACE = Duration.ofSeconds(2);
+  private static final Duration TICK = Duration.ofMillis(20);
+
+  /** A timer needs the processor once, and a call needs it several times. */
+  private static final int PATIENCE_PER_LATENESS = 8;
+
+  private static final int PATIENCE_PER_SILENCE = 2;
+
+  private final Host host;
+  private final Relays relays;
+  private volatile long heardNs;
+  private volatile boolean closed;
+  private long raisedPatienceNs;
+  private long raisedAtNs;
+
+  // This belongs to the timer.
+  private @Nullable Suspicion suspicion;
+
+  Watchdog(Host host, Relays relays) {
+    this.host = host;
+    this.relays = relays;
+    heardNs = host.nowNs();
+    raisedAtNs = heardNs;
+  }
+
+  void start() {
+    checkAfter(TICK);
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  /** Notes that the current relay has answered, or has only now become the current one. */
+  void heard(boolean endsSilence) {
+    long nowNs = host.nowNs();
+    long neededNs = PATIENCE_PER_SILENCE * (nowNs - heardNs);
+    heardNs = nowNs;
+    if (endsSilence) {
+      raisePatience(neededNs);
+    }
+  }
+
+  /** Returns how long a relay may be silent before it is suspected. */
+  synchronized Duration patience() {
+    double decayed = raisedPatienceNs * Math.pow(0.5, (host.nowNs() - raisedAtNs) / HALF_LIFE_NS);
+    return Duration.ofNanos(Math.max(LEAST_PATIENCE_NS, (long) decayed));
+  }
+
+  /**
+   * Returns how long a relay is waited for when no other is known to do better. It is from 2.1 to 4
+   * s, so a basis is still reached within its default time.
+   */
+  Duration grace() {
+    return LEAST_GRACE.plus(patience());
+  }
+
+  private void raisePatience(long neededNs) {
+    if (neededNs > LEAST_PATIENCE_NS) {
+      synchronized (this) {
+        raisedPatienceNs = Math.max(patience().toNanos(), Math.min(neededNs, MOST_PATIENCE_NS));
+        raisedAtNs = host.nowNs();
+      }
+    }
+  }
+
+  private void checkAfter(Duration delay) {
+    long dueNs = host.nowNs() + delay.toNanos();
+    host.schedule(
+        delay,
+        () -> {
+          raisePatience(PATIENCE_PER_LATENESS * (host.nowNs() - dueNs));
+          if (!closed) {
+            checkAfter(check());
+          }
+        });
+  }
+
+  /** Returns when to check again. */
+  private Duration check() {
+    int place = relays.current();
+    long sinceNs = heardNs;
+    long leftNs = sinceNs + patience().toNanos() - host.nowNs();
+    if (place == relays.size() || leftNs > 0) {
+      return Duration.ofNanos(leftNs > 0 ? Math.min(leftNs, LEAST_PATIENCE_NS) : LEAST_PATIENCE_NS);
+    }
+    if (suspicion == null || suspicion.place != place || suspicion.sinceNs != sinceNs) {
+      suspicion = new Suspicion(place, sinceNs);
+    }
+    suspicion.tick();
+    return TICK;
+  }
+
+  /** One silence of one relay. It is timed in ticks, so a pause of this process ends nothing. */
+  private final class Suspicion {
+    final int place;
+    final long sinceNs;
+    private int ticks;
+    private int witness;
+    private int askedTick;
+    private int answeredTicks;
+    private CompletableFuture<Boolean> fit = CompletableFuture.completedFuture(false);
+
+    Suspicion(int place, long sinceNs) {
+      this.place = place;
+      this.sinceNs = sinceNs;
+      witness = place;
+      relays
+          .isFit(place)
+          .thenRun(() -> {
+            raisePatience(PATIENCE_PER_SILENCE * (host.nowNs() - sinceNs));
+            relays.excuse(place);
+          });
+    }
+
+    void tick() {
+      ticks++;
+      if (fit.state() == Future.State.SUCCESS && fit.resultNow()) {
+        // The suspect gets as long again as the witness took.
+        if (2 * answeredTicks++ >= ticks - askedTick) {
+          relays.turn(place, witness, "it is silent while another answers");
+        }
+      } else if (TICK.multipliedBy(ticks).compareTo(grace()) > 0) {
+        relays.leave(place, "it has been silent for " + grace().toMillis() + " ms");
+      } else if (relays.size() > 1 && mayAskAnother()) {
+        do {
+          witness = (witness + 1) % relays.size();
+        } while (witness == place);
+        askedTick = ticks;
+        fit = relays.isFit(witness);
+      }
+    }
+
+    private boolean mayAskAnother() {
+      return askedTick == 0 || TICK.multipliedBy(ticks - askedTick).compareTo(patience()) >= 0;
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.varve.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Basis;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimNetwork;
+import dev.varve.storage.segment.SegmentProtocol;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A peer leaves a relay that has stopped, and stays with one that is slow. Peer p1 is beside r1.
+ */
+class RelayLossTest {
+  private static final Duration STARVED = Duration.ofMillis(900);
+  private static final Duration RUNNING = Duration.ofMillis(40);
+
+  @Test
+  void aPeerReadsNoStorageWhileEveryRelayIsStarved() {
+    Stage.play(stage -> {
+      SimNetwork.Trap direct = settle(stage);
+      for (int round = 0; round < 10; round++) {
+        assertThat(starve(stage, round, "r1", "r2")).isLessThan(2);
+      }
+      assertThat(direct.caught()).isZero();
+      direct.close();
+    });
+  }
+
+  @Test
+  void aPeerOnAStarvedMachineKeepsItsRelay() {
+    Stage.play(stage -> {
+      SimNetwork.Trap direct = settle(stage);
+      for (int round = 0; round < 10; round++) {
+        // The peer gets the processor back before its relay does.
+        SimHost peer = stage.rig.host("p1");
+        peer.pause();
+        stage.world.schedule(STARVED.dividedBy(3), peer::resume);
+        assertThat(starve(stage, round, "r1")).isZero();
+      }
+      direct.close();
+    });
+  }
+
+  @Test
+  void aRelayThatProvesSlowIsLeftOnlyOnce() {
+    Stage.play(stage -> {
+      SimNetwork.Trap direct = settle(stage);
+      assertThat(starve(stage, 0, "r1")).isEqualTo(1);
+      for (int round = 1; round < 10; round++) {
+        assertThat(starve(stage, round, "r1")).isZero();
+      }
+      direct.close();
+    });
+  }
+
+  @Test
+  void aReadWaitsForRelaysThatAreASecondBehind() {
+    Stage.play(stage -> {
+      SimNetwork.Trap direct = settle(stage);
+      SimNetwork.Trap feed =
+          stage.network.hold(message -> message.to().startsWith("r") && message.reply());
+      stage.world.schedule(Duration.ofMillis(1100), feed::close);
+      CompletableFuture<Boolean> written = stage.send("p3", stage.setReserve(5));
+      stage.world.runFor(Duration.ofMillis(100));
+      assertThat(stage.answers("p1", Basis.NEWEST.synced(), Question.claim(0))).isTrue();
+      assertThat(stage.world.await(written)).isTrue();
+      assertThat(direct.caught()).isZero();
+      direct.close();
+    });
+  }
+
+  @Test
+  void aPausedRelayDelaysReadsForAFifthOfASecond() {
+    Stage.play(stage -> {
+      SimNetwork.Trap direct = settle(stage);
+      stage.rig.host("r1").pause();
+      long startNs = stage.rig.host("p3").nowNs();
+      assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(3))).isTrue();
+      assertThat(Duration.ofNanos(stage.rig.host("p3").nowNs() - startNs))
+          .isLessThan(Duration.ofMillis(250));
+      stage.rig.host("r1").resume();
+      direct.close();
+    });
+  }
+
+  @Test
+  void aPeerReadsStorageOnceEveryRelayHasStayedSilent() {
+    Stage.play(stage -> {
+      settle(stage).close();
+      List<SimHost> relays = List.of(stage.rig.host("r1"), stage.rig.host("r2"));
+      relays.forEach(SimHost::pause);
+      assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(3))).isTrue();
+      assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(2);
+      relays.forEach(SimHost::resume);
+    });
+  }
+
+  @Test
+  void aReadThatStorageShedsIsTriedAgain() {
+    Stage.play(stage -> {
+      stage.rig.setup.names(Role.RELAY).forEach(name -> stage.rig.host(name).kill());
+      stage.restart("p1");
+      List<String> keepers = stage.rig.setup.names(Role.STORAGE);
+      for (String keeper : keepers) {
+        stage
+            .rig
+            .host(keeper)
+            .network()
+            .serve(
+                SegmentProtocol.READ,
+                (_, _) -> {
+                  throw new VarveException(ErrorCode.OVERLOADED, "too many reads are waiting");
+                });
+      }
+      CompletableFuture<Boolean> answered = read(stage, 3);
+      stage.world.runFor(Duration.ofSeconds(2));
+      assertThat(stage.rig.figure("p1", "segment_client_refusals")).isPositive();
+      keepers.forEach(stage.rig::start);
+      assertThat(stage.world.await(answered)).isTrue();
+      stage.rig.setup.names(Role.RELAY).forEach(stage.rig::start);
+    });
+  }
+
+  /**
+   * Leaves p1 reading through r1 with nothing cached, and traps the feed that it would follow to
+   * read storage itself.
+   */
+  private static SimNetwork.Trap settle(Stage stage) {
+    stage.restart("p1");
+    stage.world.runFor(Duration.ofMillis(200));
+    return stage.network.hold(Stage.from("p1", "feed.poll"));
+  }
+
+  /**
+   * Stops relays for a while during a read, which must be answered, and returns the most relays
+   * that p1 passed meanwhile.
+   */
+  private static double starve(Stage stage, int round, String... relays) {
+    List<SimHost> hosts = new ArrayList<>();
+    for (String relay : relays) {
+      hosts.add(stage.rig.host(relay));
+    }
+    hosts.forEach(SimHost::pause);
+    CompletableFuture<Boolean> answered = read(stage, round % Claims.CLAIMS);
+    double passed = 0;
+    for (int step = 0; step < STARVED.dividedBy(RUNNING); step++) {
+      stage.world.runFor(RUNNING);
+      passed = Math.max(passed, stage.rig.figure("p1", "peer_relays_passed"));
+    }
+    hosts.forEach(SimHost::resume);
+    stage.world.runFor(RUNNING);
+    assertThat(stage.world.await(answered)).isTrue();
+    return passed;
+  }
+
+  private static CompletableFuture<Boolean> read(Stage stage, int claim) {
+    Basis known = Basis.NEWEST.asOf(stage.rig.ledger.shownT());
+    return stage.rig.host("p1").spawn(() -> stage.answers("p1", known, Question.claim(claim)));
+  }
+}
