@@ -5,14 +5,15 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
-import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.tx.present.Present;
 import dev.varve.tx.present.PresentFile;
 import dev.varve.tx.present.Replay;
+import dev.varve.tx.present.Save;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
@@ -30,26 +31,20 @@ import org.slf4j.LoggerFactory;
 final class PresentStore {
   private static final Logger LOG = LoggerFactory.getLogger(PresentStore.class);
 
-  record Part(long position, int length) {}
+  /** Some bytes of a chunk, or with no chunk of the index. */
+  record Part(@Nullable String chunk, long position, int length) {}
 
-  /** Reads from the file. A file that is replaced between two reads fails its checksums. */
+  /** Reads from the files. An index that is replaced between two reads fails its checksums. */
   static final Rpc<Part, byte[]> READ =
-      Rpc.restricted("tx.present", Part.class, byte[].class, Role.TRANSACTOR);
-
-  private static final String FILE = "present";
+      Rpc.restricted("tx.present.part", Part.class, byte[].class, Role.TRANSACTOR);
 
   /** Replaying more than this takes about as long as loading from storage. */
   private static final long MOST_REPLAYED = 4_000_000;
 
-  /** Replaying so many takes two or three seconds. */
-  private static final long MOST_UNSAVED = 500_000;
+  /** A save lists every family, and each transaction pays for listing so many. */
+  private static final int FAMILIES_PER_TRANSACTION = 32;
 
-  /** How many bytes of the file each transaction pays for. */
-  private static final int BYTES_PER_TRANSACTION = 2048;
-
-  /** A sync of everything at once would hold up any log on the same disk. */
-  private static final int SYNC_BYTES = 8 << 20;
-
+  private static final int COPIED_AT_ONCE = 1 << 20;
   private static final int LOG_READ_BYTES = 2 << 20;
   private static final int SHORT_BACKLOG = 256;
   private static final Duration POLL = Duration.ofMillis(10);
@@ -88,14 +83,15 @@ final class PresentStore {
       return;
     }
     long startNs = host.nowNs();
-    try {
-      PresentFile.Extent saved = write(present, mayGoOn);
-      for (long sinceNs = host.nowNs(); committedT.getAsLong() < saved.lastT(); ) {
+    try (PresentFolder.Draft draft = folder().draft(() -> require(mayGoOn))) {
+      Save save = Save.write(present, cluster.database(), host.random(), draft);
+      for (long sinceNs = host.nowNs(); committedT.getAsLong() < save.lastT(); ) {
         pause(sinceNs, mayGoOn);
       }
-      host.disk().rename(FILE + ".tmp", FILE);
-      dueAfter(saved.startT(), present);
-      LOG.debug("{} saved {} in {} ms", host.name(), saved, (host.nowNs() - startNs) / 1_000_000);
+      draft.publish();
+      folder().keepOnly(save.keep());
+      dueAfter(save.startT(), present);
+      LOG.info("{} saved {} bytes in {} ms", host.name(), save.bytes(), msSince(startNs));
     } catch (IOException e) {
       if (mayGoOn.getAsBoolean()) {
         LOG.warn("{} cannot save its current values: {}", host.name(), e.toString());
@@ -121,8 +117,11 @@ final class PresentStore {
     if (!hasDisk()) {
       return false;
     }
-    try (Disk.OpenFile file = host.disk().open(FILE)) {
-      Replay restored = restore(present, file::read, mayGoOn);
+    try {
+      for (long sinceNs = host.nowNs(); saving; ) {
+        pause(sinceNs, mayGoOn);
+      }
+      Replay restored = restore(present, folder().source(), mayGoOn);
       dueAfter(restored.afterT(), present);
       return true;
     } catch (NoSuchFileException _) {
@@ -138,7 +137,7 @@ final class PresentStore {
     for (Cluster.Node other : cluster.nodes(Role.TRANSACTOR)) {
       if (!other.name().equals(host.name())) {
         try {
-          restore(present, (position, length) -> fetch(other, new Part(position, length)), mayGoOn);
+          restore(present, new Remote(other, present, mayGoOn), mayGoOn);
           return true;
         } catch (IOException | VarveException e) {
           LOG.debug("{} has no current values to copy: {}", other.name(), e.getMessage());
@@ -151,22 +150,24 @@ final class PresentStore {
   private Replay restore(Present present, PresentFile.Source source, BooleanSupplier mayGoOn)
       throws IOException {
     try (Present.Backlog backlog = present.backlog()) {
+      long startNs = host.nowNs();
+      restoring = source.isOwn() ? present : null;
       Replay replay =
-          PresentFile.read(
-              present,
-              cluster.database(),
-              backlog.afterT() - MOST_REPLAYED,
-              (position, length) -> {
-                require(mayGoOn);
-                byte[] bytes = source.read(position, length);
-                restoring = present;
-                return bytes;
-              });
+          PresentFile.read(present, cluster.database(), backlog.afterT() - MOST_REPLAYED, source);
       if (replay == null) {
         throw new IOException("it is too old");
       }
+      long readMs = msSince(startNs);
       replayLog(replay, backlog.afterT(), mayGoOn);
+      long replayMs = msSince(startNs) - readMs;
       present.hintFirstMembers(replay);
+      LOG.info(
+          "{} read the file in {} ms, replayed {} transactions in {} ms, and hinted in {} ms",
+          host.name(),
+          readMs,
+          backlog.afterT() - replay.afterT(),
+          replayMs,
+          msSince(startNs) - readMs - replayMs);
       long sinceNs = host.nowNs();
       while (true) {
         List<Frame> frames = backlog.take();
@@ -212,43 +213,64 @@ final class PresentStore {
                 batch.frames().subList(0, (int) Math.min(batch.frames().size(), lastT - afterT)));
   }
 
-  private PresentFile.Extent write(Present present, BooleanSupplier mayGoOn) throws IOException {
-    try (Disk.OpenFile file = host.disk().create(FILE + ".tmp")) {
-      long[] written = {0};
-      PresentFile.Extent extent =
-          PresentFile.write(
-              present,
-              cluster.database(),
-              host.random().nextLong(),
-              bytes -> {
-                require(mayGoOn);
-                long before = written[0];
-                file.write(before, bytes, 0, bytes.length);
-                written[0] += bytes.length;
-                if (written[0] / SYNC_BYTES > before / SYNC_BYTES) {
-                  file.sync();
-                }
-              });
-      file.sync();
-      return extent;
+  /** The files of another transactor. */
+  private final class Remote implements PresentFile.Source {
+    private final Cluster.Node node;
+    private final Present present;
+    private final BooleanSupplier mayGoOn;
+
+    Remote(Cluster.Node node, Present present, BooleanSupplier mayGoOn) {
+      this.node = node;
+      this.present = present;
+      this.mayGoOn = mayGoOn;
+    }
+
+    @Override
+    public byte[] index(long position, int length) throws IOException {
+      byte[] bytes = host.await(fetch(new Part(null, position, length)));
+      restoring = present;
+      return bytes;
+    }
+
+    @Override
+    public MemorySegment chunk(String name, int bytes) throws IOException {
+      byte[] whole = new byte[bytes];
+      for (int at = 0; at < bytes; at += COPIED_AT_ONCE) {
+        byte[] part = host.await(fetch(new Part(name, at, Math.min(COPIED_AT_ONCE, bytes - at))));
+        System.arraycopy(part, 0, whole, at, part.length);
+      }
+      return MemorySegment.ofArray(whole);
+    }
+
+    @Override
+    public boolean isOwn() {
+      return false;
+    }
+
+    private CompletableFuture<byte[]> fetch(Part part) throws IOException {
+      require(mayGoOn);
+      return host.network().call(node.address(), READ, part, PATIENCE);
     }
   }
 
-  private byte[] fetch(Cluster.Node from, Part part) {
-    return host.await(host.network().call(from.address(), READ, part, PATIENCE));
-  }
-
   private byte[] read(Part part) {
-    try (Disk.OpenFile file = host.disk().open(FILE)) {
-      return file.read(part.position(), part.length());
+    try {
+      return folder().read(part.chunk(), part.position(), part.length());
     } catch (IOException e) {
       throw new VarveException(ErrorCode.UNAVAILABLE, "its file cannot be read: " + e);
     }
   }
 
+  private PresentFolder folder() {
+    return new PresentFolder(host.disk());
+  }
+
   private void dueAfter(long t, Present present) {
-    dueT =
-        t + Math.max(leastUnsaved, Math.min(present.bytes() / BYTES_PER_TRANSACTION, MOST_UNSAVED));
+    dueT = t + Math.max(leastUnsaved, present.familyCount() / FAMILIES_PER_TRANSACTION);
+  }
+
+  private long msSince(long startNs) {
+    return (host.nowNs() - startNs) / 1_000_000;
   }
 
   /** The present of a term that has just ended may still be being written. */

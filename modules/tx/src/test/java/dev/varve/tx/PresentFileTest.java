@@ -8,18 +8,24 @@ import dev.varve.db.NoRuns;
 import dev.varve.db.TieredDb;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.tx.present.Present;
 import dev.varve.tx.present.PresentFile;
 import dev.varve.tx.present.Replay;
+import dev.varve.tx.present.Save;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,7 +43,9 @@ class PresentFileTest {
   private final List<Frame> log = new ArrayList<>();
   private final ByteWriter file = new ByteWriter();
   private final Random random = new Random(1);
+  private final Map<String, ByteWriter> chunks = new HashMap<>();
   private int claims = 1000;
+  private boolean own = true;
 
   @BeforeEach
   void write() throws IOException {
@@ -46,30 +54,94 @@ class PresentFileTest {
     commit("{:claim/number \"first\" :claim/amount 0M :claim/tags \"a\"}");
     commit("{:claim/number \"first\" :claim/amount 1M :claim/tags \"b\"}");
     change(3000);
-    PresentFile.write(
-        original,
-        DATABASE,
-        7,
-        bytes -> {
-          file.writeRaw(bytes);
-          claims += 20;
-          change(200);
-        });
+    save(200);
   }
 
   @Test
   void theLogBringsEveryFamilyLevel() throws IOException {
-    assertThat(file.size()).isGreaterThan(1 << 20);
-    int arrived = log.size() - 500;
+    assertThat(chunkBytes()).isGreaterThan(1 << 20);
+    restore();
+    assertLevel();
+  }
+
+  @Test
+  void anotherTransactorsChunksAreNotNeededOnceTheyAreCopied() throws IOException {
+    own = false;
+    restore();
+    chunks.values().forEach(chunk -> Arrays.fill(chunk.buffer(), (byte) 0));
+    assertLevel();
+  }
+
+  @Test
+  void aSaveWritesWhatHasChangedAndChunksDoNotPileUp() throws IOException {
+    settle();
+    change(10);
+    assertThat(save(0).bytes()).isLessThan(chunkBytes() / 10);
+    for (int i = 0; i < 30; i++) {
+      change(200);
+      save(2);
+      assertThat(chunkBytes()).isLessThan(3 * original.bytes());
+    }
+    save(200);
+    restore();
+    assertLevel();
+  }
+
+  @Test
+  void aSaveThatIsNotKeptLeavesNoGapInTheNext() throws IOException {
+    change(500);
+    Set<String> before = Set.copyOf(chunks.keySet());
+    draft(original, 0);
+    chunks.keySet().retainAll(before);
+    save(200);
+    restore();
+    assertLevel();
+  }
+
+  @Test
+  void aRestoredPresentIsSavedWithoutReadingWhatHasNotChanged() throws IOException {
+    settle();
+    restore();
+    assertThat(draft(copy, 0).bytes()).isLessThan(chunkBytes() / 10);
+    assertLevel();
+  }
+
+  @Test
+  void aDamagedRecordIsUnknownUntilItsFamilyIsLoadedAgain() throws IOException {
+    for (ByteWriter chunk : chunks.values()) {
+      for (int at = 0; at < chunk.size(); at += 10_000) {
+        chunk.buffer()[at] ^= 1;
+      }
+    }
+    restore();
+    int tags =
+        Objects.requireNonNull(ledger.db().schema().attribute(new Keyword("claim/tags"))).id();
+    int unknown = 0;
+    for (long family = 1; family < ledger.db().nextFamily(); family++) {
+      long e = Ids.of(family, 0);
+      if (copy.facts(e, tags) == null) {
+        unknown++;
+        copy.load(e, Scan.ANY);
+      }
+      assertThat(copy.facts(e, tags)).isEqualTo(original.facts(e, tags));
+    }
+    assertThat(unknown).isBetween(50, claims / 2);
+  }
+
+  /** Lets the last transactions arrive while the file is read. */
+  private void restore() throws IOException {
+    int arrived = log.size() - 100;
     log.subList(0, arrived).forEach(copy::append);
     try (Present.Backlog backlog = copy.backlog()) {
       Replay replay = read(DATABASE);
-      log.subList((int) replay.afterT(), arrived).forEach(replay::apply);
+      log.subList(Math.min((int) replay.afterT(), arrived), arrived).forEach(replay::apply);
       assertThat(replay.isLevel()).isFalse();
       log.subList(arrived, log.size()).forEach(copy::append);
       backlog.install(replay);
     }
+  }
 
+  private void assertLevel() {
     for (long family = 1; family < ledger.db().nextFamily(); family++) {
       long e = Ids.of(family, 0);
       assertThat(copy.nextMember(family)).isPositive().isEqualTo(original.nextMember(family));
@@ -91,12 +163,63 @@ class PresentFileTest {
   }
 
   private Replay read(UUID database) throws IOException {
-    return Objects.requireNonNull(
-        PresentFile.read(
-            copy,
-            database,
-            0,
-            (at, length) -> Arrays.copyOfRange(file.buffer(), (int) at, (int) at + length)));
+    PresentFile.Source source =
+        new PresentFile.Source() {
+          @Override
+          public byte[] index(long at, int length) {
+            return Arrays.copyOfRange(file.buffer(), (int) at, (int) at + length);
+          }
+
+          @Override
+          public MemorySegment chunk(String name, int bytes) {
+            return MemorySegment.ofArray(Objects.requireNonNull(chunks.get(name)).buffer())
+                .asSlice(0, bytes);
+          }
+
+          @Override
+          public boolean isOwn() {
+            return own;
+          }
+        };
+    return Objects.requireNonNull(PresentFile.read(copy, database, 0, source));
+  }
+
+  /** The first save writes what has changed, and the second empties the chunk that it left. */
+  private void settle() throws IOException {
+    save(0);
+    save(0);
+  }
+
+  private Save save(int changes) throws IOException {
+    Save save = draft(original, changes);
+    chunks.keySet().retainAll(save.keep());
+    return save;
+  }
+
+  /** Makes so many transactions after each block of records. */
+  private Save draft(Present present, int changes) throws IOException {
+    file.truncate(0);
+    return Save.write(
+        present,
+        DATABASE,
+        random,
+        new PresentFile.Sink() {
+          @Override
+          public void index(ByteWriter bytes) {
+            file.writeRaw(bytes.toArray());
+          }
+
+          @Override
+          public void chunk(String name, ByteWriter bytes) {
+            chunks.computeIfAbsent(name, _ -> new ByteWriter()).writeRaw(bytes.toArray());
+            claims += changes / 10;
+            change(changes);
+          }
+        });
+  }
+
+  private long chunkBytes() {
+    return chunks.values().stream().mapToLong(ByteWriter::size).sum();
   }
 
   private void change(int transactions) {

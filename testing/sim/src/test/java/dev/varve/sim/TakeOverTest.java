@@ -71,7 +71,7 @@ class TakeOverTest {
       double epoch = stage.rig.figure("s1", "log_epoch");
       stage.rig.host(standby).kill();
       stage.world.disk(standby).wipe();
-      stage.network.hold(Stage.from(standby, "tx.present"));
+      stage.network.hold(Stage.from(standby, "tx.present.part"));
       stage.rig.start(standby);
       stage.world.runFor(Duration.ofMillis(500));
       stage.rig.host(writer).pause();

@@ -31,6 +31,9 @@ final class Families implements Iterable<Family> {
   private int hand;
   private volatile long bytes;
 
+  /** The chunks that the index on this transactor's disk lists for these families. */
+  volatile List<Chunk> chunks = List.of();
+
   Families(long limitBytes) {
     this.limitBytes = limitBytes;
     chains =
@@ -107,6 +110,7 @@ final class Families implements Iterable<Family> {
         continue;
       }
       synchronized (family) {
+        family.change();
         do {
           each.accept(at);
           editor.change(

@@ -1,5 +1,6 @@
 package dev.varve.tx.present;
 
+import com.carrotsearch.hppc.LongArrayList;
 import dev.varve.db.history.ValueHash;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
@@ -12,10 +13,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +38,23 @@ final class Family {
   private static final int MOST_MEMBERS = 1 << 14;
   private static final int MOST_RECORD_BYTES = 4 << 10;
 
-  /** This object, its arrays' headers and its place in the table. */
-  private static final int OVERHEAD_BYTES = 104;
+  /** This object, its arrays' headers, and its places in the table and in a chunk. */
+  private static final int OVERHEAD_BYTES = 176;
 
   private static final BitSet NONE = new BitSet();
+
+  private static final byte[] NO_BYTES = {};
+  private static final int[] NO_ENDS = {};
+
+  /** What the index of a {@link PresentFile} lists of a family. */
+  record Saved(
+      long id,
+      BitSet offered,
+      BitSet kept,
+      long knownT,
+      long usedT,
+      int members,
+      Chunk.Place place) {}
 
   final long id;
 
@@ -48,9 +62,17 @@ final class Family {
   private final BitSet offered;
 
   private BitSet kept;
-  private byte[] bytes = {};
-  private int[] ends = {};
+  private byte[] bytes = NO_BYTES;
+  private int[] ends = NO_ENDS;
   private int members;
+
+  /** Where its records were saved, unless they have changed since. */
+  private Chunk.@Nullable Place savedAt;
+
+  /** Whether its records are only there. */
+  private boolean unread;
+
+  private boolean lost;
 
   /** For the choice of what to evict, which a stale value hardly harms. */
   long usedT;
@@ -69,6 +91,17 @@ final class Family {
     this.id = id;
     this.offered = wanted;
     this.kept = wanted;
+  }
+
+  /** Leaves the records in their chunk until they are needed. */
+  Family(Saved saved) {
+    this(saved.id, saved.offered);
+    this.kept = saved.kept;
+    this.knownT = saved.knownT;
+    this.usedT = saved.usedT;
+    this.members = saved.members;
+    this.savedAt = saved.place;
+    this.unread = true;
   }
 
   /** Tells whether making this family again would add nothing about an attribute. */
@@ -90,6 +123,7 @@ final class Family {
    * gives all that are.
    */
   synchronized @Nullable List<Datom> facts(long e, int a) {
+    read();
     if (a != Scan.ANY && !kept.get(a)) {
       return null;
     }
@@ -112,6 +146,7 @@ final class Family {
 
   /** Returns a member that is known to have an encoded value, or {@link Ids#NONE}. */
   synchronized long holder(int a, ByteWriter value) {
+    read();
     for (int member = 0; kept.get(a) && member < members; member++) {
       ByteReader in = new ByteReader(bytes, start(member), ends[member]);
       while (in.remaining() > 0) {
@@ -127,17 +162,22 @@ final class Family {
     return Ids.NONE;
   }
 
-  /** Gives the {@link ValueHash} of each value that the first member has of some attributes. */
-  synchronized void hashFirstMember(IntPredicate attributes, LongConsumer each) {
+  /** Returns the {@link ValueHash} of each value that the first member has of some attributes. */
+  synchronized long[] names(IntPredicate attributes) {
+    if (savedAt != null) {
+      return savedAt.names();
+    }
+    LongArrayList names = new LongArrayList(1);
     for (ByteReader in = new ByteReader(bytes, 0, members > 0 ? ends[0] : 0);
         in.remaining() > 0; ) {
       int a = in.readVarInt();
       int from = in.position();
       ValueCodec.skip(in);
       if (attributes.test(a)) {
-        each.accept(ValueHash.of(a, bytes, from, in.position()));
+        names.add(ValueHash.of(a, bytes, from, in.position()));
       }
     }
+    return names.toArray();
   }
 
   /** Notes that a member has had a fact, and with it all below. */
@@ -157,38 +197,73 @@ final class Family {
   synchronized void giveUp() {
     kept = NONE;
     members = UNKNOWN;
-    bytes = new byte[0];
-    ends = new int[0];
+    bytes = NO_BYTES;
+    ends = NO_ENDS;
   }
 
-  /** Writes what {@link #read} reads, with the help of a writer of sets. */
-  synchronized void write(ByteWriter out, Consumer<BitSet> sets) {
-    out.writeVarLong(id);
-    sets.accept(offered);
-    sets.accept(kept);
-    out.writeVarLong(knownT).writeVarLong(usedT).writeSigned(members);
+  /**
+   * Returns what an index lists of it, or null if it is lost.
+   *
+   * @param append has its record written, unless that is in one of the chunks that are staying
+   */
+  synchronized @Nullable Saved save(Set<Chunk> staying, Function<Family, Chunk.Place> append) {
+    if (savedAt == null || !staying.contains(savedAt.chunk())) {
+      change();
+      savedAt = lost ? null : append.apply(this);
+    }
+    return savedAt == null ? null : new Saved(id, offered, kept, knownT, usedT, members, savedAt);
+  }
+
+  synchronized Chunk.@Nullable Place savedAt() {
+    return savedAt;
+  }
+
+  /** Writes what {@link #read} reads. */
+  synchronized void write(ByteWriter out) {
     for (int member = 0; member < members; member++) {
       out.writeVarLong(ends[member] - start(member));
     }
     out.writeRaw(bytes, 0, start(Math.max(members, 0)));
   }
 
-  static Family read(ByteReader in, Supplier<BitSet> sets) {
-    Family family = new Family(in.readVarLong(), sets.get());
-    family.kept = sets.get();
-    family.knownT = in.readVarLong();
-    family.usedT = in.readVarLong();
-    family.members = (int) in.readSigned();
-    family.ends = new int[Math.max(family.members, 0)];
-    for (int member = 0; member < family.members; member++) {
-      family.ends[member] = family.start(member) + in.readVarInt();
+  /** Brings its records into the heap, if they are only in a chunk. */
+  synchronized void read() {
+    if (!unread) {
+      return;
     }
-    family.bytes = in.readRaw(family.start(family.ends.length));
-    return family;
+    unread = false;
+    byte[] saved = Objects.requireNonNull(savedAt).read();
+    if (saved == null) {
+      lost = true;
+      savedAt = null;
+      giveUp();
+      return;
+    }
+    ByteReader in = new ByteReader(saved);
+    ends = new int[Math.max(members, 0)];
+    for (int member = 0; member < members; member++) {
+      ends[member] = start(member) + in.readVarInt();
+    }
+    bytes = in.readRaw(start(ends.length));
   }
 
+  /** Readies it for a change, after which no chunk has it. */
+  synchronized void change() {
+    read();
+    savedAt = null;
+  }
+
+  /** Tells whether its record was damaged, so that it keeps nothing until it is loaded again. */
+  synchronized boolean isLost() {
+    return lost;
+  }
+
+  /** One that has not been read counts as if it had. */
   synchronized int heapBytes() {
-    return OVERHEAD_BYTES + bytes.length + Integer.BYTES * ends.length;
+    return OVERHEAD_BYTES
+        + (unread
+            ? Objects.requireNonNull(savedAt).length() + (Integer.BYTES - 1) * Math.max(members, 0)
+            : bytes.length + Integer.BYTES * ends.length);
   }
 
   private int start(int member) {

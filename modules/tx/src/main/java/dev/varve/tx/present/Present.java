@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -154,10 +155,7 @@ public final class Present implements LiveDb {
     loads = metrics.counter("present_loads", "Families whose current values had to be read");
     metrics.gauge(
         "present_bytes", "Heap taken by current values", () -> (double) summary.families.bytes());
-    metrics.gauge(
-        "present_families",
-        "Families whose current values are kept",
-        () -> summary.families.size());
+    metrics.gauge("present_families", "Families whose current values are kept", this::familyCount);
   }
 
   /**
@@ -245,6 +243,10 @@ public final class Present implements LiveDb {
     return summary.families.bytes();
   }
 
+  public int familyCount() {
+    return summary.families.size();
+  }
+
   /** Starts keeping the transactions that arrive. */
   public synchronized Backlog backlog() {
     backlog = new ArrayList<>();
@@ -257,12 +259,14 @@ public final class Present implements LiveDb {
    */
   public void hintFirstMembers(Replay replay) {
     Summary now = summary;
+    IntPredicate isUnique = now::isUnique;
     List<Family> all = replay.families.list();
     for (int at = 0; at < all.size(); at += HINTED_AT_ONCE) {
       synchronized (this) {
         for (Family family : all.subList(at, Math.min(all.size(), at + HINTED_AT_ONCE))) {
-          long e = Ids.of(family.id, 0);
-          family.hashFirstMember(now::isUnique, hash -> now.hints.put(hash, e));
+          for (long name : family.names(isUnique)) {
+            now.hints.put(name, Ids.of(family.id, 0));
+          }
         }
       }
     }
@@ -303,7 +307,8 @@ public final class Present implements LiveDb {
   /** As above, and tells of each entity in another family that the facts read refer to. */
   public void load(long e, int a, LongConsumer referred) {
     Family known = summary.families.get(Ids.family(e));
-    if (!isKeepable(e) || (known != null && (a == Scan.ANY || known.wasOffered(a)))) {
+    if (!isKeepable(e)
+        || (known != null && !known.isLost() && (a == Scan.ANY || known.wasOffered(a)))) {
       return;
     }
     loads.increment();
@@ -464,6 +469,10 @@ public final class Present implements LiveDb {
 
   private boolean probablyKeeps(long family) {
     return summary.families.probablyHas(family);
+  }
+
+  boolean isUnique(int a) {
+    return summary.isUnique(a);
   }
 
   Families newFamilies() {

@@ -1,101 +1,67 @@
 package dev.varve.tx.present;
 
-import dev.varve.model.Frame;
-import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The families of a {@link Present} as bytes, from which a transactor warms up. It is only a cache:
- * a file that is damaged, of another release or of another history is refused, and nothing is lost.
+ * The families of a {@link Present} on disk, from which a transactor warms up: an index, and {@link
+ * Chunk chunks} of records. It is only a cache. What is damaged, of another release or of another
+ * history is refused, and nothing is lost.
+ *
+ * <p>A {@link Save} writes the index anew, and the records that have changed. A process that starts
+ * reads just the index, and each record when it is first needed.
  *
  * <p>The families go on changing while they are written. Each has every transaction up to the
- * file's start and says how many more it has, so the log from the start brings them all level.
+ * index's start and says how many more it has, so the log from the start brings them all level.
  *
  * <pre>
- * file   = nonce:long block*
- * block  = length:int crc:int body        the CRC32C covers the nonce, the place and the body
- * body   = HEAD version database startT nextFamily set
+ * body   = HEAD version database startT nextFamily set      in {@link Blocks}
  *        | FAMILIES family*
- *        | END lastT lastInstant          the newest transaction that any family may have
- * set    = 0 bytes | number               attributes, spelt out the first time
+ *        | END lastT lastInstant bytes*   the newest transaction that any family may have
+ * family = id set set knownT usedT members chunk offset length crc:int count name:long*
+ * chunk  = 0 number:long | place          in the order of first mention, as are their bytes
  * </pre>
  */
 public final class PresentFile {
-  /** Takes a file's bytes in order. */
+  /** Takes the bytes of the index in order, and those of one chunk after another. */
   public interface Sink {
-    void write(byte[] bytes) throws IOException;
+    void index(ByteWriter bytes) throws IOException;
+
+    void chunk(String name, ByteWriter bytes) throws IOException;
   }
 
   /** Gives exactly the bytes that are asked for. */
   public interface Source {
-    byte[] read(long position, int length) throws IOException;
+    byte[] index(long position, int length) throws IOException;
+
+    MemorySegment chunk(String name, int bytes) throws IOException;
+
+    /** Tells whether the chunks are on this transactor's disk, so that they can stay there. */
+    boolean isOwn();
   }
 
-  /**
-   * What a file covers. It must not be used unless transaction {@code lastT} commits.
-   *
-   * @param startT where the log has to be replayed from
-   */
-  public record Extent(long startT, long lastT, long bytes) {}
+  static final int VERSION = 2;
+  static final int HEAD = 0;
+  static final int FAMILIES = 1;
+  static final int END = 2;
 
-  private static final int VERSION = 1;
-  private static final int HEAD = 0;
-  private static final int FAMILIES = 1;
-  private static final int END = 2;
-  private static final int BLOCK_BYTES = 512 << 10;
-  private static final int MOST_BLOCK_BYTES = 16 << 20;
-  private static final int PREFIX_BYTES = 2 * Integer.BYTES;
+  private static final long[] NO_NAMES = {};
 
   private PresentFile() {}
 
-  /** Writes a present that has followed at least one transaction since it last started empty. */
-  public static Extent write(Present present, UUID database, long nonce, Sink sink)
-      throws IOException {
-    Present.Cut cut = present.cut();
-    Writer out = new Writer(nonce, sink);
-    out.body
-        .writeByte(HEAD)
-        .writeVarLong(VERSION)
-        .writeString(database.toString())
-        .writeVarLong(cut.t())
-        .writeVarLong(cut.nextFamily());
-    out.write(cut.wanted());
-    out.flush();
-    out.body.writeByte(FAMILIES);
-    for (Family family : cut.families()) {
-      if (family.id < cut.nextFamily()) {
-        family.write(out.body, out::write);
-      }
-      if (out.body.size() >= BLOCK_BYTES) {
-        out.flush();
-        out.body.writeByte(FAMILIES);
-      }
-    }
-    out.flush();
-    Frame last = present.lastFrame();
-    if (last == null || last.t() < cut.t()) {
-      throw new IOException("it jumped to a newer root meanwhile");
-    }
-    out.body.writeByte(END).writeVarLong(last.t()).writeLong(last.instantMicros());
-    out.flush();
-    sink.write(new byte[PREFIX_BYTES]);
-    return new Extent(cut.t(), last.t(), out.position);
-  }
-
-  /** Reads a file for a present, or returns null if it starts before {@code oldestT}. */
+  /** Reads the index for a present, or returns null if it starts before {@code oldestT}. */
   public static @Nullable Replay read(Present present, UUID database, long oldestT, Source source)
       throws IOException {
-    Reader in = new Reader(source);
+    Blocks.Reader in = new Blocks.Reader(source);
     ByteReader head = in.block();
     if (head.readByte() != HEAD
         || head.readVarLong() != VERSION
@@ -109,97 +75,79 @@ public final class PresentFile {
     long nextFamily = head.readVarLong();
     BitSet wanted = present.wantToo(in.set(head));
     Families families = present.newFamilies();
+    List<Chunk> chunks = new ArrayList<>();
     ByteReader body = in.block();
     for (; body.readByte() == FAMILIES; body = in.block()) {
-      ByteReader block = body;
-      while (block.remaining() > 0) {
-        Family family = Family.read(block, () -> in.set(block));
+      while (body.remaining() > 0) {
+        Family family = family(body, in, chunks);
         families.put(family);
         families.used(family, family.usedT);
       }
     }
+    long lastT = body.readVarLong();
+    long lastInstantMicros = body.readLong();
+    for (Chunk chunk : chunks) {
+      chunk.bytes = body.readVarInt();
+    }
+    if (source.isOwn()) {
+      for (Chunk chunk : chunks) {
+        chunk.contents = source.chunk(chunk.name(), chunk.bytes);
+      }
+      families.chunks = chunks;
+    } else {
+      copy(families, source);
+    }
     return new Replay(
-        new Present.Cut(families, startT, nextFamily, wanted), body.readVarLong(), body.readLong());
+        new Present.Cut(families, startT, nextFamily, wanted), lastT, lastInstantMicros);
   }
 
-  private static int checksum(long nonce, long position, byte[] body, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(new ByteWriter(16).writeLong(nonce).writeLong(position).toArray());
-    crc.update(body, 0, length);
-    return (int) crc.getValue();
+  private static Family family(ByteReader body, Blocks.Reader in, List<Chunk> chunks) {
+    Family.Saved saved =
+        new Family.Saved(
+            body.readVarLong(),
+            in.set(body),
+            in.set(body),
+            body.readVarLong(),
+            body.readVarLong(),
+            (int) body.readSigned(),
+            place(body, chunks));
+    saved.place().chunk().usedBytes += saved.place().length();
+    return new Family(saved);
   }
 
-  private static final class Writer {
-    final ByteWriter body = new ByteWriter(2 * BLOCK_BYTES);
-    private final Map<BitSet, Integer> sets = new HashMap<>();
-    private final long nonce;
-    private final Sink sink;
-    long position = Long.BYTES;
-
-    Writer(long nonce, Sink sink) throws IOException {
-      this.nonce = nonce;
-      this.sink = sink;
-      sink.write(new ByteWriter(Long.BYTES).writeLong(nonce).toArray());
+  private static Chunk.Place place(ByteReader body, List<Chunk> chunks) {
+    int mention = body.readVarInt();
+    if (mention == 0) {
+      chunks.add(new Chunk(body.readLong()));
     }
-
-    void write(BitSet set) {
-      Integer number = sets.putIfAbsent(set, sets.size() + 1);
-      if (number == null) {
-        body.writeVarLong(0).writeBytes(set.toByteArray());
-      } else {
-        body.writeVarLong(number);
-      }
+    Chunk chunk = mention == 0 ? chunks.getLast() : chunks.get(mention - 1);
+    int offset = body.readVarInt();
+    int length = body.readVarInt();
+    int checksum = body.readInt();
+    int count = body.readLength();
+    long[] names = count == 0 ? NO_NAMES : new long[count];
+    for (int i = 0; i < count; i++) {
+      names[i] = body.readLong();
     }
-
-    void flush() throws IOException {
-      position += PREFIX_BYTES;
-      sink.write(
-          new ByteWriter(PREFIX_BYTES + body.size())
-              .writeInt(body.size())
-              .writeInt(checksum(nonce, position, body.buffer(), body.size()))
-              .writeRaw(body.buffer(), 0, body.size())
-              .toArray());
-      position += body.size();
-      body.truncate(0);
-    }
+    return new Chunk.Place(chunk, offset, length, checksum, names);
   }
 
-  /** Reads each body together with the length and checksum of the next. */
-  private static final class Reader {
-    private final List<BitSet> sets = new ArrayList<>();
-    private final Source source;
-    private final long nonce;
-    private ByteReader prefix;
-    private long position = Long.BYTES + PREFIX_BYTES;
-
-    Reader(Source source) throws IOException {
-      this.source = source;
-      prefix = new ByteReader(source.read(0, (int) position));
-      nonce = prefix.readLong();
+  /**
+   * Brings another transactor's records into the heap. The emptiest chunks go first, since their
+   * owner deletes those first.
+   */
+  private static void copy(Families families, Source source) throws IOException {
+    Map<Chunk, List<Family>> byChunk = new LinkedHashMap<>();
+    for (Family family : families.list()) {
+      Chunk.Place place = family.savedAt();
+      if (place != null) {
+        byChunk.computeIfAbsent(place.chunk(), _ -> new ArrayList<>()).add(family);
+      }
     }
-
-    ByteReader block() throws IOException {
-      int length = prefix.readInt();
-      int expected = prefix.readInt();
-      if (length < 1 || length > MOST_BLOCK_BYTES) {
-        throw VarveException.corrupt("a block claims " + length + " bytes");
-      }
-      byte[] bytes = source.read(position, length + PREFIX_BYTES);
-      if (checksum(nonce, position, bytes, length) != expected) {
-        throw VarveException.corrupt("the block at " + position + " fails its checksum");
-      }
-      position += bytes.length;
-      prefix = new ByteReader(bytes, length, bytes.length);
-      return new ByteReader(bytes, 0, length);
-    }
-
-    BitSet set(ByteReader in) {
-      int number = in.readVarInt();
-      if (number == 0) {
-        sets.add(BitSet.valueOf(in.readBytes()));
-        return sets.getLast();
-      }
-      return sets.get(number - 1);
+    for (Chunk chunk : byChunk.keySet().stream().sorted(Save.EMPTIEST_FIRST).toList()) {
+      chunk.contents = source.chunk(chunk.name(), chunk.bytes);
+      byChunk.getOrDefault(chunk, List.of()).forEach(Family::read);
+      chunk.contents = MemorySegment.NULL;
     }
   }
 }
