@@ -26,7 +26,10 @@ public final class ByteReader {
 
   /** Reads an unsigned byte. */
   public int readByte() {
-    return bytes[skip(1)] & 0xFF;
+    if (position >= end) {
+      throw endsEarly(1);
+    }
+    return bytes[position++] & 0xFF;
   }
 
   public int readInt() {
@@ -42,22 +45,6 @@ public final class ByteReader {
     if (at < end && bytes[at] >= 0) {
       position = at + 1;
       return bytes[at];
-    }
-    return readLongerVarLong();
-  }
-
-  /** Takes up to eight bytes at once, and closes the gaps between their groups of seven bits. */
-  private long readLongerVarLong() {
-    if (end - position >= Long.BYTES) {
-      long word = Long.reverseBytes((long) ByteWriter.LONGS.get(bytes, position));
-      long lastBytes = ~word & 0x8080808080808080L;
-      if (lastBytes != 0) {
-        position += Long.numberOfTrailingZeros(lastBytes) / Byte.SIZE + 1;
-        word &= lastBytes ^ (lastBytes - 1);
-        word = (word & 0x007F007F007F007FL) | ((word & 0x7F007F007F007F00L) >>> 1);
-        word = (word & 0x00003FFF00003FFFL) | ((word & 0x3FFF00003FFF0000L) >>> 2);
-        return (word & 0x0FFFFFFFL) | ((word & 0x0FFFFFFF00000000L) >>> 4);
-      }
     }
     return readByteByByte();
   }

@@ -58,7 +58,7 @@ public final class ValueCodec {
 
   /** Reads a value that cannot be null. */
   public static Object read(ByteReader in) {
-    return required(read(in, 0));
+    return required(readBody(in, in.readByte(), 0));
   }
 
   public static @Nullable Object readNullable(ByteReader in) {
