@@ -32,7 +32,7 @@ public final class ReadMemory {
 
   public ReadMemory(long readBytes, Host host) {
     Metrics metrics = host.metrics();
-    this.heap = HeapBudget.of(host);
+    this.heap = host.heap();
     this.readBytes = readBytes;
     readAhead = new ReadAhead(readBytes / 4);
     refusals = metrics.counter("db_refused_reads", "Reads refused because others held the memory");

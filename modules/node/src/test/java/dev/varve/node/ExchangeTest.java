@@ -17,6 +17,8 @@ import dev.varve.runtime.Rpc;
 import dev.varve.runtime.SystemHost;
 import dev.varve.runtime.Unit;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -31,6 +33,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -175,6 +179,44 @@ class ExchangeTest {
     peer.await(holding);
     assertThat(exchange(ECHO, "next")).isEqualTo("next");
     assertThat(heldCalls).hasValue(1);
+  }
+
+  @Test
+  void aCallWhoseConnectionBreaksGetsOnlyTheRestOfItsTime() {
+    AtomicLong nowNs = new AtomicLong();
+    Network breaksLate =
+        new Network() {
+          @Override
+          public <Q, R> R tryExchange(
+              Address to, Rpc<Q, R> rpc, Q request, BooleanSupplier wanted) {
+            nowNs.addAndGet(Duration.ofSeconds(45).toNanos());
+            return null;
+          }
+
+          @Override
+          public <Q, R> CompletableFuture<R> call(
+              Address to, Rpc<Q, R> rpc, Q request, Duration timeout) {
+            assertThat(timeout).isEqualTo(Duration.ofSeconds(15));
+            return peer.network().call(to, rpc, request, timeout);
+          }
+
+          @Override
+          public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
+            throw new UnsupportedOperationException();
+          }
+        };
+    InvocationHandler calls =
+        (self, method, arguments) ->
+            switch (method.getName()) {
+              case "exchange" -> InvocationHandler.invokeDefault(self, method, arguments);
+              case "nowNs" -> nowNs.get();
+              case "network" -> breaksLate;
+              default -> method.invoke(peer, arguments);
+            };
+    Host host =
+        (Host)
+            Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, calls);
+    assertThat(host.exchange(address, ECHO, "again", PATIENT, () -> true)).isEqualTo("again");
   }
 
   /** Interrupting a virtual thread closes the socket that it is reading. */

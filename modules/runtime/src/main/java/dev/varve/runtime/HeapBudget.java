@@ -27,11 +27,6 @@ public final class HeapBudget {
   private static final int LEAST_STEPS = 2;
   private static final int SMALLEST_LARGE_ARRAY = 512 << 10;
 
-  /** A host that has an account. */
-  public interface Holder {
-    Account heap();
-  }
-
   private record Cache(long wantedBytes, LongConsumer resize) {}
 
   /** Found only once there is a large array, since that takes tens of milliseconds. */
@@ -58,9 +53,9 @@ public final class HeapBudget {
     this.limitBytes = heapBytes / 4 * 3;
   }
 
-  /** Returns a host's account. A host that has none gets one that never runs short. */
+  /** As {@link Host#heap}. */
   public static Account of(Host host) {
-    return host instanceof Holder holder ? holder.heap() : new HeapBudget(Long.MAX_VALUE).open();
+    return host.heap();
   }
 
   /** Returns what an array of so many bytes takes. G1 gives a large one whole regions. */

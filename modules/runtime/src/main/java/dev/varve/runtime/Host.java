@@ -54,6 +54,9 @@ public interface Host extends AutoCloseable {
     return Runtime.getRuntime().maxMemory();
   }
 
+  /** Returns this node's account in its process's budget of heap. */
+  HeapBudget.Account heap();
+
   /** Returns an executor that runs tasks one at a time, in order, on a thread of its own. */
   Loop newLoop(String name);
 
@@ -91,7 +94,7 @@ public interface Host extends AutoCloseable {
   /**
    * Makes a call that changes nothing, and waits for the reply. Where it can, the calling thread
    * itself writes to the socket and reads from it, which saves two hand-offs. It fails as {@link
-   * Network#call} does, and is sent again only if its connection broke.
+   * Network#call} does, and is sent again only if its connection broke, within the same time-out.
    *
    * @param stillWanted is asked now and then, on any thread, while no reply comes, and ends the
    *     wait by saying no
@@ -99,15 +102,21 @@ public interface Host extends AutoCloseable {
   default <Q, R> R exchange(
       Address to, Rpc<Q, R> rpc, Q request, Duration timeout, BooleanSupplier stillWanted) {
     Hurry.beforeSlowWork();
-    long deadlineNs = nowNs() + TimeUnit.NANOSECONDS.convert(timeout);
-    BooleanSupplier waits = () -> nowNs() - deadlineNs < 0 && stillWanted.getAsBoolean();
+    long startNs = nowNs();
+    long timeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
+    BooleanSupplier waits = () -> nowNs() - startNs < timeoutNs && stillWanted.getAsBoolean();
     R reply = Outlined.<@Nullable R>call(() -> network().tryExchange(to, rpc, request, waits));
     if (reply != null) {
       return reply;
     }
-    CompletableFuture<R> call = network().call(to, rpc, request, timeout);
+    long leftNs = timeoutNs - (nowNs() - startNs);
+    if (leftNs <= 0) {
+      throw Dispatcher.noReply(to, rpc, "nothing came in time");
+    }
+    CompletableFuture<R> call = network().call(to, rpc, request, Duration.ofNanos(leftNs));
     while (!call.isDone()) {
-      awaitAtMost(Duration.ofMillis(25), call);
+      // It asks less and less often, or a backlog of callers would keep a slow machine busy.
+      awaitAtMost(Duration.ofMillis(25).plusNanos((nowNs() - startNs) / 4), call);
       if (!call.isDone() && !stillWanted.getAsBoolean()) {
         throw Dispatcher.noReply(to, rpc, "the caller has given up on it");
       }

@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A host on the real clock, threads and disk. */
-public final class SystemHost implements Host, HeapBudget.Holder {
+public final class SystemHost implements Host {
   private static final Logger LOG = LoggerFactory.getLogger(SystemHost.class);
   private static final ScopedValue<SystemHost> OWNER = ScopedValue.newInstance();
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);

@@ -8,6 +8,7 @@ import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.segment.SegmentFile;
 import dev.varve.storage.segment.SegmentProtocol;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,6 +27,9 @@ final class Mender implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
   private static final int MAX_WANTED = 100_000;
   private static final int AT_ONCE = 4;
+
+  /** A disk that refuses one segment will refuse the next, whose fetch would be wasted too. */
+  private static final Duration REST_AFTER_REFUSAL = Duration.ofSeconds(5);
 
   private final Host host;
   private final UUID database;
@@ -116,6 +120,11 @@ final class Mender implements AutoCloseable {
       host.await(shelf.store(id, file, () -> true));
       mendedCount.increment();
       mendedBytes.add(file.length);
+    } catch (VarveException e) {
+      if (e.getCause() instanceof IOException) {
+        host.await(host.delay(REST_AFTER_REFUSAL));
+      }
+      throw e;
     } finally {
       long dueNs = startNs + AT_ONCE * 1_000_000_000L * file.length / bytesPerSecond;
       host.await(host.delay(Duration.ofNanos(Math.max(0, dueNs - host.nowNs()))));

@@ -52,6 +52,23 @@ class RepairTest {
   }
 
   @Test
+  void aKeeperWithAFullDiskFetchesLittleUntilThereIsRoom() {
+    SegmentWorld w = new SegmentWorld(3, 3);
+    w.hosts.get("s0").kill();
+    List<SegmentId> ids = w.fill(200);
+    SimDisk disk = w.world.disk("s0");
+    w.start("s0");
+    disk.capacity(disk.usedBytes());
+    w.world.runFor(Duration.ofSeconds(30));
+    assertThat(SegmentWorld.metric(w.hosts.get("s0"), "segment_client_ranges"))
+        .isBetween(1.0, 28.0);
+
+    disk.capacity(Long.MAX_VALUE);
+    w.world.runFor(Duration.ofMinutes(2));
+    assertThat(w.world.await(w.client.fullyCopied(ids))).isTrue();
+  }
+
+  @Test
   void aBlockDamagedEverywhereIsCorruptAndTheOthersStayReadable() {
     SegmentWorld w = new SegmentWorld(2, 4);
     SegmentId id = w.fill(1).getFirst();

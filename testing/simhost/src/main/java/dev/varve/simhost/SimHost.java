@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * One life of one process in a {@link SimWorld}. When it dies its fibers are abandoned where they
  * stand: no {@code finally} block runs and none of its futures completes.
  */
-public final class SimHost implements Host, HeapBudget.Holder {
+public final class SimHost implements Host {
   private HeapBudget.Account heap = new HeapBudget(Long.MAX_VALUE).open();
   private static final long START_MICROS = 1_800_000_000_000_000L;
   private static final int MAX_RESUME_NS = 1_000_000;

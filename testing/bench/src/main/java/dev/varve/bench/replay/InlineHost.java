@@ -2,6 +2,7 @@ package dev.varve.bench.replay;
 
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Disk;
+import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
@@ -20,6 +21,7 @@ import java.util.random.RandomGenerator;
 final class InlineHost implements Host {
   private final Metrics metrics = new Metrics();
   private final RandomGenerator random = new SplittableRandom(1);
+  private final HeapBudget.Account heap = new HeapBudget(Long.MAX_VALUE).open();
   private long nowNs;
   private int heavyTasks;
 
@@ -35,6 +37,11 @@ final class InlineHost implements Host {
   @Override
   public String name() {
     return "replay";
+  }
+
+  @Override
+  public HeapBudget.Account heap() {
+    return heap;
   }
 
   @Override

@@ -37,9 +37,9 @@ final class FilterFiles {
 
   // Guarded by this.
   /** What a new root waits for, of each filter that is in a file or on its way there. */
-  private final Map<FilterCache.Slot, CompletableFuture<Unit>> kept = new LinkedHashMap<>();
+  private final Map<FilterSlot, CompletableFuture<Unit>> kept = new LinkedHashMap<>();
 
-  private final Deque<FilterCache.Slot> waiting = new ArrayDeque<>();
+  private final Deque<FilterSlot> waiting = new ArrayDeque<>();
   private int lanes;
   private boolean serving;
 
@@ -49,13 +49,13 @@ final class FilterFiles {
     this.leastBytes = leastBytes;
   }
 
-  boolean takes(FilterCache.Slot slot) {
+  boolean takes(FilterSlot slot) {
     return slot.wholeBytes() >= leastBytes && !slot.diskFailed;
   }
 
   synchronized long bytes() {
     long bytes = 0;
-    for (FilterCache.Slot slot : kept.keySet()) {
+    for (FilterSlot slot : kept.keySet()) {
       FilterFile file = slot.file;
       bytes += file == null ? 0 : file.bytes();
     }
@@ -66,18 +66,18 @@ final class FilterFiles {
    * Moves to the filters of a root. For the first root, the future waits only for files that are
    * there already. It never fails.
    */
-  synchronized CompletableFuture<Unit> follow(List<FilterCache.Slot> slots) {
-    List<FilterCache.Slot> fresh =
+  synchronized CompletableFuture<Unit> follow(List<FilterSlot> slots) {
+    List<FilterSlot> fresh =
         slots.stream()
             .filter(slot -> !kept.containsKey(slot))
-            .sorted(Comparator.comparingLong(FilterCache.Slot::wholeBytes))
+            .sorted(Comparator.comparingLong(FilterSlot::wholeBytes))
             .toList();
     if (!serving) {
       serving = true;
       CompletableFuture<Unit> reopened = spawn(() -> reopen(fresh));
       fresh.forEach(slot -> kept.put(slot, reopened));
     } else {
-      for (FilterCache.Slot slot : fresh) {
+      for (FilterSlot slot : fresh) {
         boolean awaited = slot.wholeBytes() <= MOST_AWAITED_BYTES;
         kept.put(slot, awaited ? spawn(() -> provide(slot)) : Unit.done());
         if (!awaited) {
@@ -90,8 +90,7 @@ final class FilterFiles {
 
   /** Deletes the files of a run that has been replaced. */
   synchronized void release(OpenRun run) {
-    List<FilterCache.Slot> gone =
-        kept.keySet().stream().filter(slot -> slot.run.equals(run)).toList();
+    List<FilterSlot> gone = kept.keySet().stream().filter(slot -> slot.run.equals(run)).toList();
     if (!gone.isEmpty()) {
       gone.forEach(kept::remove);
       gone.forEach(slot -> slot.file = null);
@@ -101,9 +100,9 @@ final class FilterFiles {
   }
 
   /** Takes the files of an earlier process into use, and deletes those that are of no more use. */
-  private void reopen(List<FilterCache.Slot> slots) {
-    List<FilterCache.Slot> found = new ArrayList<>();
-    List<FilterCache.Slot> missing = new ArrayList<>();
+  private void reopen(List<FilterSlot> slots) {
+    List<FilterSlot> found = new ArrayList<>();
+    List<FilterSlot> missing = new ArrayList<>();
     slots.forEach(slot -> (open(slot) ? found : missing).add(slot));
     try {
       List<String> wanted = found.stream().map(FilterFiles::path).toList();
@@ -118,26 +117,26 @@ final class FilterFiles {
     spawn(() -> found.forEach(this::provide));
   }
 
-  private synchronized void enqueue(FilterCache.Slot slot) {
+  private synchronized void enqueue(FilterSlot slot) {
     waiting.add(slot);
     if (lanes < MOST_LANES) {
       lanes++;
       spawn(() -> {
-        for (FilterCache.Slot next = next(); next != null; next = next()) {
+        for (FilterSlot next = next(); next != null; next = next()) {
           provide(next);
         }
       });
     }
   }
 
-  private synchronized FilterCache.@Nullable Slot next() {
-    FilterCache.Slot slot = waiting.poll();
+  private synchronized @Nullable FilterSlot next() {
+    FilterSlot slot = waiting.poll();
     lanes -= slot == null ? 1 : 0;
     return slot;
   }
 
   /** Copies a filter from storage, unless its file is intact. If not, the next root tries again. */
-  private void provide(FilterCache.Slot slot) {
+  private void provide(FilterSlot slot) {
     FilterFile known = slot.file;
     if (!isKept(slot) || (known != null && known.isIntact())) {
       return;
@@ -163,7 +162,7 @@ final class FilterFiles {
     }
   }
 
-  private boolean open(FilterCache.Slot slot) {
+  private boolean open(FilterSlot slot) {
     try {
       return install(slot);
     } catch (NoSuchFileException _) {
@@ -175,7 +174,7 @@ final class FilterFiles {
   }
 
   /** Returns false if the filter is no longer wanted. */
-  private boolean install(FilterCache.Slot slot) throws IOException {
+  private boolean install(FilterSlot slot) throws IOException {
     FilterFile file = new FilterFile(slot.run.ref, slot.stats, host.disk().map(path(slot)));
     synchronized (this) {
       slot.file = isKept(slot) ? file : null;
@@ -183,7 +182,7 @@ final class FilterFiles {
     }
   }
 
-  private synchronized boolean isKept(FilterCache.Slot slot) {
+  private synchronized boolean isKept(FilterSlot slot) {
     return kept.containsKey(slot);
   }
 
@@ -205,7 +204,7 @@ final class FilterFiles {
         .exceptionally(_ -> Unit.UNIT);
   }
 
-  private static String path(FilterCache.Slot slot) {
+  private static String path(FilterSlot slot) {
     return DIRECTORY + "/" + FilterFile.name(slot.run.ref, slot.stats);
   }
 }

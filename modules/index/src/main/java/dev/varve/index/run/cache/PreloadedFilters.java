@@ -3,7 +3,6 @@ package dev.varve.index.run.cache;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.OpenRun;
 import dev.varve.model.VarveException;
-import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
@@ -33,7 +32,7 @@ final class PreloadedFilters {
   private static final int LEAST_WIDENING = 2;
 
   private static final class Kept {
-    final FilterCache.Slot slot;
+    final FilterSlot slot;
     int wanted;
     boolean changing;
 
@@ -42,7 +41,7 @@ final class PreloadedFilters {
 
     CompletableFuture<Unit> awaited = Unit.done();
 
-    Kept(FilterCache.Slot slot) {
+    Kept(FilterSlot slot) {
       this.slot = slot;
     }
 
@@ -65,7 +64,7 @@ final class PreloadedFilters {
 
   private final Host host;
   private final long smallBytes;
-  private final Map<FilterCache.Slot, Kept> kept = new LinkedHashMap<>();
+  private final Map<FilterSlot, Kept> kept = new LinkedHashMap<>();
   private List<Kept> listed = List.of();
   private final long limitBytes;
 
@@ -90,10 +89,9 @@ final class PreloadedFilters {
    * Moves to the filters of a root. The future is done once the small ones are loaded, but for
    * those of the first root. It never fails.
    */
-  CompletableFuture<Unit> follow(List<FilterCache.Slot> slots) {
-    long wholeBytes = slots.stream().mapToLong(FilterCache.Slot::wholeBytes).sum();
-    HeapBudget.of(host)
-        .cache("filters", Math.min(limitBytes, wholeBytes), bytes -> roomBytes = bytes);
+  CompletableFuture<Unit> follow(List<FilterSlot> slots) {
+    long wholeBytes = slots.stream().mapToLong(FilterSlot::wholeBytes).sum();
+    host.heap().cache("filters", Math.min(limitBytes, wholeBytes), bytes -> roomBytes = bytes);
     List<Kept> small = new ArrayList<>();
     List<CompletableFuture<Unit>> awaited;
     synchronized (this) {
@@ -121,7 +119,7 @@ final class PreloadedFilters {
     kept.values().stream().filter(one -> one.slot.run.equals(run)).toList().forEach(this::drop);
   }
 
-  private void plan(List<FilterCache.Slot> slots) {
+  private void plan(List<FilterSlot> slots) {
     listed.forEach(one -> one.wanted = 0);
     listed = slots.stream().map(slot -> kept.computeIfAbsent(slot, Kept::new)).toList();
     int[] widths =

@@ -3,7 +3,6 @@ package dev.varve.index.run.read;
 import dev.varve.index.run.cache.BlockCache;
 import dev.varve.index.run.cache.Residents;
 import dev.varve.index.run.cache.WholeExtents;
-import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
@@ -30,7 +29,7 @@ public final class BlockFetcher {
     this.reader = reader;
     this.cache = new BlockCache(cacheBytes);
     this.wholes = new Residents(host, cacheBytes / 2, WholeExtents.BYTES_PER_MISS, cache::lend);
-    HeapBudget.of(host)
+    host.heap()
         .cache(
             "blocks",
             cacheBytes,

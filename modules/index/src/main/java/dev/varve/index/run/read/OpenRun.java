@@ -2,7 +2,7 @@ package dev.varve.index.run.read;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.cache.FilterCache;
+import dev.varve.index.run.cache.FilterSlot;
 import dev.varve.index.run.cache.WholeExtents;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.CommonValue;
@@ -44,7 +44,7 @@ public final class OpenRun implements Source {
   private final List<AttributeStats> attributes;
   private final IntObjectHashMap<AttributeStats> attributesById = new IntObjectHashMap<>();
   private final IntObjectHashMap<Zone> zonesById = new IntObjectHashMap<>();
-  private final IntObjectHashMap<FilterCache.Slot> filters = new IntObjectHashMap<>();
+  private final IntObjectHashMap<FilterSlot> filters = new IntObjectHashMap<>();
 
   public OpenRun(BlockFetcher fetcher, RunRef ref, Manifest manifest) {
     this.fetcher = fetcher;
@@ -63,7 +63,7 @@ public final class OpenRun implements Source {
     for (AttributeStats stats : attributes) {
       attributesById.put(stats.a(), stats);
       if (stats.filterWords() > 0) {
-        filters.put(stats.a(), new FilterCache.Slot(this, stats));
+        filters.put(stats.a(), new FilterSlot(this, stats));
       }
     }
   }
@@ -82,7 +82,7 @@ public final class OpenRun implements Source {
     return attributesById.get(a);
   }
 
-  public FilterCache.@Nullable Slot filter(int a) {
+  public @Nullable FilterSlot filter(int a) {
     return filters.get(a);
   }
 

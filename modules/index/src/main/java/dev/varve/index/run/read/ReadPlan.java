@@ -2,6 +2,7 @@ package dev.varve.index.run.read;
 
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.cache.FilterCache;
+import dev.varve.index.run.cache.FilterSlot;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.KeyRange;
@@ -151,7 +152,7 @@ public final class ReadPlan {
     List<OpenRun> indexed = new ArrayList<>();
     List<OpenRun> lacking = new ArrayList<>();
     for (OpenRun run : wanted) {
-      FilterCache.Slot filter = run.filter(a);
+      FilterSlot filter = run.filter(a);
       if (run.lacksInAvet(a)) {
         lacking.add(run);
       } else if (sole == null

@@ -47,7 +47,7 @@ public final class RunOpener {
     this.host = host;
     this.config = config;
     this.fetcher = new BlockFetcher(host, reader, config.blockCacheBytes());
-    this.filters = new FilterCache(host, config);
+    this.filters = FilterCache.of(host, config);
     host.metrics()
         .gauge("run_block_cache_bytes", "Memory that cached blocks take", fetcher.cache::bytes);
     host.metrics()

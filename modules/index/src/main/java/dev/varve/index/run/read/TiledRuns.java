@@ -5,6 +5,7 @@ import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.cache.FilterCache;
+import dev.varve.index.run.cache.FilterSlot;
 import dev.varve.index.run.format.BlockDecoder;
 import dev.varve.index.run.format.CommonValue;
 import dev.varve.index.run.format.Key;
@@ -117,7 +118,7 @@ final class TiledRuns implements Runs {
     long nowNs = filters.nowNs();
     for (OpenRun run : runs) {
       if (run.overlaps(afterT, upToT) && run.stats(a) != null) {
-        FilterCache.Slot filter = run.filter(a);
+        FilterSlot filter = run.filter(a);
         if (filter == null || !filter.rulesOut(hash, nowNs)) {
           return true;
         }

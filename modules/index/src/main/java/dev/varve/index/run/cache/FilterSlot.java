@@ -1,0 +1,55 @@
+package dev.varve.index.run.cache;
+
+import dev.varve.index.run.format.AttributeStats;
+import dev.varve.index.run.format.ValueFilter;
+import dev.varve.index.run.read.OpenRun;
+import org.jspecify.annotations.Nullable;
+
+/** The place of one attribute's filter in one run. */
+public final class FilterSlot extends Residents.Slot<ValueFilter> {
+  final AttributeStats stats;
+  volatile @Nullable ValueFilter preloaded;
+  volatile @Nullable FilterFile file;
+
+  /** Whether its file could not be written, so that it has to be kept in the heap. */
+  volatile boolean diskFailed;
+
+  public FilterSlot(OpenRun run, AttributeStats stats) {
+    super(run, (long) stats.filterWords() * Long.BYTES);
+    this.stats = stats;
+  }
+
+  /** Tells whether the filter is loaded and lacks a hash. */
+  public boolean rulesOut(long hash, long nowNs) {
+    FilterFile filed = file;
+    if (filed != null) {
+      return !filed.mayHold(hash);
+    }
+    ValueFilter loaded = held(nowNs);
+    return loaded != null && !loaded.mayHold(hash);
+  }
+
+  long wholeBytes() {
+    return FilterWidths.bytes(stats, ValueFilter.GROUP_WORDS);
+  }
+
+  @Nullable ValueFilter held(long nowNs) {
+    ValueFilter filter = preloaded;
+    return filter != null ? filter : use(nowNs);
+  }
+
+  @Override
+  ValueFilter read() {
+    return ValueFilter.read(run, stats);
+  }
+
+  @Override
+  long bytes(ValueFilter filter) {
+    return filter.bytes();
+  }
+
+  @Override
+  public String toString() {
+    return "a filter of " + run;
+  }
+}
