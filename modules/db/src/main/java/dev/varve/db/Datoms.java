@@ -57,9 +57,26 @@ public final class Datoms {
       ahead = null;
       return next;
     }
+
+    /** Does the work of both methods above in one call, since a long scan is several of these. */
+    private @Nullable Datom take() {
+      Datom next = ahead;
+      if (next != null) {
+        ahead = null;
+      } else if (!ended) {
+        next = advance();
+        if (next == null) {
+          ended = true;
+        }
+      }
+      return next;
+    }
   }
 
   public static @Nullable Datom poll(Iterator<Datom> datoms) {
+    if (datoms instanceof Source source) {
+      return source.take();
+    }
     return datoms.hasNext() ? datoms.next() : null;
   }
 
@@ -119,8 +136,10 @@ public final class Datoms {
    * Turns a stream of history into the datoms that hold at its end.
    *
    * @param buffered hears of each datom that makes the buffer longer than it has been
+   * @param walked hears of every datom, since there may be many between two that hold
    */
-  static Iterator<Datom> holding(Iterator<Datom> history, Index index, Consumer<Datom> buffered) {
+  static Iterator<Datom> holding(
+      Iterator<Datom> history, Index index, Consumer<Datom> buffered, Runnable walked) {
     boolean byValue = index == Index.AVET || index == Index.VAET;
     return new Source() {
       private final List<Datom> group = new ArrayList<>();
@@ -131,13 +150,30 @@ public final class Datoms {
       @Override
       public @Nullable Datom advance() {
         while (taken == group.size()) {
-          Datom first = following != null ? following : poll(history);
+          Datom first = following != null ? following : read();
           if (first == null) {
             return null;
           }
-          readGroup(first);
+          following = read();
+          if (goesOn(first)) {
+            readGroup(first);
+          } else if (first.added()) {
+            return first;
+          }
         }
         return group.get(taken++);
+      }
+
+      private @Nullable Datom read() {
+        walked.run();
+        return poll(history);
+      }
+
+      private boolean goesOn(Datom first) {
+        return following != null
+            && following.e() == first.e()
+            && following.a() == first.a()
+            && (!byValue || BY_VALUE.compare(following, first) == 0);
       }
 
       // Reduces a long group as it goes, so that memory follows what holds, not what once did.
@@ -145,16 +181,9 @@ public final class Datoms {
         group.clear();
         taken = 0;
         int reduceAt = 1024;
-        following = first;
-        while (following != null
-            && following.e() == first.e()
-            && following.a() == first.a()
-            && (!byValue || BY_VALUE.compare(following, first) == 0)) {
-          group.add(following);
-          if (group.size() > longest) {
-            longest++;
-            buffered.accept(following);
-          }
+        hold(first);
+        while (goesOn(first)) {
+          hold(Objects.requireNonNull(following));
           if (group.size() == reduceAt) {
             keepHolding(group, 0);
             if (group.size() > MAX_VALUES) {
@@ -170,9 +199,17 @@ public final class Datoms {
             }
             reduceAt = Math.min(2 * group.size(), MAX_VALUES) + 1024;
           }
-          following = poll(history);
+          following = read();
         }
         keepHolding(group, 0);
+      }
+
+      private void hold(Datom datom) {
+        group.add(datom);
+        if (group.size() > longest) {
+          longest++;
+          buffered.accept(datom);
+        }
       }
     };
   }

@@ -61,19 +61,14 @@ public final class Scanner {
           long sweptT = tiers.get().sweptT();
           Iterator<Datom> net = open(new Runs.Read(rest, -1, t, true), from, imagined, buffered);
           return Datoms.holding(
-              new Datoms.Source() {
-                @Override
-                public @Nullable Datom advance() {
-                  walked.run();
-                  return Datoms.poll(net);
-                }
-              },
+              net,
               scan.index(),
               datom -> {
                 if (datom.t() <= sweptT) {
                   buffered.accept(datom);
                 }
-              });
+              },
+              walked);
         });
   }
 
