@@ -8,6 +8,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -26,6 +27,7 @@ final class CallStep implements Step {
   private final Stage.Plan plan;
   private final Context context;
   private final Clause.Call call;
+  private final Term[] args;
   private final Failures failures;
   private long rowsSeen;
   private @Nullable SingleValues bulk;
@@ -34,6 +36,7 @@ final class CallStep implements Step {
     this.plan = plan;
     this.context = plan.context();
     this.call = call;
+    this.args = call.args().toArray(new Term[0]);
     this.failures = failures;
   }
 
@@ -154,19 +157,17 @@ final class CallStep implements Step {
    * the one here.
    */
   private List<@Nullable Object> arguments(@Nullable Object[] row) {
-    List<@Nullable Object> held = new ArrayList<>(call.args().size());
+    @Nullable Object[] held = new Object[args.length];
     long made = 0;
-    for (Term arg : call.args()) {
-      Object value = arg.in(row);
-      long bytes = Rows.bytes(Given.plain(value));
-      context.budget().read(bytes);
-      made += bytes;
-      if (made > MAX_ARGUMENT_BYTES && call.binding() != null && !held.isEmpty()) {
+    for (int i = 0; i < held.length; i++) {
+      held[i] = args[i].in(row);
+      made += Rows.bytes(Given.plain(held[i]));
+      if (made > MAX_ARGUMENT_BYTES && call.binding() != null && i > 0) {
         throw VarveException.invalid(
             "its arguments take over " + (MAX_ARGUMENT_BYTES >> 20) + " MiB");
       }
-      held.add(value);
     }
-    return held;
+    context.budget().read(made);
+    return Arrays.asList(held);
   }
 }

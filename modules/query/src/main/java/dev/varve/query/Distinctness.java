@@ -12,14 +12,38 @@ import java.util.List;
  * of payments runs in constant space.
  */
 final class Distinctness {
+  static final int NO_WITNESS = -1;
+
   private Distinctness() {}
 
   /** Takes the variables to which the arguments give a single value. */
   static boolean isCertain(Context context, Program query, BitSet fixed) {
     BitSet decided = Term.slots(query.body().head());
     decided.or(fixed);
+    return decidesAll(context, query, decided, false);
+  }
+
+  /**
+   * Returns the place, among the variables that a query finds, of one that should differ in every
+   * row: it would if no entity were among the many values of two others, as a payment belongs to
+   * one claim. The schema does not promise that, so the caller must watch for a repeat.
+   */
+  static int witness(Context context, Program query, BitSet fixed) {
+    List<Term.Variable> head = query.body().head();
+    for (int place = head.size() - 1; place >= 0; place--) {
+      BitSet decided = (BitSet) fixed.clone();
+      decided.set(head.get(place).slot());
+      if (decidesAll(context, query, decided, true)) {
+        return place;
+      }
+    }
+    return NO_WITNESS;
+  }
+
+  private static boolean decidesAll(
+      Context context, Program query, BitSet decided, boolean oneParent) {
     List<Clause> left = new ArrayList<>(query.flat().clauses());
-    while (left.removeIf(clause -> decides(context, clause, decided))) {
+    while (left.removeIf(clause -> decides(context, clause, decided, oneParent))) {
       // Each pass may decide variables that an earlier clause needed.
     }
     return left.isEmpty() && decided.cardinality() == query.flat().variables().size();
@@ -29,7 +53,8 @@ final class Distinctness {
    * Tells whether a clause matches in at most one way once these variables are known, and adds its
    * own.
    */
-  private static boolean decides(Context context, Clause clause, BitSet decided) {
+  private static boolean decides(
+      Context context, Clause clause, BitSet decided, boolean oneParent) {
     boolean single =
         switch (clause) {
           case Clause.Call call ->
@@ -47,7 +72,11 @@ final class Distinctness {
             boolean v = pattern.at(Probe.V).isBound(decided);
             yield attribute == null
                 || (e && (v || !attribute.many()))
-                || (v && attribute.isUnique());
+                || (v && attribute.isUnique())
+                || (v
+                    && oneParent
+                    && attribute.isRef()
+                    && (attribute.many() || attribute.component()));
           }
         };
     if (single) {

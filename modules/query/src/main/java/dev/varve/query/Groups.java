@@ -61,6 +61,9 @@ final class Groups {
   private @Nullable Object @Nullable [] last;
   private long heldBytes;
 
+  /** Whether some value is floating, so that a sum may prove too large for its type. */
+  private boolean mayOverflow;
+
   /** Takes a way to find the count of {@code (min 3 ?x)}. */
   Groups(
       Budget budget, List<Find.Column> columns, Function<Find.Aggregated, @Nullable Long> count) {
@@ -82,6 +85,7 @@ final class Groups {
     @Nullable Object[] group = last != null && hasSameKeys(last, tuple) ? last : find(tuple);
     last = group;
     for (int i : aggregated) {
+      mayOverflow |= tuple[i] instanceof Double || tuple[i] instanceof Float;
       try {
         long grownBytes = tally(group, i).add(tuple[i]);
         if (grownBytes != 0) {
@@ -117,16 +121,7 @@ final class Groups {
     moveToSorter();
     for (@Nullable Object[] group : parts.finish()) {
       budget.tick();
-      for (int i : aggregated) {
-        Tally tally = tally(group, i);
-        Ranking ranking = rankings[i];
-        try {
-          group[i] = ranking == null ? tally.result() : ranking.result(tally.count());
-        } catch (VarveException e) {
-          throw Syntax.placed(column(i).text(), e);
-        }
-      }
-      out.accept(group);
+      out.accept(finished(group));
     }
     parts.close();
     for (Ranking ranking : rankings) {
@@ -134,6 +129,42 @@ final class Groups {
         ranking.close();
       }
     }
+  }
+
+  /**
+   * Returns the finished rows with no second sort, or null unless the order of the groups is that
+   * of the columns and finishing one cannot fail.
+   */
+  @Nullable Sorter inOrderOfColumns() {
+    for (int i : aggregated) {
+      if (i < keys.length || rankings[i] != null) {
+        return null;
+      }
+    }
+    if (mayOverflow) {
+      return null;
+    }
+    moveToSorter();
+    return parts.readThrough(this::finished);
+  }
+
+  /** Takes note of what the groups of one part of a {@link Split} query hold. */
+  void learnFrom(Groups part) {
+    mayOverflow |= part.mayOverflow;
+  }
+
+  private @Nullable Object[] finished(@Nullable Object[] group) {
+    @Nullable Object[] row = group.clone();
+    for (int i : aggregated) {
+      Tally tally = tally(group, i);
+      Ranking ranking = rankings[i];
+      try {
+        row[i] = ranking == null ? tally.result() : ranking.result(tally.count());
+      } catch (VarveException e) {
+        throw Syntax.placed(column(i).text(), e);
+      }
+    }
+    return row;
   }
 
   private @Nullable Object[] find(@Nullable Object[] tuple) {

@@ -33,18 +33,22 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
       Db db, Clause.Pattern pattern, List<@Nullable Object[]> rows, Budget budget) {
 
     List<Probe> probes = new ArrayList<>(rows.size());
+    Term entityTerm = pattern.at(E);
+    Term nameTerm = pattern.at(A);
+    Term valueTerm = pattern.at(V);
+    Probe last = null;
     for (@Nullable Object[] row : rows) {
       budget.tick();
-      Object entity = pattern.at(E).in(row);
+      Object entity = entityTerm.in(row);
       long e = entity == null ? Ids.NONE : entity(db, entity);
       if (entity != null && e == Ids.NONE) {
         continue;
       }
-      Probe last = probes.isEmpty() ? null : probes.getLast();
-      if (last != null && last.resolves(pattern, row)) {
+      if (last != null && last.resolves(nameTerm, valueTerm, row)) {
         probes.add(new Probe(row, e, last.attribute, last.v));
       } else {
         collect(db, pattern, row, e, probes);
+        last = probes.isEmpty() ? null : probes.getLast();
       }
     }
     return probes;
@@ -52,11 +56,9 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
 
   /** Tells whether another row names the very same attribute and value. */
   @SuppressWarnings("ReferenceEquality")
-  private boolean resolves(Clause.Pattern pattern, @Nullable Object[] other) {
-    Object name = pattern.at(A).in(other);
-    return name != null
-        && name == pattern.at(A).in(row)
-        && pattern.at(V).in(other) == pattern.at(V).in(row);
+  private boolean resolves(Term nameTerm, Term valueTerm, @Nullable Object[] other) {
+    Object name = nameTerm.in(other);
+    return name != null && name == nameTerm.in(row) && valueTerm.in(other) == valueTerm.in(row);
   }
 
   private static void collect(

@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -14,11 +15,17 @@ final class Results implements Rows.Sink {
   private final List<Term.Variable> variables;
   private final Function<Find.Aggregated, @Nullable Long> count;
   private final long wanted;
+  private final boolean wantsAll;
   private final Sorter answer;
   private final @Nullable Groups groups;
 
   /** Finds the repeated tuples of an aggregate, unless it is known to have none. */
   private final @Nullable Sorter distinct;
+
+  /** The values of the {@link Distinctness#witness}, if it is watched in place of those tuples. */
+  private @Nullable SeenIds witnessed;
+
+  private int witness;
 
   /**
    * Starts empty.
@@ -40,6 +47,7 @@ final class Results implements Rows.Sink {
     this.variables = query.body().head();
     this.count = count;
     this.wanted = wanted;
+    this.wantsAll = spills && wanted > Integer.MAX_VALUE;
     this.answer = new Sorter(budget, this::compare, Ordering::keepFinest, wanted, spills);
     this.groups = find.aggregates() ? new Groups(budget, find.columns(), count) : null;
     this.distinct =
@@ -52,6 +60,9 @@ final class Results implements Rows.Sink {
       @Nullable Object[] tuple = new Object[variables.size()];
       for (int i = 0; i < tuple.length; i++) {
         tuple[i] = Given.plain(row[variables.get(i).slot()]);
+      }
+      if (witnessed != null) {
+        witnessed.add(tuple[witness]);
       }
       if (distinct != null) {
         distinct.add(tuple);
@@ -79,18 +90,54 @@ final class Results implements Rows.Sink {
   Sorter finish() {
     if (groups != null) {
       group(groups);
+      Sorter ready = wantsAll && find.order().isEmpty() ? groups.inOrderOfColumns() : null;
+      if (ready != null) {
+        return ready;
+      }
       groups.finish(answer::add);
     }
     return answer;
   }
 
-  /** Starts the results of one part of a {@link Split} query. */
-  Results sibling(Budget budget) {
-    return new Results(query, budget, count, distinct != null, wanted, true);
+  /** Returns the place of a variable that can be watched in place of sorting tuples, if any. */
+  int witness(Context context, BitSet fixed) {
+    return distinct == null ? Distinctness.NO_WITNESS : Distinctness.witness(context, query, fixed);
+  }
+
+  /**
+   * Starts the results of one part of a {@link Split} query. With a witness they take every tuple
+   * to be new, and are right only if no value of it comes twice in any of the parts.
+   */
+  Results sibling(Budget budget, int witness) {
+    boolean watches = witness != Distinctness.NO_WITNESS;
+    Results part = new Results(query, budget, count, distinct != null && !watches, wanted, true);
+    part.witness = witness;
+    part.witnessed = watches ? new SeenIds(budget) : null;
+    return part;
+  }
+
+  boolean sawRepeat() {
+    return witnessed != null && witnessed.sawRepeat();
+  }
+
+  /** Tells whether a value of the witness came twice to some sealed parts, and forgets them all. */
+  static boolean sawRepeat(List<Results> parts, Budget budget) {
+    List<SeenIds> sets = parts.stream().flatMap(part -> Stream.ofNullable(part.witnessed)).toList();
+    boolean repeated = sets.stream().anyMatch(SeenIds::sawRepeat) || SeenIds.overlap(sets, budget);
+    sets.forEach(SeenIds::close);
+    return repeated;
+  }
+
+  /** Frees the files of a part that will not be absorbed. */
+  void discard() {
+    sorters().forEach(Sorter::close);
   }
 
   /** Does a part's share of the sorting. */
   void seal() {
+    if (witnessed != null) {
+      witnessed.seal();
+    }
     sorters().forEach(Sorter::seal);
   }
 
@@ -106,9 +153,12 @@ final class Results implements Rows.Sink {
   }
 
   void absorb(Results part) {
+    if (groups != null) {
+      groups.learnFrom(Objects.requireNonNull(part.groups));
+    }
     List<Sorter> own = sorters();
     List<Sorter> theirs = part.sorters();
-    for (int i = 0; i < own.size(); i++) {
+    for (int i = 0; i < theirs.size(); i++) {
       own.get(i).absorb(theirs.get(i));
     }
   }

@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import dev.varve.model.Keyword;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
@@ -33,6 +34,8 @@ final class RowCodec {
   private static final int NIL = 9;
   private static final int TALLY = 10;
   private static final int STORABLE = 11;
+  private static final int TEXT = 12;
+  private static final int KEYWORD = 13;
   private static final int DIGITS_IN_A_LONG = 18;
 
   private final @Nullable Object[] last;
@@ -63,6 +66,7 @@ final class RowCodec {
     return last.clone();
   }
 
+  @SuppressWarnings("IfChainToSwitch") // A switch on types is slower, and this runs for each cell.
   static void writeValue(ByteWriter out, @Nullable Object value) {
     if (value instanceof Long number) {
       out.writeByte(LONG).writeSigned(number);
@@ -71,7 +75,11 @@ final class RowCodec {
           .writeSigned(number.scaleByPowerOfTen(number.scale()).longValue())
           .writeSigned(number.scale());
     } else if (value instanceof String text && !hasSurrogate(text)) {
-      ValueCodec.write(out.writeByte(STORABLE), text);
+      out.writeByte(TEXT).writeString(text);
+    } else if (value instanceof Keyword keyword) {
+      out.writeByte(KEYWORD).writeString(keyword.text());
+    } else if (value instanceof Tally tally) {
+      tally.write(out.writeByte(TALLY));
     } else {
       writeOther(out, value);
     }
@@ -87,7 +95,6 @@ final class RowCodec {
           out.writeByte(INSTANT)
               .writeSigned(instant.getEpochSecond())
               .writeVarLong(instant.getNano());
-      case Tally tally -> tally.write(out.writeByte(TALLY));
       case String text -> {
         out.writeByte(CHARACTERS).writeVarLong(text.length());
         text.chars().forEach(out::writeVarLong);
@@ -113,6 +120,8 @@ final class RowCodec {
       case LONG -> Long.valueOf(in.readSigned());
       case DECIMAL -> BigDecimal.valueOf(in.readSigned(), (int) in.readSigned());
       case INSTANT -> Instant.ofEpochSecond(in.readSigned(), in.readVarLong());
+      case TEXT -> in.readString();
+      case KEYWORD -> new Keyword(in.readString());
       case TALLY -> Tally.read(in);
       case CHARACTERS -> {
         char[] characters = new char[in.readLength()];

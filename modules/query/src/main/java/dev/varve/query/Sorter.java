@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class Sorter implements AutoCloseable {
   private List<SpilledRun> runs = List.of();
   private List<ScratchFile> files = List.of();
   private @Nullable ScratchFile file;
+  private @Nullable UnaryOperator<@Nullable Object[]> reading;
   private int width;
   private @Nullable Object @Nullable [] lowest;
   private @Nullable Object @Nullable [] highest;
@@ -98,8 +100,31 @@ final class Sorter implements AutoCloseable {
     return ceiling;
   }
 
+  /** Has each row pass through a function as it is read. The function must not change the row. */
+  Sorter readThrough(UnaryOperator<@Nullable Object[]> function) {
+    reading = function;
+    return this;
+  }
+
   /** Returns the rows in order, at least the wanted ones. Reading them uses no budget. */
   Iterable<@Nullable Object[]> finish() {
+    Iterable<@Nullable Object[]> sorted = sorted();
+    UnaryOperator<@Nullable Object[]> function = reading;
+    if (function == null) {
+      return sorted;
+    }
+    return () ->
+        new Rows.Reader() {
+          private final Iterator<@Nullable Object[]> rest = sorted.iterator();
+
+          @Override
+          @Nullable Object @Nullable [] advance() {
+            return rest.hasNext() ? function.apply(rest.next()) : null;
+          }
+        };
+  }
+
+  private Iterable<@Nullable Object[]> sorted() {
     compact();
     if (runs.isEmpty()) {
       return rows;

@@ -10,12 +10,16 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query that starts with a long scan in several parts at once. Each part takes a range of
  * that scan's families through all the other clauses, with a plan and {@link Results} of its own.
+ *
+ * <p>An aggregate must count each tuple once. Where the query has a {@link Distinctness#witness},
+ * the parts first take every tuple to be new, and start again with a sort if the witness repeats.
  */
 final class Split {
   /** Each part has its own buffers, so more would need more memory than a peer's reads share. */
@@ -34,17 +38,20 @@ final class Split {
     final Results own;
     List<String> plan = List.of();
 
-    Part(long firstE, long lastE, Budget budget) {
+    Part(long firstE, long lastE, Budget budget, int witness) {
       this.firstE = firstE;
       this.lastE = lastE;
       this.budget = budget;
-      this.own = results.sibling(budget);
+      this.own = results.sibling(budget, witness);
     }
   }
 
   private final Stage.Plan plan;
   private final Results results;
   private List<String> description = List.of();
+
+  /** Tells every part to stop, since one of them has seen its witness repeat. */
+  private volatile boolean repeated;
 
   Split(Stage.Plan plan, Results results) {
     this.plan = plan;
@@ -82,17 +89,34 @@ final class Split {
             .uses(Steering.Method.SPLIT, join.estimate(scan) >= LEAST_DATOMS)) {
       return false;
     }
+    long[] starts = starts(join, Scan.attribute(scan.a()), count);
+    Consumer<Part> work = part -> run(part, pattern, rest, bound, row);
+    if (!ranInParts(starts, results.witness(plan.context(), bound), work)) {
+      repeated = false;
+      ranInParts(starts, Distinctness.NO_WITNESS, work);
+      description.add("run again, since an entity was reached in two ways");
+    }
+    return true;
+  }
+
+  /** Returns false, having changed no result, if a value of the witness came twice. */
+  private boolean ranInParts(long[] starts, int witness, Consumer<Part> work) {
+    Budget budget = plan.context().budget();
     List<Part> parts = new ArrayList<>();
     try (Budget.Team team = budget.team()) {
-      long[] starts = starts(join, Scan.attribute(scan.a()), count);
-      for (int i = 0; i < count; i++) {
+      for (int i = 0; i + 1 < starts.length; i++) {
         if (starts[i] < starts[i + 1]) {
-          parts.add(new Part(starts[i], starts[i + 1] - 1, team.member()));
+          parts.add(new Part(starts[i], starts[i + 1] - 1, team.member(), witness));
         }
       }
-      team.run(i -> run(parts.get(i), pattern, rest, bound, row));
-      if (Results.haveNoTupleInCommon(parts.stream().map(part -> part.own).toList())) {
-        team.run(i -> parts.get(i).own.groupAndSeal());
+      team.run(i -> work.accept(parts.get(i)));
+      List<Results> found = parts.stream().map(part -> part.own).toList();
+      if (Results.sawRepeat(found, budget)) {
+        found.forEach(Results::discard);
+        return false;
+      }
+      if (Results.haveNoTupleInCommon(found)) {
+        team.run(i -> found.get(i).groupAndSeal());
       }
     }
     parts.forEach(part -> results.absorb(part.own));
@@ -124,6 +148,10 @@ final class Split {
         break;
       }
       join.match(probe, datom, out);
+      if (repeated || part.own.sawRepeat()) {
+        repeated = true;
+        return;
+      }
     }
     out.flush();
     next.finish();

@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import dev.varve.db.Datoms;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
@@ -117,7 +118,7 @@ final class Sweep {
   private void open(long e) {
     credit -= OPENING_COST;
     datoms = join.walk(Scan.attribute(attribute.id()).entities(e, Ids.LIMIT));
-    ahead = datoms.hasNext() ? datoms.next() : null;
+    ahead = Datoms.poll(datoms);
     position = e;
     forgetTail(e);
   }
@@ -138,7 +139,7 @@ final class Sweep {
       while (end < to && probes.get(end).e() == e) {
         end++;
       }
-      for (; datom != null && datom.e() <= e; datom = datoms.hasNext() ? datoms.next() : null) {
+      for (; datom != null && datom.e() <= e; datom = Datoms.poll(datoms)) {
         if (datom.e() == e) {
           for (int same = i; same < end; same++) {
             join.matchByEntity(probes.get(same), datom, out);

@@ -41,9 +41,13 @@ final class Tally {
     tally.types = in.readByte();
     if (tally.types != 0) {
       tally.sum = (BigDecimal) Objects.requireNonNull(RowCodec.readValue(in));
+    }
+    if (tally.needsSquares()) {
       tally.squares = (BigDecimal) Objects.requireNonNull(RowCodec.readValue(in));
     }
-    tally.extreme = RowCodec.readValue(in);
+    if (tally.needsExtreme()) {
+      tally.extreme = RowCodec.readValue(in);
+    }
     return tally;
   }
 
@@ -53,9 +57,13 @@ final class Tally {
     out.writeByte(function.ordinal()).writeVarLong(count).writeByte(types);
     if (types != 0) {
       RowCodec.writeValue(out, sum);
+    }
+    if (needsSquares()) {
       RowCodec.writeValue(out, squares);
     }
-    RowCodec.writeValue(out, extreme);
+    if (needsExtreme()) {
+      RowCodec.writeValue(out, extreme);
+    }
   }
 
   long count() {
@@ -79,7 +87,7 @@ final class Tally {
   }
 
   void absorb(Tally other) {
-    if (function == Aggregate.MIN || function == Aggregate.MAX) {
+    if (needsExtreme()) {
       offer(other.extreme);
     }
     count += other.count;
@@ -97,6 +105,14 @@ final class Tally {
       case MIN, MAX -> extreme;
       default -> count;
     };
+  }
+
+  private boolean needsExtreme() {
+    return function == Aggregate.MIN || function == Aggregate.MAX;
+  }
+
+  private boolean needsSquares() {
+    return function == Aggregate.VARIANCE || function == Aggregate.STDDEV;
   }
 
   private long offer(@Nullable Object value) {
@@ -120,7 +136,7 @@ final class Tally {
             : floating ? FLOATING : number instanceof BigInteger ? BIG : WHOLE;
     BigDecimal exact = floating ? new BigDecimal(number.doubleValue()) : Numbers.decimal(number);
     sum = sum.add(exact);
-    if (function == Aggregate.VARIANCE || function == Aggregate.STDDEV) {
+    if (needsSquares()) {
       squares = squares.add(exact.multiply(exact));
     }
   }

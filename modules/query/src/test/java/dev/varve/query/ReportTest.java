@@ -43,6 +43,19 @@ class ReportTest {
         }
       };
 
+  private static final Steering SPLIT_BY_FIRST_CLAUSE =
+      new Steering() {
+        @Override
+        public int next(int clauses) {
+          return 0;
+        }
+
+        @Override
+        public boolean uses(Method method, boolean planned) {
+          return SPLIT.uses(method, planned);
+        }
+      };
+
   private record Part(long claim, long desk, long days, BigDecimal reserve) {}
 
   private final Desk desk = new Desk(1, DbConfig.defaults());
@@ -198,6 +211,47 @@ class ReportTest {
             "[:find (count ?d) . :where [?c :claim/adjuster ?d]]");
     assertThat(answer.toList()).containsExactly(parts.stream().map(Part::desk).distinct().count());
     assertThat(answer.plan().getLast()).startsWith("in 3 parts at once");
+  }
+
+  /** The second parent is the next claim, one in the same part of the query, or one in another. */
+  @ParameterizedTest
+  @ValueSource(ints = {11, 1500, CLAIMS - 1})
+  void aComponentOfTwoClaimsCountsOnceInATotal(int otherClaim) {
+    String total = "[:find (sum ?r) (count ?p) :where [?c :claim/number]" + PARTS + "]";
+    List<Object> expected = List.of(sum(parts), (long) parts.size());
+    Datalog split = desk.datalog(SPLIT_BY_FIRST_CLAUSE);
+    Answer once = Desk.ask(split, db, LITTLE_BYTES, true, total);
+    assertThat(once.toList()).containsExactly(expected);
+    assertThat(once.plan().getLast()).startsWith("in 3 parts at once");
+
+    Object part =
+        ask("[:find ?p . :where [?c :claim/number 10]" + PARTS + "]", LITTLE_BYTES).getFirst();
+    String link = "[[%s [:claim/number " + otherClaim + "] :claim/parts " + part + "]]";
+    desk.transact(link.formatted(":db/add"));
+    Db shared = desk.live.latest();
+    desk.transact(link.formatted(":db/retract"));
+    Answer again = Desk.ask(split, shared, LITTLE_BYTES, true, total);
+    assertThat(again.toList()).containsExactly(expected);
+    assertThat(again.plan().getLast()).startsWith("run again");
+  }
+
+  @Test
+  void aSumThatIsTooLargeFailsBeforeItsStreamBegins() {
+    String query =
+        "[:find ?n (sum ?x) :where [?c :claim/number ?n] [(ground [1e308 1.1e308]) [?x ...]]]";
+    assertThatThrownBy(() -> Desk.ask(desk.datalog(SPLIT), db, LITTLE_BYTES, true, query))
+        .hasMessageContaining("(sum ?x)");
+  }
+
+  @Test
+  void groupsAreStreamedInTheOrderOfTheirColumns() {
+    List<List<Object>> rows = by(Part::claim, some -> List.of(sum(some)));
+    rows.sort(Comparator.comparing(row -> (BigDecimal) row.get(1)));
+    assertThat(
+            ask(
+                "[:find (sum ?r) ?n :with ?p :where [?c :claim/number ?n]" + PARTS + "]",
+                LITTLE_BYTES))
+        .isEqualTo(rows.stream().map(List::reversed).toList());
   }
 
   @Test
