@@ -81,12 +81,20 @@ class RunNode implements Callable<Integer> {
             "Memory outside the heap for recently written entities, such as 800m or 12g. Default: twice the heap.")
     private @Nullable String cache;
 
+    @Option(
+        names = "--cache-group",
+        paramLabel = "GROUP",
+        description =
+            "Let peers in this group read the cache's file. Its members need no credentials for that. Default: only the relay's user.")
+    private @Nullable String cacheGroup;
+
     Relay() {
       super(Role.RELAY);
     }
 
     @Override
-    NodeConfig configure(NodeConfig config) {
+    NodeConfig configure(NodeConfig defaults) {
+      NodeConfig config = defaults.withRelay(defaults.relay().withGroup(cacheGroup));
       if (cache == null) {
         return config;
       }

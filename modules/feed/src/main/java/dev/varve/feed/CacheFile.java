@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * copy without a call. Each start of a relay makes a new file.
  *
  * <pre>
- * file    = header range bucket* (first instant of each block of dates):i64* dates* page*
- * cell    = checksum:i32 end:i32, and then one of these four:
- * header  = t:i64 epoch:i32
+ * file    = header range news bucket* (first instant of each block of dates):i64* dates* page*
+ * news    = a ring of entries
+ * cell    = checksum:i32 end:i32, and then one of these five:
+ * header  = see FileHeader
+ * entry   = afterT:varint count:varint (instant - previous):signed* (changed key's hash):i64*
  * range   = first block:i64 end block:i64
  * dates   = block:i64 instant:i64*
  * bucket  = epoch:i32 record*
@@ -44,9 +46,10 @@ public record CacheFile(long bytes) {
   public static final int BLOCK_BYTES = 4096;
   public static final int PAGE_BYTES = 512;
 
+  public static final int HEADER_BYTES = 2048;
   public static final long HEADER = 0;
-  public static final long RANGE = 2048;
-  public static final int HEADER_BYTES = Cell.START + Long.BYTES + Integer.BYTES;
+  public static final long RANGE = HEADER_BYTES;
+  public static final long NEWS = BLOCK_BYTES;
   public static final int RANGE_BYTES = Cell.START + 2 * Long.BYTES;
 
   /** Where a bucket's first record starts. */
@@ -63,9 +66,17 @@ public record CacheFile(long bytes) {
 
   private static final int TABLE_SHARE = 12;
   private static final int DATES_SHARE = 48;
+  private static final int NEWS_SHARE = 256;
+
+  /** Some seconds of the busiest writer. A peer that has missed more makes one call. */
+  private static final int MOST_NEWS_BLOCKS = 128;
 
   /** A peer keeps the first instant of each in its heap. */
   private static final int MOST_DATE_BLOCKS = 1 << 17;
+
+  public int newsBytes() {
+    return Math.clamp(bytes / NEWS_SHARE / BLOCK_BYTES, 1, MOST_NEWS_BLOCKS) * BLOCK_BYTES;
+  }
 
   public int buckets() {
     return Math.clamp(bytes / TABLE_SHARE / BLOCK_BYTES, 1, Integer.MAX_VALUE);
@@ -76,7 +87,7 @@ public record CacheFile(long bytes) {
   }
 
   public long bucket(int number) {
-    return (1L + number) * BLOCK_BYTES;
+    return NEWS + newsBytes() + (long) number * BLOCK_BYTES;
   }
 
   /**

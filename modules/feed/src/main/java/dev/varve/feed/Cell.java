@@ -33,8 +33,21 @@ public final class Cell {
 
   /** Tells whether so many copied bytes hold a cell as it was sealed. */
   public boolean isWhole(int copied) {
-    int end = end();
-    return end >= START && end <= copied && fields.getInt(0) == checksum(bytes, Integer.BYTES, end);
+    return wholeEnd(bytes, 0, copied) >= 0;
+  }
+
+  /** Returns where the cell that starts a range of bytes ends, or -1 unless it is as sealed. */
+  public static int wholeEnd(byte[] bytes, int from, int to) {
+    if (to - from < START) {
+      return -1;
+    }
+    ByteBuffer seal = ByteBuffer.wrap(bytes);
+    int length = seal.getInt(from + Integer.BYTES);
+    boolean whole =
+        length >= START
+            && length <= to - from
+            && seal.getInt(from) == checksum(bytes, from + Integer.BYTES, from + length);
+    return whole ? from + length : -1;
   }
 
   public static int checksum(byte[] bytes, int from, int to) {

@@ -243,8 +243,10 @@ public final class Follower implements Following {
             Duration.ofNanos(restNs), CompletableFuture.anyOf(progress.wanted(), urgent));
       }
     } catch (RuntimeException e) {
-      LOG.error("Cannot follow past {}", position(), e);
-      host.await(host.delay(config.rootPace()));
+      if (!stopping) {
+        LOG.error("Cannot follow past {}", position(), e);
+        host.await(host.delay(config.rootPace()));
+      }
     } finally {
       loop.execute(this::step);
     }

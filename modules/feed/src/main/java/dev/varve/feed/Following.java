@@ -22,6 +22,11 @@ public interface Following extends AutoCloseable {
    */
   CompletableFuture<Position> when(Predicate<Position> goal);
 
+  /** Takes note that a committed transaction is about to be waited for. Does not block. */
+  default void expect(long t) {
+    when(position -> position.t() >= t);
+  }
+
   /** Blocks until {@link #view} has reached a position, or until time is up. */
   void await(Position goal, Duration limit);
 

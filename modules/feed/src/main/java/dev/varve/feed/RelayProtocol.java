@@ -200,7 +200,7 @@ public final class RelayProtocol {
     return new Reply(new News(status, schema, changed, instants), found, in.readSigned());
   }
 
-  private static void writeStatus(ByteWriter out, Status status) {
+  static void writeStatus(ByteWriter out, Status status) {
     writePosition(out, status.position);
     out.writeVarLong(status.lastFamily)
         .writeVarLong(status.indexedT)
@@ -212,7 +212,7 @@ public final class RelayProtocol {
     out.writeByte(status.warm ? 1 : 0);
   }
 
-  private static Status readStatus(ByteReader in) {
+  static Status readStatus(ByteReader in) {
     return new Status(
         readPosition(in),
         in.readVarLong(),

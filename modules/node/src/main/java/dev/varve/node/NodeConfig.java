@@ -63,7 +63,10 @@ public record NodeConfig(
 
   /** Sets the memory outside the heap in which a relay keeps recently written families. */
   public NodeConfig withRelayCache(long bytes) {
-    return new NodeConfig(
-        log, segments, transactor, indexer, transactorRuns, feed, relay.withCacheBytes(bytes));
+    return withRelay(relay.withCacheBytes(bytes));
+  }
+
+  public NodeConfig withRelay(RelayConfig changed) {
+    return new NodeConfig(log, segments, transactor, indexer, transactorRuns, feed, changed);
   }
 }

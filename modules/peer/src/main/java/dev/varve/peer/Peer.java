@@ -264,10 +264,10 @@ public final class Peer implements Connection {
     }
   }
 
-  /** Asks the feed for a write of this peer's own at once, since the next read will wait for it. */
+  /** Notes a write of this peer's own, for which the next read will wait. */
   private void acknowledged(long t) {
     bases.acknowledged(t);
-    follower.when(position -> position.t() >= t);
+    follower.expect(t);
   }
 
   /** Waits a while to reach the end of the log, so that a first read does not start at the root. */

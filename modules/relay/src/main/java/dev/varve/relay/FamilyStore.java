@@ -203,14 +203,13 @@ final class FamilyStore {
     int added = Pages.needed(tail.size());
     while (!pages.hasRoomFor(added) || byLastWrite.size() > maxFamilies) {
       remove(byLastWrite.getFirst());
+      // Only a store that the system has kept from growing can lack room for a family alone.
       if (byLastWrite.isEmpty()) {
         return false;
       }
     }
     int[] next = Arrays.copyOf(old.pages, keptPages + added);
-    for (int i = keptPages; i < next.length; i++) {
-      next[i] = pages.allocate();
-    }
+    pages.allocate(next, keptPages);
     pages.write(next, keptPages, tail.buffer(), tail.size());
     placements.put(family, new Placement(next, bounds, seals));
     share(family);
@@ -229,10 +228,7 @@ final class FamilyStore {
     }
     int[] pages = placement.pages;
     for (int first = 0, end; first < pages.length; first = end) {
-      end = first + 1;
-      while (end < pages.length && pages[end] == pages[end - 1] + 1) {
-        end++;
-      }
+      end = Pages.endOfRun(pages, first);
       out.writeSigned(pages[first] - (first == 0 ? 0 : pages[first - 1] + 1L));
       out.writeVarLong((long) end - first);
     }

@@ -1,6 +1,5 @@
 package dev.varve.relay;
 
-import com.carrotsearch.hppc.IntArrayList;
 import dev.varve.feed.CacheFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -19,6 +18,9 @@ final class Pages {
   /** Small, since the thread that follows the feed waits while a new slab is cleared. */
   private static final int SLAB_PAGES = 2048;
 
+  /** Up to one page in so many is left free, so that families need not be split. */
+  private static final int MOST_WASTE = 32;
+
   /**
    * An automatic arena would count against the limit on direct buffers, which is the heap's size.
    */
@@ -28,9 +30,8 @@ final class Pages {
   private final MemorySegment[] slabs;
   private final @Nullable SharedCache file;
   private int capacity;
-  private final IntArrayList freed = new IntArrayList();
+  private final FreePages free = new FreePages();
   private int backed;
-  private int neverUsed;
 
   /** Takes its pages from a file if there is one, or else from private memory. */
   Pages(long maxBytes, @Nullable SharedCache file) {
@@ -53,38 +54,42 @@ final class Pages {
   }
 
   int available() {
-    return capacity - neverUsed + freed.size();
+    return capacity - backed + free.size();
   }
 
-  /** Tells whether so many pages can be allocated now. If the system has no more, it shrinks. */
+  /**
+   * Tells whether so many pages should be allocated now, or others be freed first. That is so if
+   * they can lie in one run, or if so many are free that freeing more would waste too much.
+   */
   boolean hasRoomFor(int count) {
-    while (backed - neverUsed + freed.size() < count && backed < capacity) {
-      int pages = Math.min(SLAB_PAGES, capacity - backed);
-      long bytes = (long) pages * PAGE_BYTES;
-      MemorySegment slab =
-          file == null
-              ? arena.allocate(bytes)
-              : file.reserve(file.layout.pages() + (long) backed * PAGE_BYTES, bytes);
-      if (slab == null) {
-        capacity = backed;
-      } else {
-        slabs[backed / SLAB_PAGES] = slab;
-        backed += pages;
-      }
+    while (!free.hasRun(count) && backed < capacity) {
+      grow();
     }
-    return available() >= count;
+    return free.hasRun(count) || free.size() >= count + capacity / MOST_WASTE;
   }
 
-  /** Takes a page, for which there must be {@link #hasRoomFor room}. */
-  int allocate() {
-    return freed.isEmpty() ? neverUsed++ : freed.removeLast();
+  /**
+   * Fills an array from a place on with pages, for which there must be {@link #hasRoomFor room}.
+   */
+  void allocate(int[] pages, int from) {
+    free.take(pages, from);
   }
 
-  /** Gives back the pages from a place on, so that they are next allocated in the same order. */
+  /** Gives back the pages from a place on. */
   void free(int[] pages, int from) {
-    for (int i = pages.length - 1; i >= from; i--) {
-      freed.add(pages[i]);
+    for (int first = from, end; first < pages.length; first = end) {
+      end = endOfRun(pages, first);
+      free.add(pages[first], pages[end - 1] + 1);
     }
+  }
+
+  /** Returns the first later place whose page does not follow the one before it. */
+  static int endOfRun(int[] pages, int first) {
+    int end = first + 1;
+    while (end < pages.length && pages[end] == pages[end - 1] + 1) {
+      end++;
+    }
+    return end;
   }
 
   /** Fills some pages, from a place on, with the first bytes of an array. */
@@ -117,6 +122,23 @@ final class Pages {
       done += part;
     }
     return bytes;
+  }
+
+  /** Takes one more slab. If the system has none, the capacity stays where it has got to. */
+  private void grow() {
+    int pages = Math.min(SLAB_PAGES, capacity - backed);
+    long bytes = (long) pages * PAGE_BYTES;
+    MemorySegment slab =
+        file == null
+            ? arena.allocate(bytes)
+            : file.reserve(file.layout.pages() + (long) backed * PAGE_BYTES, bytes);
+    if (slab == null) {
+      capacity = backed;
+    } else {
+      slabs[backed / SLAB_PAGES] = slab;
+      free.add(backed, backed + pages);
+      backed += pages;
+    }
   }
 
   private static long offsetOf(int page) {

@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +50,7 @@ public final class Relay implements AutoCloseable {
   private final FeedServer feed;
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private volatile LongSupplier t = () -> 0;
+  private volatile BooleanSupplier isWarm = () -> false;
   private boolean closed;
 
   private Relay(
@@ -116,7 +118,7 @@ public final class Relay implements AutoCloseable {
                 table,
                 config.indexBytes(),
                 maxDatoms * FAMILY_BYTES_PER_DATOM),
-            table,
+            file,
             host.metrics());
     feed.open(root.root().indexed(), null);
     Follower follower =
@@ -126,7 +128,7 @@ public final class Relay implements AutoCloseable {
             root,
             db,
             feedConfig.forRelay(PACE, config.noveltyBytes()),
-            new Downstream());
+            new Downstream(db, root.root().indexed()));
     FamilyLoader loader =
         new FamilyLoader(host, db, file, () -> follower.position().live(), maxDatoms);
     closers.addAll(List.of(loader::close, follower::close));
@@ -134,6 +136,7 @@ public final class Relay implements AutoCloseable {
       closers.add(file::close);
     }
     t = () -> follower.position().t();
+    isWarm = loader::isWarm;
 
     Admission batches = new Admission(host, "lists", BATCHES_PER_CORE * host.cores());
     ReadServer reads = new ReadServer(host, db, follower, loader, batches);
@@ -146,6 +149,9 @@ public final class Relay implements AutoCloseable {
           // A peer that has just started has heard nothing, and lags nobody.
           if (request.wants().isEmpty() && request.heard().t() > 0) {
             feed.notePeerLag(follower.position().t() - request.heard().t());
+          }
+          if (file != null) {
+            file.news.follow(request.heard().topics());
           }
           return reads.read(request);
         });
@@ -162,7 +168,14 @@ public final class Relay implements AutoCloseable {
   /** Passes on what the relay's follower takes in. */
   private final class Downstream implements Follower.Route {
     private final RelayTree tree = new RelayTree(host, cluster);
+    private final RelayDb db;
     private List<Address> servers = tree.servers();
+    private Position position;
+
+    Downstream(RelayDb db, Position start) {
+      this.db = db;
+      position = start;
+    }
 
     @Override
     public List<Address> servers() {
@@ -171,6 +184,7 @@ public final class Relay implements AutoCloseable {
 
     @Override
     public void applied(Batch batch, @Nullable FeedWriter writer) {
+      reach(batch.end(), writer);
       feed.announce(writer);
       feed.publish(batch);
       if (tree.took(batch.size())) {
@@ -180,7 +194,13 @@ public final class Relay implements AutoCloseable {
 
     @Override
     public void jumped(Position to, @Nullable FeedWriter writer) {
+      reach(to, writer);
       feed.open(to, writer);
+    }
+
+    private void reach(Position reached, @Nullable FeedWriter writer) {
+      position = position.max(reached);
+      db.publish(position, writer, isWarm.getAsBoolean());
     }
   }
 }

@@ -6,11 +6,14 @@ import dev.varve.db.TieredDb;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
+import dev.varve.feed.FeedWriter;
+import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Position;
 import dev.varve.model.Schema;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Metrics;
@@ -49,7 +52,7 @@ final class RelayDb implements LiveDb {
   /** Keys that a peer called for, which the table may lack. */
   final BlockingQueue<Key> answered = new ArrayBlockingQueue<>(4096);
 
-  private final @Nullable SharedTable table;
+  private final @Nullable SharedCache file;
 
   /** The topics of the small histories in the table. */
   private final BitSet sharedTopics = new BitSet();
@@ -64,11 +67,14 @@ final class RelayDb implements LiveDb {
   private RoaringBitmap wanted = new RoaringBitmap();
   private volatile int jumps;
 
-  RelayDb(TieredDb tiered, FamilyStore families, @Nullable SharedTable table, Metrics metrics) {
+  /** The newest value that the file's header has shown. */
+  private Db published;
+
+  RelayDb(TieredDb tiered, FamilyStore families, @Nullable SharedCache file, Metrics metrics) {
     this.tiered = tiered;
     this.families = families;
-    this.table = table;
-    publish(tiered.latest());
+    this.file = file;
+    published = tiered.latest();
     metrics.gauge(
         "relay_families", "Families held outside the heap", () -> (double) families.size());
     metrics.gauge(
@@ -83,10 +89,12 @@ final class RelayDb implements LiveDb {
   @Override
   public synchronized void append(Frame frame) {
     try {
-      Db before = tiered.latest();
-      addToFamilies(PackedDatoms.of(frame), before.nextFamily());
+      Schema before = tiered.schema();
+      addToFamilies(PackedDatoms.of(frame), tiered.latest().nextFamily());
       tiered.append(frame);
-      publish(before);
+      if (hasLostAnIndex(before)) {
+        shareAnew();
+      }
     } catch (RuntimeException | Error e) {
       // The frame will come again, and some families have it already.
       forgetFamilies();
@@ -100,7 +108,6 @@ final class RelayDb implements LiveDb {
       forgetFamilies();
     }
     tiered.adopt(runs);
-    publish(tiered.latest());
   }
 
   @Override
@@ -168,7 +175,7 @@ final class RelayDb implements LiveDb {
 
   /** Notes a history that was sent to a peer, in case it belongs in the table. */
   void noteAnswered(Key key, History history) {
-    if (table != null && (isHeld(key) || isSmall(key, history))) {
+    if (file != null && (isHeld(key) || isSmall(key, history))) {
       answered.offer(key);
     }
   }
@@ -191,7 +198,7 @@ final class RelayDb implements LiveDb {
   /** Offers the table a history that was loaded as of a database value. */
   synchronized void share(Key key, History loaded, Db asOf) {
     // Changes to a value are not listed while its attribute has no index.
-    if (table == null || isHeld(key) || asOf.schema().t() != tiered.schema().t()) {
+    if (file == null || isHeld(key) || asOf.schema().t() != tiered.schema().t()) {
       return;
     }
     History history =
@@ -203,8 +210,32 @@ final class RelayDb implements LiveDb {
       key.write(record);
       history.write(record);
       sharedTopics.set(key.topic());
-      table.put(key.hash(), false, record);
+      file.table.put(key.hash(), false, record);
     }
+  }
+
+  /**
+   * Shows the file's readers a position, once the small histories that have changed are gone. It
+   * must be called before the relay's replies show that position, and before its novelty is
+   * dropped.
+   */
+  synchronized void publish(Position position, @Nullable FeedWriter writer, boolean warm) {
+    Db newest = tiered.latest();
+    if (file == null || newest.t() != position.t()) {
+      return;
+    }
+    long[] changed = tiered.changedKeys(sharedTopics, published.t(), newest.t(), Integer.MAX_VALUE);
+    if (changed == null) {
+      shareAnew();
+    } else {
+      for (long hash : changed) {
+        file.table.removeUnpaged(hash);
+      }
+    }
+    Status status =
+        new Status(position, newest.nextFamily() - 1, indexedT(), noveltyDatoms(), writer, warm);
+    file.news.publish(tiered, published.t(), status, file.table.epoch());
+    published = newest;
   }
 
   private boolean isHeld(Key key) {
@@ -218,24 +249,7 @@ final class RelayDb implements LiveDb {
         && (key.kind() == Key.Kind.FAMILY || (attribute != null && attribute.isUnique()));
   }
 
-  /** Removes the small histories that have changed since a database value, and shows the new t. */
-  private void publish(Db before) {
-    if (table == null) {
-      return;
-    }
-    long t = tiered.latest().t();
-    long[] changed = tiered.changedKeys(sharedTopics, before.t(), t, Integer.MAX_VALUE);
-    if (changed == null || hasLostAnIndex(before.schema())) {
-      table.clear();
-      families.forEach(this::enter);
-    } else {
-      for (long hash : changed) {
-        table.removeUnpaged(hash);
-      }
-    }
-    table.publish(t);
-  }
-
+  /** Changes to the values of an attribute without an index are not listed. */
   private boolean hasLostAnIndex(Schema before) {
     Schema now = tiered.schema();
     return now.t() != before.t()
@@ -243,8 +257,15 @@ final class RelayDb implements LiveDb {
             .anyMatch(old -> Key.hasValueKeys(old) && !Key.hasValueKeys(now.attribute(old.id())));
   }
 
+  private void shareAnew() {
+    if (file != null) {
+      file.table.clear();
+      families.forEach(this::enter);
+    }
+  }
+
   private void enter(long family) {
-    if (table != null) {
+    if (file != null) {
       entered.add((int) family);
     }
   }
@@ -271,8 +292,8 @@ final class RelayDb implements LiveDb {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only under the lock.
   private void forgetFamilies() {
-    if (table != null) {
-      table.clear();
+    if (file != null) {
+      file.table.clear();
     }
     families.clear();
     entered.clear();

@@ -24,6 +24,7 @@ final class SharedCache implements AutoCloseable {
 
   final CacheFile layout;
   final SharedTable table = new SharedTable(this);
+  final SharedNews news;
   private final SharedMemory.Writer file;
   private final LongAdder refusals;
 
@@ -31,6 +32,7 @@ final class SharedCache implements AutoCloseable {
     this.file = file;
     this.refusals = refusals;
     layout = new CacheFile(file.memory().byteSize());
+    news = new SharedNews(this, file.memory().asSlice(CacheFile.NEWS, layout.newsBytes()));
   }
 
   /** Makes the file, or says why it cannot and returns null. */
@@ -51,7 +53,7 @@ final class SharedCache implements AutoCloseable {
       String folder = CacheFile.FORMAT + "-" + database.id();
       SharedMemory.Writer file =
           host.sharedMemory().create(folder, host.name(), config.cacheBytes(), config.group());
-      if (!file.reserve(0, CacheFile.BLOCK_BYTES)) {
+      if (!file.reserve(0, new CacheFile(config.cacheBytes()).bucket(0))) {
         file.close();
         throw new IOException("there is no room for " + file.handle().path());
       }

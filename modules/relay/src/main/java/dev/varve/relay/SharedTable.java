@@ -10,7 +10,7 @@ import dev.varve.model.codec.ByteWriter;
 import java.util.BitSet;
 
 /**
- * The header and the buckets of a {@link CacheFile}. Thread-safe.
+ * The buckets of a {@link CacheFile}. Thread-safe.
  *
  * <p>A bucket holds its records themselves, oldest first, so a peer finds one with a single read
  * and there is nothing to allocate. A full bucket drops its oldest history, or else its oldest
@@ -21,7 +21,6 @@ final class SharedTable {
 
   private final SharedCache file;
   private final BitSet reserved = new BitSet();
-  private final Cell header = new Cell(CacheFile.HEADER_BYTES);
   private int epoch;
 
   // The bucket that is being changed.
@@ -33,10 +32,8 @@ final class SharedTable {
     this.file = file;
   }
 
-  /** Says that every record is complete up to t. */
-  synchronized void publish(long t) {
-    header.fields.putLong(Cell.START, t).putInt(Cell.START + Long.BYTES, epoch);
-    file.store(CacheFile.HEADER, header, CacheFile.HEADER_BYTES);
+  synchronized int epoch() {
+    return epoch;
   }
 
   /** Drops every record at once. They stay right up to the t that was last published. */

@@ -12,7 +12,6 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -36,7 +35,7 @@ final class Direct implements AutoCloseable {
   private final ReadMemory readMemory;
   private @Nullable CompletableFuture<Opened> opening;
   private long usedNs;
-  private final CompletableFuture<Unit> closed = new CompletableFuture<>();
+  private boolean closed;
 
   Direct(
       Host host,
@@ -90,10 +89,6 @@ final class Direct implements AutoCloseable {
     return opening != null;
   }
 
-  CompletableFuture<Unit> whenClosed() {
-    return closed;
-  }
-
   synchronized void closeIfIdle() {
     if (host.nowNs() - usedNs > IDLE.toNanos()) {
       letGo();
@@ -102,7 +97,7 @@ final class Direct implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    closed.complete(Unit.UNIT);
+    closed = true;
     letGo();
   }
 
@@ -118,7 +113,7 @@ final class Direct implements AutoCloseable {
   }
 
   private synchronized CompletableFuture<Opened> start() {
-    if (closed.isDone()) {
+    if (closed) {
       throw new VarveException(ErrorCode.UNAVAILABLE, "the connection has been closed");
     }
     usedNs = host.nowNs();

@@ -8,7 +8,10 @@ import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.Cell;
+import dev.varve.feed.FileHeader;
 import dev.varve.feed.RelayProtocol.Found;
+import dev.varve.feed.RelayProtocol.Heard;
+import dev.varve.feed.RelayProtocol.News;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.SharedMemory;
@@ -25,23 +28,23 @@ public final class FileReader implements AutoCloseable {
   private static final ThreadLocal<Cell> BLOCK =
       ThreadLocal.withInitial(() -> new Cell(BLOCK_BYTES));
 
-  private record Header(long t, int epoch) {}
-
-  final CacheFile layout;
+  private final CacheFile layout;
   private final SharedMemory.Reader file;
   private final FileDates dates;
+  private final FileNews news;
   private final LongAdder hits;
   private final LongAdder misses;
   private final LongAdder doubts;
   private final LongAdder reads;
 
   /** Any header that has been read will do, since records only get newer. */
-  private volatile Header header = new Header(-1, 0);
+  private volatile @Nullable FileHeader header;
 
   public FileReader(SharedMemory.Reader file, CacheFile layout, Metrics metrics) {
     this.file = file;
     this.layout = layout;
     dates = new FileDates(this, layout);
+    news = new FileNews(this, layout);
     hits = metrics.counter("peer_shared_hits", "Histories copied from the relay's file");
     misses = metrics.counter("peer_shared_misses", "Histories that the file lacked");
     doubts = metrics.counter("peer_shared_doubts", "Copies that were changed as they were made");
@@ -50,15 +53,25 @@ public final class FileReader implements AutoCloseable {
 
   /** Returns how far the file is complete, and looks again unless that is known to reach t. */
   public long reach(long t) {
-    return header(t).t;
+    FileHeader known = header(t);
+    return known == null ? -1 : known.t();
   }
 
   /** Returns what follows {@code heldT} in a key's history, up to t at least, or null. */
   public @Nullable Found read(Key key, long heldT, long t) {
-    Header known = header(t);
-    Found found = known.t < t ? null : find(key, heldT, known);
+    FileHeader known = header(t);
+    Found found = known == null || known.t() < t ? null : find(key, heldT, known);
     (found == null ? misses : hits).increment();
     return found;
+  }
+
+  /**
+   * Returns what has happened since the peer last heard, or null if that takes a call. For one
+   * thread at a time.
+   */
+  public @Nullable News news(Heard heard) {
+    FileHeader newest = header(Long.MAX_VALUE);
+    return newest == null ? null : news.after(heard, newest);
   }
 
   /** Finds the last transaction up to t that is at or before an instant, or returns -1. */
@@ -91,20 +104,20 @@ public final class FileReader implements AutoCloseable {
     return file.read(offset, into, start, length);
   }
 
-  private Header header(long t) {
-    Header known = header;
-    Cell cell = known.t >= t ? null : cell(CacheFile.HEADER, CacheFile.HEADER_BYTES);
+  private @Nullable FileHeader header(long t) {
+    FileHeader known = header;
+    Cell cell =
+        known != null && known.t() >= t ? null : cell(CacheFile.HEADER, CacheFile.HEADER_BYTES);
     if (cell != null) {
-      known =
-          new Header(cell.fields.getLong(Cell.START), cell.fields.getInt(Cell.START + Long.BYTES));
+      known = FileHeader.read(new ByteReader(cell.bytes, Cell.START, cell.end()));
       header = known;
     }
     return known;
   }
 
-  private @Nullable Found find(Key key, long heldT, Header known) {
+  private @Nullable Found find(Key key, long heldT, FileHeader known) {
     Cell bucket = cell(layout.bucket(layout.bucketOf(key.hash())), BLOCK_BYTES);
-    if (bucket == null || bucket.fields.getInt(Cell.START) < known.epoch) {
+    if (bucket == null || bucket.fields.getInt(Cell.START) < known.epoch()) {
       return null;
     }
     int record = CacheFile.find(bucket, key.hash());
@@ -118,10 +131,10 @@ public final class FileReader implements AutoCloseable {
       return null;
     }
     if (CacheFile.isPaged(bucket, record)) {
-      return fromPages(key, heldT, known.t, in);
+      return fromPages(key, heldT, known.t(), in);
     }
     History history = History.read(in);
-    return new Found(key, -1, Math.max(known.t, history.lastT()), history);
+    return new Found(key, -1, Math.max(known.t(), history.lastT()), history);
   }
 
   /** Leaves out the layers that the peer holds. */

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the current relay's file open, if that relay is on this machine. The relay names its file
- * over a call, and the file is closed when the relay is left. So a peer reads it only for as long
- * as its credentials are accepted. Thread-safe.
+ * over a call, and the file is not used after a failed poll, and is closed when the relay is left.
+ * So a peer reads it only for as long as its credentials are accepted. Thread-safe.
  */
 final class LocalFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFile.class);
@@ -36,6 +36,7 @@ final class LocalFile implements AutoCloseable {
   private final LongSupplier newestT;
   private final Loop loop;
   private volatile @Nullable Opened opened;
+  private volatile boolean permitted;
   private boolean closed;
 
   // These belong to the loop.
@@ -59,7 +60,12 @@ final class LocalFile implements AutoCloseable {
   /** Returns the current relay's file, or null. */
   @Nullable FileReader reader() {
     Opened now = opened;
-    return now != null && now.place == relays.current() ? now.reader : null;
+    return permitted && now != null && now.place == relays.current() ? now.reader : null;
+  }
+
+  /** Notes whether the last poll or read was answered. */
+  void permit(boolean answered) {
+    permitted = answered;
   }
 
   @Override

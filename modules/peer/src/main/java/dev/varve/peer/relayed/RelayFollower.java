@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a peer that reads through relays up to date. Reads bring the news with their replies, so it
  * polls only when there has been none for a moment. So a running relay is never silent for long.
+ *
+ * <p>If the relay shares its file, the news is read from there, mostly by the threads that ask for
+ * the view. A poll is then made once a second, which shows that the relay still answers this peer.
  */
 public final class RelayFollower implements Following {
   private static final Logger LOG = LoggerFactory.getLogger(RelayFollower.class);
@@ -40,6 +43,18 @@ public final class RelayFollower implements Following {
   /** How long the position may stand still before the log is asked whether it has moved on. */
   private static final long SUSPICION_NS = Duration.ofMillis(600).toNanos();
 
+  /**
+   * A view that is asked for is first brought up to date from the file, if it is older than this.
+   */
+  private static final long GLANCE_NS = Duration.ofMillis(10).toNanos();
+
+  /**
+   * How often the file is read while nobody asks for the view. The watchdog waits twice as long.
+   */
+  private static final long IDLE_GLANCE_NS = Duration.ofMillis(50).toNanos();
+
+  private static final long POLL_WITH_FILE_NS = Duration.ofSeconds(1).toNanos();
+
   private final Host host;
   private final StoredDatabase stored;
   private final FeedConfig config;
@@ -49,6 +64,8 @@ public final class RelayFollower implements Following {
   private final RelayedDb db;
   private final Loop loop;
   private volatile boolean closed;
+  private volatile long glancedNs;
+  private volatile long heardFromFileNs;
   private volatile @Nullable Position logged;
 
   // These belong to the loop.
@@ -69,6 +86,8 @@ public final class RelayFollower implements Following {
     db = new RelayedDb(host, relays, direct, cacheBytes, memory);
     loop = host.newLoop("follower");
     quietSinceNs = host.nowNs();
+    glancedNs = quietSinceNs;
+    heardFromFileNs = quietSinceNs - IDLE_GLANCE_NS;
   }
 
   /** Starts following. Its view is at t = 0 until {@link #open} has returned. */
@@ -97,6 +116,9 @@ public final class RelayFollower implements Following {
 
   @Override
   public Follower.View view() {
+    if (host.nowNs() - glancedNs > GLANCE_NS) {
+      glance();
+    }
     return db.state().view();
   }
 
@@ -115,10 +137,21 @@ public final class RelayFollower implements Following {
     return db.progress().when(goal);
   }
 
+  /** The read that needs it will most likely find it in the relay's file. */
+  @Override
+  public void expect(long t) {
+    if (db.file.reader() == null) {
+      Following.super.expect(t);
+    }
+  }
+
   /** A position that is nearly due is asked for on this thread, which saves two hand-offs. */
   @Override
   public void await(Position goal, Duration limit) {
     long startNs = host.nowNs();
+    if (goal.isAfter(db.state().view().position())) {
+      glance();
+    }
     int place = relays.current();
     if (place < relays.size() && limit.compareTo(config.hold()) > 0 && goal.isAfter(position())) {
       try {
@@ -145,6 +178,7 @@ public final class RelayFollower implements Following {
     closed = true;
     relays.watchdog().close();
     direct.close();
+    db.file.close();
   }
 
   private void ask(int place, Wait until) {
@@ -187,13 +221,20 @@ public final class RelayFollower implements Following {
 
   private void followRelay(int place) {
     CompletableFuture<Unit> wanted = db.progress().wanted();
-    long restNs = config.pace().toNanos() - (host.nowNs() - db.heardNs());
+    long nowNs = host.nowNs();
+    long answeredAgoNs = nowNs - db.heardNs();
+    boolean pollIsDue = answeredAgoNs >= POLL_WITH_FILE_NS;
+    long restNs =
+        Math.max(
+            config.pace().toNanos() - answeredAgoNs,
+            pollIsDue ? 0 : IDLE_GLANCE_NS - (nowNs - heardFromFileNs));
     if (restNs > 0 && !wanted.isDone()) {
       host.awaitAtMost(Duration.ofNanos(restNs), wanted);
-    } else {
+    } else if (pollIsDue || !glance()) {
       try {
         poll(place, justAfter(position()), wanted.isDone(), relays.watchdog().grace());
       } catch (VarveException e) {
+        db.file.permit(false);
         // Silence is for the watchdog to judge.
         if (e.code() != ErrorCode.UNKNOWN_OUTCOME) {
           relays.leave(place, String.valueOf(e.getMessage()));
@@ -202,6 +243,17 @@ public final class RelayFollower implements Following {
     }
     checkProgress(place);
     direct.closeIfIdle();
+  }
+
+  /** Takes the news from the relay's file, and tells whether the position has moved. */
+  private boolean glance() {
+    glancedNs = host.nowNs();
+    boolean moved = db.hearFromFile();
+    if (moved) {
+      heardFromFileNs = glancedNs;
+      relays.watchdog().heard(true);
+    }
+    return moved;
   }
 
   private void poll(int place, Position goal, boolean urgent, Duration limit) {

@@ -12,6 +12,8 @@ import dev.varve.feed.Progress;
 import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Date;
 import dev.varve.feed.RelayProtocol.Found;
+import dev.varve.feed.RelayProtocol.Heard;
+import dev.varve.feed.RelayProtocol.News;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.RelayProtocol.Status;
@@ -84,7 +86,6 @@ final class RelayedDb implements Backend {
     this.heap = HeapBudget.of(host);
     limitCache(cacheBytes);
     this.file = new LocalFile(host, relays, () -> state().view().db().t());
-    direct.whenClosed().thenRun(file::close);
   }
 
   /** Sets the most heap that the cache may take. For one thread. */
@@ -103,7 +104,7 @@ final class RelayedDb implements Backend {
     return progress;
   }
 
-  /** Returns when a relay last sent the news. */
+  /** Returns when a relay last sent the news in a reply. */
   long heardNs() {
     return heardNs;
   }
@@ -121,7 +122,27 @@ final class RelayedDb implements Backend {
       heap.hold("relayed schema", schemaBytes);
     }
     heardNs = host.nowNs();
+    file.permit(true);
     progress.advance(state().view().position());
+  }
+
+  /** Takes the news from the relay's file if it can, and tells whether the position has moved. */
+  boolean hearFromFile() {
+    FileReader shared = file.reader();
+    if (shared == null) {
+      return false;
+    }
+    Position before = state().view().position();
+    synchronized (shared) {
+      Heard heard = cache.heard(List.of());
+      News news = shared.news(heard);
+      if (news == null || !news.status().position().isAfter(before)) {
+        return false;
+      }
+      cache.apply(heard, news);
+    }
+    progress.advance(state().view().position());
+    return true;
   }
 
   /** Takes the news from this peer's own feed, which does not say which keys changed. */
