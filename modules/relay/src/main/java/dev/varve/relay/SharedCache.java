@@ -50,9 +50,14 @@ final class SharedCache implements AutoCloseable {
   private static @Nullable SharedCache tryCreate(
       Host host, DatabaseInfo database, RelayConfig config) {
     try {
-      String folder = CacheFile.FORMAT + "-" + database.id();
       SharedMemory.Writer file =
-          host.sharedMemory().create(folder, host.name(), config.cacheBytes(), config.group());
+          host.sharedMemory()
+              .create(
+                  CacheFile.FORMAT,
+                  database.id(),
+                  host.name(),
+                  config.cacheBytes(),
+                  config.group());
       if (!file.reserve(0, new CacheFile(config.cacheBytes()).bucket(0))) {
         file.close();
         throw new IOException("there is no room for " + file.handle().path());

@@ -2,6 +2,7 @@ package dev.varve.runtime;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Files in memory, each of which one process writes and the others on its machine may read. */
@@ -43,13 +44,14 @@ public interface SharedMemory {
   }
 
   /**
-   * Makes a file that only this process's user can read, in a folder for that user alone.
+   * Makes a file that only this process's user can read, in the folder of a format and a database.
    *
    * @param name starts the file's name
    * @param group a group whose members may read it too
    * @throws IOException if there is no room for all of it, or the folder is not safe
    */
-  Writer create(String folder, String name, long bytes, @Nullable String group) throws IOException;
+  Writer create(int format, UUID database, String name, long bytes, @Nullable String group)
+      throws IOException;
 
   /**
    * Opens a file for reading.

@@ -35,7 +35,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class SystemSharedMemory implements SharedMemory {
   private static final Logger LOG = LoggerFactory.getLogger(SystemSharedMemory.class);
-  private static final String PREFIX = "varve-";
+
+  /** A sweep touches only what is named exactly as this class names it. */
+  private static final String ANY_UUID =
+      "????????-????-????-????-????????????".replace("?", "[0-9a-f]");
+
+  private static final String FOLDERS = "varve-[0-9]*-" + ANY_UUID;
+  private static final String FILES = "*-" + ANY_UUID;
   private static final int O_WRONLY = 1;
   private static final int WRITABLE_BY_OTHERS = 0b000_010_010;
   private static final int TYPE_BITS = 0xF000;
@@ -61,7 +67,7 @@ public final class SystemSharedMemory implements SharedMemory {
   }
 
   @Override
-  public Writer create(String folder, String name, long bytes, @Nullable String group)
+  public Writer create(int format, UUID database, String name, long bytes, @Nullable String group)
       throws IOException {
     sweep();
     long room = Files.getFileStore(root).getUsableSpace();
@@ -69,7 +75,7 @@ public final class SystemSharedMemory implements SharedMemory {
       throw new IOException(
           "%s has room for %d MiB, not %d".formatted(root, room >> 20, bytes >> 20));
     }
-    Path parent = root.resolve(PREFIX + folder);
+    Path parent = root.resolve("varve-" + format + "-" + database);
     try {
       Files.createDirectory(
           parent,
@@ -106,7 +112,7 @@ public final class SystemSharedMemory implements SharedMemory {
 
   @Override
   public void sweep() {
-    try (DirectoryStream<Path> folders = Files.newDirectoryStream(root, PREFIX + "*")) {
+    try (DirectoryStream<Path> folders = Files.newDirectoryStream(root, FOLDERS)) {
       folders.forEach(SystemSharedMemory::sweep);
     } catch (IOException e) {
       LOG.debug("Cannot list {}", root, e);
@@ -116,7 +122,7 @@ public final class SystemSharedMemory implements SharedMemory {
   private static void sweep(Path folder) {
     try {
       requireOwned(folder, FOLDER, user());
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, FILES)) {
         for (Path file : files) {
           NativeLock lock = Files.size(file) == 0 ? null : NativeLock.take(file, false);
           if (lock != null) {
@@ -146,8 +152,12 @@ public final class SystemSharedMemory implements SharedMemory {
 
   private static void grant(Path path, String group, String permissions) throws IOException {
     PosixFileAttributeView view = Files.getFileAttributeView(path, PosixFileAttributeView.class);
-    view.setGroup(
-        path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByGroupName(group));
+    try {
+      view.setGroup(
+          path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByGroupName(group));
+    } catch (IOException e) {
+      throw new IOException("there is no group " + group + " that this user is in", e);
+    }
     view.setPermissions(PosixFilePermissions.fromString(permissions));
   }
 

@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,12 @@ final class SimSharedMemory implements SharedMemory {
   private int made;
 
   @Override
-  public Writer create(String folder, String name, long bytes, @Nullable String group)
+  public Writer create(int format, UUID database, String name, long bytes, @Nullable String group)
       throws IOException {
     if (bytes > MOST_BYTES) {
       throw new IOException("there is no room for " + bytes + " bytes");
     }
-    String prefix = folder + "/" + name + "-";
+    String prefix = database + "/" + name + "-";
     files.keySet().removeIf(old -> old.path().startsWith(prefix));
     Handle handle = new Handle(prefix + made++, 0);
     MemorySegment memory = MemorySegment.ofArray(new byte[(int) bytes]);
