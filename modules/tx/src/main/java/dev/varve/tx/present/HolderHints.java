@@ -31,11 +31,11 @@ final class HolderHints {
 
   /** Returns {@link Ids#NONE} if there is no guess. */
   long guess(long hash) {
-    for (long[] table : tables.newestFirst()) {
+    for (Table table : tables.newestFirst()) {
       int bucket = bucket(table, hash);
-      for (int i = bucket; i < bucket + BUCKET && table[i] != 0; i++) {
-        if (matches(table[i], hash)) {
-          return table[i] & ID_MASK;
+      for (int i = bucket; i < bucket + BUCKET && table.get(i) != 0; i++) {
+        if (matches(table.get(i), hash)) {
+          return table.get(i) & ID_MASK;
         }
       }
     }
@@ -43,24 +43,24 @@ final class HolderHints {
   }
 
   void put(long hash, long e) {
-    long[] table = tables.newestFirst()[0];
+    Table table = tables.newestFirst()[0];
     int cell = cellFor(table, hash);
-    int added = table[cell] == 0 ? 1 : 0;
-    table[cell] = (hash & ~ID_MASK) | e;
-    tables.count(added, table.length / 2);
+    int added = table.get(cell) == 0 ? 1 : 0;
+    table.set(cell, (hash & ~ID_MASK) | e);
+    tables.count(added, table.cells() / 2);
   }
 
-  private int cellFor(long[] table, long hash) {
+  private int cellFor(Table table, long hash) {
     int bucket = bucket(table, hash);
     for (int i = bucket; i < bucket + BUCKET; i++) {
-      if (table[i] == 0 || matches(table[i], hash)) {
+      if (table.get(i) == 0 || matches(table.get(i), hash)) {
         return i;
       }
     }
     int cell = bucket;
     for (int i = 0; i < BUCKET; i++) {
       cell = bucket + ((int) (hash + i) & (BUCKET - 1));
-      if (!isKept.test(Ids.family(table[cell] & ID_MASK))) {
+      if (!isKept.test(Ids.family(table.get(cell) & ID_MASK))) {
         break;
       }
     }
@@ -71,8 +71,8 @@ final class HolderHints {
     return ((cell ^ hash) & ~ID_MASK) == 0;
   }
 
-  private static int bucket(long[] table, long hash) {
-    return (int) Math.unsignedMultiplyHigh(hash << 12, table.length / BUCKET) * BUCKET;
+  private static int bucket(Table table, long hash) {
+    return (int) Math.unsignedMultiplyHigh(hash << 12, table.cells() / BUCKET) * BUCKET;
   }
 
   long bytes() {

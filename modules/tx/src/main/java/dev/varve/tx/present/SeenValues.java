@@ -21,23 +21,24 @@ final class SeenValues {
   }
 
   void add(long hash) {
-    long[] table = tables.newestFirst()[0];
-    table[word(table, hash)] |= bits(hash);
-    tables.count(1, (long) HASHES_PER_WORD * table.length);
+    Table table = tables.newestFirst()[0];
+    int word = word(table, hash);
+    table.set(word, table.get(word) | bits(hash));
+    tables.count(1, (long) HASHES_PER_WORD * table.cells());
   }
 
   /** Has no early exit, so that the cache misses overlap. */
   boolean mayHold(long hash) {
     long bits = bits(hash);
     boolean may = false;
-    for (long[] table : tables.newestFirst()) {
-      may |= (table[word(table, hash)] & bits) == bits;
+    for (Table table : tables.newestFirst()) {
+      may |= (table.get(word(table, hash)) & bits) == bits;
     }
     return may;
   }
 
-  private static int word(long[] table, long hash) {
-    return (int) Math.unsignedMultiplyHigh(hash, table.length);
+  private static int word(Table table, long hash) {
+    return (int) Math.unsignedMultiplyHigh(hash, table.cells());
   }
 
   private static long bits(long hash) {

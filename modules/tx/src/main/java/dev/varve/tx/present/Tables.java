@@ -16,7 +16,7 @@ final class Tables {
 
   private final int mostCells;
   private final Executor background;
-  private volatile long[][] newestFirst = {};
+  private volatile Table[] newestFirst = {};
   private volatile boolean growing;
   private int growthsLeft;
   private long filled;
@@ -32,8 +32,8 @@ final class Tables {
 
   long bytes() {
     long cells = 0;
-    for (long[] table : newestFirst) {
-      cells += table.length;
+    for (Table table : newestFirst) {
+      cells += table.cells();
     }
     return cells * Long.BYTES;
   }
@@ -42,7 +42,7 @@ final class Tables {
     return mostCells;
   }
 
-  long[][] newestFirst() {
+  Table[] newestFirst() {
     return newestFirst;
   }
 
@@ -63,9 +63,9 @@ final class Tables {
   }
 
   private void grow(int cells) {
-    long[][] before = newestFirst;
-    long[][] more = new long[before.length + 1][];
-    more[0] = new long[cells];
+    Table[] before = newestFirst;
+    Table[] more = new Table[before.length + 1];
+    more[0] = new Table(cells);
     System.arraycopy(before, 0, more, 1, before.length);
     newestFirst = more;
     growing = false;
