@@ -91,7 +91,7 @@ final class PresentStore {
       draft.publish();
       folder().keepOnly(save.keep());
       dueAfter(save.startT(), present);
-      LOG.info("{} saved {} bytes in {} ms", host.name(), save.bytes(), msSince(startNs));
+      LOG.debug("{} saved {} bytes in {} ms", host.name(), save.bytes(), msSince(startNs));
     } catch (IOException e) {
       if (mayGoOn.getAsBoolean()) {
         LOG.warn("{} cannot save its current values: {}", host.name(), e.toString());

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A cold writer would otherwise share storage among every request that it holds, so that all of
  * them outlast their senders' patience, and none commits.
  *
- * <p>A burst may queue for a second. A queue that does not empty in that time is overload, and is
- * then kept short, so that what is let through is answered soon.
+ * <p>A queue that is still growing after a second is overload. It is then kept short until it
+ * empties, so that what is let through is answered soon. One that shrinks is only a backlog, as
+ * after a failover, and refusing from it would just have the same requests sent again.
  */
 final class Turnstile {
   private static final long BURST_NS = Duration.ofSeconds(1).toNanos();
@@ -38,10 +39,16 @@ final class Turnstile {
   private final int placesWhilePaused;
   private final Deque<Waiter> waiting = new ArrayDeque<>();
   private int taken;
-  private volatile long formedNs;
+  private long formedNs;
+
+  /** The greatest length of this queue, and when it got so long. */
+  private int longest;
+
+  private long grewNs;
+  private volatile boolean overloaded;
 
   /** When it was last seen to be paused. Waits count from then. */
-  private volatile long pausedNs;
+  private long pausedNs;
 
   /**
    * Makes one that nobody has entered.
@@ -59,12 +66,20 @@ final class Turnstile {
   void enter(Work work) {
     Waiter waiter = new Waiter(work, clockNs.getAsLong());
     synchronized (this) {
+      if (waiting.isEmpty()) {
+        formedNs = waiter.sinceNs;
+        longest = 0;
+        overloaded = false;
+      }
       waiting.add(waiter);
+      if (waiting.size() > longest) {
+        longest = waiting.size();
+        grewNs = waiter.sinceNs;
+      }
       if (waiting.size() > 1) {
         // Work that finishes moves the queue. The caller may be a thread that renews the lease.
         return;
       }
-      formedNs = waiter.sinceNs;
     }
     pass();
   }
@@ -72,9 +87,8 @@ final class Turnstile {
   /** Loops over work that is done at once, which would otherwise recurse. */
   private void pass() {
     for (Waiter waiter = next(); waiter != null; waiter = next()) {
-      long nowNs = clockNs.getAsLong();
-      boolean overloaded = Math.min(nowNs - formedNs, nowNs - pausedNs) > BURST_NS;
-      boolean late = nowNs - waiter.sinceNs > (overloaded ? OVERLOAD_NS : ABANDONED_NS);
+      boolean late =
+          clockNs.getAsLong() - waiter.sinceNs > (overloaded ? OVERLOAD_NS : ABANDONED_NS);
       CompletableFuture<?> done = waiter.work.start(late);
       if (done.isDone()) {
         leave();
@@ -92,6 +106,8 @@ final class Turnstile {
     if (paused) {
       pausedNs = clockNs.getAsLong();
     }
+    overloaded =
+        !paused && (overloaded || Math.min(grewNs - formedNs, grewNs - pausedNs) > BURST_NS);
     if (waiting.isEmpty() || taken >= (paused ? placesWhilePaused : places)) {
       return null;
     }

@@ -28,6 +28,16 @@ class TurnstileTest {
   }
 
   @Test
+  void aBacklogThatShrinksIsNotRefused() {
+    step(150);
+    for (int i = 0; i < 300; i++) {
+      step(i % 2);
+    }
+    assertThat(refused).isZero();
+    assertThat(waitsMs).hasSize(300).contains(1490L);
+  }
+
+  @Test
   void lastingOverloadKeepsTheFullRateAndAShortQueue() {
     for (int i = 0; i < 500; i++) {
       step(3);
