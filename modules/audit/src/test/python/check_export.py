@@ -4,6 +4,7 @@
 usage: check_export.py EXPORT PUBLIC_KEY [KEPT_CHECKPOINT]
 
 Prints one line of JSON for each proven fact: [t, e, attribute, value, added].
+Exits with 3 for an entity's export of release 0.2.0, which is genuine but may not be whole.
 It shares no code with Varve, and needs only Python's standard library.
 """
 
@@ -207,7 +208,6 @@ def unattested(export, facts, size):
     require(shown or export["entity"] is None, "the export lacks every change to its entity")
     for _, _, a, _, _ in shown:
         require(a in names or a < FIRST_USER_ATTRIBUTE, f"the export lacks the transaction that names attribute {a}")
-    print("This format does not show that nothing was left out.", file=sys.stderr)
     return names, shown
 
 
@@ -237,6 +237,9 @@ def main(export_file, key_file, kept_file=None):
     names, facts = unattested(export, facts, size) if old else attested(export, facts, key)
     for t, e, a, v, added in facts:
         print(json.dumps([t, e, names.get(a, a), v, added], separators=(",", ":")))
+    if old and export["entity"] is not None:
+        print("NOT PROVED WHOLE: this format cannot show that nothing was left out.", file=sys.stderr)
+        sys.exit(3)
 
 
 if __name__ == "__main__":

@@ -122,6 +122,9 @@ final class Evidence {
 
   @Command(name = "check", description = "Check an export offline, and print what it proves.")
   static final class Check implements Callable<Integer> {
+    /** The exit status when all that a file holds is genuine, but it may not hold everything. */
+    private static final int NOT_PROVED_WHOLE = 3;
+
     @Parameters(paramLabel = "FILE", description = "What \"varve export\" printed.")
     private Path file = Path.of("");
 
@@ -139,12 +142,23 @@ final class Evidence {
         description = "A checkpoint that you kept, which the export must extend.")
     private @Nullable Path kept;
 
+    @Option(
+        names = "--against",
+        paramLabel = "FILE",
+        description =
+            "For an export of release 0.2.0: a new export of the entity, made with --since that one, which proves it whole.")
+    private @Nullable Path against;
+
     @Override
     public Integer call() throws IOException {
       List<PublicKey> keys = keys(keyFiles);
       PublicKey trusted = keys.getFirst();
-      Export export = read(file, text -> Export.fromJson(text.getBytes(StandardCharsets.UTF_8)));
-      Export.Proven proven = export.check(trusted);
+      Export export = export(file);
+      Export.Proven proven =
+          against == null
+              ? export.checkTransactions(trusted)
+              : checkAgainst(export, export(against), keys);
+      boolean open = export.entity() != null && !proven.complete();
       Checkpoint earlier = kept == null ? null : checkpoint(kept);
       if (earlier != null) {
         // An ancestor's checkpoint has another key. Whoever kept it vouches for it.
@@ -155,11 +169,12 @@ final class Evidence {
       shown.put("t", export.checkpoint().size());
       shown.put("entity", export.entity());
       shown.put("complete", proven.complete());
-      shown.put("result", Format.rows(proven.changes()));
+      shown.put(open ? "partial" : "result", Format.rows(proven.changes()));
       Console.print(Format.JSON, Console.encode(Format.JSON, shown));
       Console.note(
-          "Sound: the log that %s signed at t = %d holds these %d transactions%s."
+          "%s: the log that %s signed at t = %d holds these %d transactions%s."
               .formatted(
+                  open ? "Genuine" : "Sound",
                   trusted.name(),
                   export.checkpoint().size(),
                   proven.changes().stream().map(change -> change.fact().t()).distinct().count(),
@@ -170,12 +185,27 @@ final class Evidence {
         Console.note(
             "The signer states that they are the entity's whole history. Shown whole, and proved by hashes too: %d. Shown in part, on that signature alone: %d."
                 .formatted(export.transactions().size(), export.attestation().excerpts().size()));
-      } else if (export.entity() != null) {
+      } else if (open) {
         Console.note(
-            "NOT SHOWN TO BE COMPLETE: this export has the format of release 0.2.0, which does not show that none was left out. Ask for a new one. They also reveal %d facts about other entities."
-                .formatted(proven.otherFacts()));
+            "NOT PROVED WHOLE: an export of release 0.2.0 cannot show that none was left out. Ask for \"varve export %d --since %s\", and give that as --against."
+                .formatted(export.entity(), file));
+      } else if (against != null) {
+        Console.note("By " + against + ", they are the entity's whole history up to there.");
       }
-      return 0;
+      return open ? NOT_PROVED_WHOLE : 0;
+    }
+
+    private static Export export(Path file) throws IOException {
+      return read(file, text -> Export.fromJson(text.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static Export.Proven checkAgainst(Export old, Export newer, List<PublicKey> keys) {
+      PublicKey newerKey =
+          keys.stream()
+              .filter(key -> key.signed(newer.checkpoint()))
+              .findFirst()
+              .orElse(keys.getFirst());
+      return old.checkAgainst(keys.getFirst(), newer, newerKey);
     }
   }
 }

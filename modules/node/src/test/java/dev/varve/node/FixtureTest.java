@@ -1,10 +1,13 @@
 package dev.varve.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Basis;
 import dev.varve.api.Change;
 import dev.varve.api.Connection;
 import dev.varve.api.Export;
+import dev.varve.api.ExportRequest;
 import dev.varve.api.HistoryRequest;
 import dev.varve.audit.Verifier;
 import dev.varve.model.Schema;
@@ -22,6 +25,7 @@ import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens what earlier releases wrote. If this fails, fix the reader: fixtures are only added. */
 class FixtureTest {
@@ -56,8 +60,41 @@ class FixtureTest {
         PublicKey.parse(Files.readString(fixture.resolve("database").resolve(KeyFiles.PUBLIC)));
     Export export = Export.fromJson(Files.readAllBytes(fixture.resolve("export.json")));
     assertThat(export.checkpoint()).isEqualTo(checkpoint(fixture));
-    assertThat(export.check(key).changes().stream().map(change -> Edn.print(change.fact().v())))
+    assertThat(
+            export.checkTransactions(key).changes().stream()
+                .map(change -> Edn.print(change.fact().v())))
         .contains("\"C-1\"", "1250.50M", "[1 nil]", "-9223372036854775808");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"01", "02"})
+  void anOldExportIsProvedWholeOnlyByANewOne(String name, @TempDir Path dir) throws IOException {
+    Path fixture = Path.of("src/test/fixtures", name);
+    PublicKey key =
+        PublicKey.parse(Files.readString(fixture.resolve("database").resolve(KeyFiles.PUBLIC)));
+    Export old = Export.fromJson(Files.readAllBytes(fixture.resolve("export.json")));
+    assertThatThrownBy(() -> old.check(key)).hasMessageContaining("none was left out");
+
+    Embedded.restore(fixture.resolve("backup"), dir.resolve("db"));
+    PublicKey newKey =
+        PublicKey.parse(Files.readString(dir.resolve("db").resolve(KeyFiles.PUBLIC)));
+    Export newer;
+    try (Connection varve = Embedded.open(dir.resolve("db"))) {
+      varve.transact("[{:claim/number \"C-1\" :is/long 77}]");
+      newer =
+          varve.export(Basis.NEWEST, ExportRequest.history(old.entity()).since(old.checkpoint()));
+    }
+    Export.Proven proven = old.checkAgainst(key, newer, newKey);
+    assertThat(proven.complete()).isTrue();
+
+    long last = proven.changes().getLast().fact().t();
+    List<Export.Inclusion> rest =
+        old.transactions().stream().filter(one -> one.frame().t() != last).toList();
+    Export cut = new Export(old.checkpoint(), old.entity(), rest, null, null);
+    assertThat(cut.checkTransactions(key).complete()).isFalse();
+    assertThatThrownBy(() -> cut.checkAgainst(key, newer, newKey))
+        .hasMessageContaining("transaction " + last + " changed the entity, and was left out");
+    assertThatThrownBy(() -> cut.checkAgainst(key, old, key)).hasMessageContaining("left out");
   }
 
   private static void checkAnswers(Path fixture, Path database) throws IOException {

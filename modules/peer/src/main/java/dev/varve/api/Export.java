@@ -18,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,11 +75,54 @@ public record Export(
   }
 
   /**
-   * Checks the signatures and every inclusion proof, and only then reads the transactions.
+   * Checks everything that {@link #checkTransactions} does, and that an entity's history is whole.
+   *
+   * @throws VarveException corrupt, naming what does not hold; invalid for an entity's export of
+   *     release 0.2.0 or earlier, which needs {@link #checkAgainst}
+   */
+  public Proven check(PublicKey key) {
+    Proven proven = checkTransactions(key);
+    if (entity != null && !proven.complete) {
+      throw VarveException.invalid(
+          "its transactions are genuine, but an export of release 0.2.0 cannot show that none was left out: check it against a new export of entity "
+              + entity);
+    }
+    return proven;
+  }
+
+  /**
+   * Proves an entity's export of release 0.2.0 or earlier whole, by a new one of the same entity.
+   *
+   * @param newer made as of this one's checkpoint, or later with a proof since that checkpoint
+   * @param newerKey the key that signed it, which may have replaced this one's
+   * @throws VarveException corrupt, naming a transaction that was left out
+   */
+  public Proven checkAgainst(PublicKey key, Export newer, PublicKey newerKey) {
+    Proven proven = checkTransactions(key);
+    List<Change> whole = newer.check(newerKey).changes;
+    if (entity == null || !entity.equals(newer.entity)) {
+      throw VarveException.invalid("the two exports are not of the same entity");
+    }
+    newer.checkExtends(checkpoint);
+    Set<Long> held = transactions.stream().map(one -> one.frame.t()).collect(Collectors.toSet());
+    List<Change> until =
+        whole.stream().filter(change -> change.fact().t() <= checkpoint.size()).toList();
+    for (Change change : until) {
+      if (!held.contains(change.fact().t())) {
+        throw VarveException.corrupt(
+            "transaction " + change.fact().t() + " changed the entity, and was left out");
+      }
+    }
+    return new Proven(until, proven.otherFacts, true);
+  }
+
+  /**
+   * Checks the signatures and every inclusion proof, and only then reads the transactions. Unless
+   * the result is {@link Proven#complete}, others may have been left out.
    *
    * @throws VarveException corrupt, naming what does not hold
    */
-  public Proven check(PublicKey key) {
+  public Proven checkTransactions(PublicKey key) {
     key.check(checkpoint);
     long last = 0;
     for (Inclusion inclusion : transactions) {
