@@ -7,6 +7,7 @@ import dev.varve.model.Batch;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
+import dev.varve.model.IdRanges;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.LogConfig;
@@ -17,6 +18,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.RefReader;
+import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import dev.varve.storage.segment.SegmentClient;
@@ -89,6 +91,7 @@ public final class Restore {
     DatabaseInfo database =
         parent.restoredAs(cluster.database(), backup.acknowledged(), restoredMicros);
     patiently(admin, () -> writeParentEnd(admin, quorum));
+    inherit(admin, cluster, quorum, progress);
     Root root = catalog.root();
     // The epoch carries on, so that no new job takes the name of a restored one.
     Catalog restored =
@@ -103,7 +106,34 @@ public final class Restore {
   }
 
   private Unit writeParentEnd(Host admin, QuorumClient quorum) {
-    if (!admin.await(ParentEnd.write(quorum.refs(), parentEnd))) {
+    return requireWritten(admin.await(ParentEnd.write(quorum.refs(), parentEnd)));
+  }
+
+  private void inherit(
+      Host admin, Cluster cluster, QuorumClient quorum, Consumer<String> progress) {
+    Inheritance found = new Inheritance();
+    LongConsumer done =
+        new Findings(admin, progress).stage("Reading", backup.lastT(), "transactions");
+    backup.stored.replay(
+        0,
+        backup.lastT(),
+        frame -> {
+          found.see(frame);
+          done.accept(1);
+        });
+    new ImportMarks(admin, cluster).putAll(found.imports());
+    byte[] ranges = found.ranges(admin.random()).encode();
+    Refs refs = quorum.refs();
+    patiently(
+        admin,
+        () -> {
+          long version = admin.await(refs.read(IdRanges.REF)).version();
+          return requireWritten(admin.await(refs.compareAndSet(IdRanges.REF, version, ranges)));
+        });
+  }
+
+  private static Unit requireWritten(boolean written) {
+    if (!written) {
       throw new VarveException(ErrorCode.UNAVAILABLE, "another restore is writing to this cluster");
     }
     return Unit.UNIT;

@@ -129,7 +129,8 @@ final class Rig {
         } else {
           StoredReader stored =
               new StoredReader(host, client.log(), client.refs(), segments, RunConfig.defaults());
-          Transactor.start(host, cluster, client.log(), stored, TransactorConfig.defaults());
+          Transactor.start(
+              host, cluster, client.log(), client.refs(), stored, TransactorConfig.defaults());
         }
       }
     }

@@ -31,7 +31,10 @@ class VerifierTest {
   void aSoundDatabasePassesRunningOrStoppedAndIsNotChanged() throws IOException {
     Checkpoint early = rig.peer().checkpoint(Basis.NEWEST.asOf(9));
     rig.settle();
-    rig.write(2);
+    // This makes a second run, even if all the others have just been merged.
+    rig.write(1);
+    rig.settle();
+    rig.write(1);
     Checkpoint unsealed = rig.peer().checkpoint(Basis.NEWEST);
     rig.stop(Role.INDEXER);
     Verifier.Report report = Verifier.verify(rig.running(), List.of(early, unsealed), _ -> {});

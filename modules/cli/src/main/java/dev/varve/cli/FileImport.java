@@ -2,8 +2,10 @@ package dev.varve.cli;
 
 import dev.varve.api.Import;
 import dev.varve.api.Import.Mark;
+import dev.varve.audit.ImportMarks;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Importer;
 import dev.varve.runtime.Cluster;
@@ -14,8 +16,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +33,6 @@ final class FileImport {
   record Options(String name, boolean named, boolean anyOrder) {}
 
   private static final long MARK_EVERY_NS = Duration.ofSeconds(2).toNanos();
-  private static final int HEAD_LENGTH = 256;
-  private static final int HEAD_BYTES = 4 << 20;
 
   private final Host host;
   private final Cluster cluster;
@@ -43,6 +43,11 @@ final class FileImport {
   /** The digest of the first so many transactions, from none. */
   private final List<Long> heads = new ArrayList<>(List.of(0L));
 
+  /** As {@link #heads}, of those that have no key of their own. It is read when first needed. */
+  private final List<Long> keylessHeads = new ArrayList<>();
+
+  private boolean keylessSeen;
+  private boolean resumed;
   private CompletableFuture<Unit> marking = Unit.done();
   private Import.@Nullable Progress progress;
   private long startNs;
@@ -82,7 +87,7 @@ final class FileImport {
     } catch (VarveException e) {
       if (e.code() != ErrorCode.UNKNOWN_OUTCOME
           && e.code() != ErrorCode.UNAVAILABLE
-          && (progress != null || from.transactions() == 0)) {
+          && (progress != null || !resumed)) {
         finish(progress == null ? from : progress.saved());
       }
       throw new VarveException(e.code(), e.getMessage() + advice(e, from), e);
@@ -91,17 +96,18 @@ final class FileImport {
 
   /** Returns how far an earlier run got. A first run leaves its head before it saves anything. */
   private Mark begin() throws IOException {
-    readHead();
+    readHeads(heads, _ -> true);
     List<ImportMarks.Entry> all = marks.all();
     for (ImportMarks.Entry entry : all) {
       if (entry.name().equals(options.name)) {
+        resumed = true;
         return entry.saved();
       }
     }
     for (ImportMarks.Entry other : all) {
       if (!options.named && wouldRepeat(other)) {
         throw new ConflictException(
-            ("%1$s starts with all that was imported as %2$s, and nothing was saved. To go on with that"
+            ("%1$s starts like what was imported as %2$s, and nothing was saved. To go on with that"
                     + " import, give --key %2$s. To save it all a second time, give --key %3$s")
                 .formatted(file.name(), other.name(), options.name),
             new ConflictException.Detail(
@@ -113,15 +119,18 @@ final class FileImport {
   }
 
   /** A pipe cannot be read twice, so it has no head. */
-  private void readHead() throws IOException {
+  private void readHeads(List<Long> into, Predicate<TxRequest> counts) throws IOException {
     if (!file.isRegular()) {
       return;
     }
     try (TransactionFile items = new TransactionFile(file)) {
-      for (long bytes = 0; heads.size() <= HEAD_LENGTH && bytes < HEAD_BYTES && items.hasNext(); ) {
-        EncodedRequest request = EncodedRequest.of(items.next().request());
-        heads.add(31 * (31 * heads.getLast() + Objects.hashCode(request.key())) + request.digest());
-        bytes += request.body().length;
+      while (into.size() <= ImportMarks.HEAD_LENGTH && items.hasNext()) {
+        TxRequest request = items.next().request();
+        if (counts.test(request)) {
+          long digest = EncodedRequest.of(request).digest();
+          into.add(ImportMarks.extended(into.getLast(), request.key(), digest));
+          keylessSeen |= request.key() == null;
+        }
       }
     } catch (VarveException _) {
       // The import itself will stop there, and say why.
@@ -130,13 +139,27 @@ final class FileImport {
 
   /** Transactions with keys of their own are the same under any name, and are never repeated. */
   private boolean wouldRepeat(ImportMarks.Entry other) throws IOException {
-    if (other.headLength() == 0
-        || other.headLength() >= heads.size()
-        || heads.get(other.headLength()) != other.head()) {
-      return false;
+    if (other.saved().transactions() == 0) {
+      return hasHead(heads, other) || hasHead(keylessHeads(), other);
     }
-    return other.saved().transactions() == 0
-        || (startsWith(other.name(), other.saved()) && !startsWith(options.name, other.saved()));
+    return hasHead(heads, other)
+        && ((other.headLength() == ImportMarks.HEAD_LENGTH && keylessSeen)
+            || (startsWith(other.name(), other.saved())
+                && !startsWith(options.name, other.saved())));
+  }
+
+  private static boolean hasHead(List<Long> heads, ImportMarks.Entry other) {
+    return other.headLength() > 0
+        && other.headLength() < heads.size()
+        && heads.get(other.headLength()) == other.head();
+  }
+
+  private List<Long> keylessHeads() throws IOException {
+    if (keylessHeads.isEmpty()) {
+      keylessHeads.add(0L);
+      readHeads(keylessHeads, request -> request.key() == null);
+    }
+    return keylessHeads;
   }
 
   private boolean startsWith(String name, Mark mark) throws IOException {

@@ -1,6 +1,7 @@
 package dev.varve.cli;
 
 import dev.varve.api.Basis;
+import dev.varve.audit.ImportMarks;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;

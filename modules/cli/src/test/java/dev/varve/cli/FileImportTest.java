@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,35 @@ class FileImportTest {
       assertThat(varve.run("import", file("inserted", "ADB")).err()).contains("--any-order");
       assertThat(varve.ok("import", file("again", "abc"), "--key", "again").out())
           .contains("t = 11");
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  @Test
+  void aRestoredDatabaseKnowsTheFilesThatItsBackupHolds() throws Exception {
+    Shell varve = new Shell(home);
+    String hundreds = "xyz".repeat(100);
+    try {
+      varve.ok("up", "--port", "0", "--storage", "1");
+      varve.ok("import", file("march", "ab"), file("mixed", "McNd"), file("long", hundreds));
+      assertThat(varve.run("import", file("cut", hundreds.substring(0, 280) + "e")).err())
+          .contains("imported as long.jsonl");
+      varve.ok("backup", "--to", "backup");
+      varve.ok("import", file("lost", "ef"));
+      varve.ok("down");
+      Files.move(home.resolve("db"), home.resolve("parent"));
+      varve.ok("restore", "--from", "backup", "--port", "0", "--storage", "1");
+      varve.ok("up");
+
+      assertThat(varve.run("import", file("march", "zz")).err()).contains("other data");
+      for (String copied : List.of("march:ab", "mixed:McNd", "long:" + hundreds)) {
+        String name = copied.substring(0, copied.indexOf(':'));
+        assertThat(varve.run("import", file("copy", copied.substring(name.length() + 1))).err())
+            .contains("imported as " + name + ".jsonl");
+      }
+      assertThat(varve.ok("import", file("march", "abg"), file("found", "ef")).out())
+          .containsSubsequence("imported 1 ", "imported 2 ", "t = 309");
     } finally {
       varve.run("down");
     }

@@ -138,6 +138,11 @@ public final class TieredDb implements LiveDb, Backend {
     return new TieredDb(host, none, () -> CompletableFuture.completedFuture(none), config);
   }
 
+  /** Makes the next family at least this one. */
+  public synchronized void skipFamiliesTo(long family) {
+    tiers = tiers.skippedTo(family);
+  }
+
   @Override
   public Db latest() {
     Tiers now = tiers;

@@ -30,6 +30,11 @@ public record Tiers(
   Tiers jumped(Runs runs) {
     long end = runs.indexedT();
     Novelty none = novelty.after(end).under(runs.schema(), 0);
-    return new Tiers(era + 1, end, end, end, runs.schema(), runs.lastFamily(), none);
+    return new Tiers(
+        era + 1, end, end, end, runs.schema(), Math.max(lastFamily, runs.lastFamily()), none);
+  }
+
+  Tiers skippedTo(long family) {
+    return new Tiers(era, sweptT, indexedT, t, schema, Math.max(lastFamily, family - 1), novelty);
   }
 }

@@ -43,7 +43,9 @@ public final class Nodes {
       case TRANSACTOR -> {
         QuorumClient quorum = new QuorumClient(host, cluster, config.log());
         StoredDatabase stored = stored(host, cluster, config.transactorRuns());
-        yield Transactor.start(host, cluster, quorum.log(), stored, config.transactor())::close;
+        yield Transactor.start(
+                host, cluster, quorum.log(), quorum.refs(), stored, config.transactor())
+            ::close;
       }
       case INDEXER -> {
         QuorumClient quorum = new QuorumClient(host, cluster, config.log());

@@ -5,6 +5,7 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Fact;
 import dev.varve.api.Transaction;
+import dev.varve.audit.Backup;
 import dev.varve.audit.Source;
 import dev.varve.audit.StoppedSource;
 import dev.varve.model.Attribute;
@@ -76,6 +77,12 @@ final class Fixture {
 
   interface Work<S, T> {
     T on(S subject) throws IOException;
+  }
+
+  static void backUp(Path database, Path to) throws IOException {
+    try (DirectoryDisk target = DirectoryDisk.forWriting(to)) {
+      stopped(database, source -> Backup.run(source, target, _ -> {}));
+    }
   }
 
   static Host host() {

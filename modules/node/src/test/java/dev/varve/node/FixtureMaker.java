@@ -6,13 +6,11 @@ import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
-import dev.varve.audit.Backup;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.indexer.IndexerConfig;
 import dev.varve.indexer.Tiering;
 import dev.varve.model.TxRequest;
 import dev.varve.peer.PeerConfig;
-import dev.varve.runtime.DirectoryDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +82,7 @@ class FixtureMaker {
       varve.transact(flags(70, false));
       awaitIndexed(varve);
     }
-    backUp(parent, dir.resolve("first"));
+    Fixture.backUp(parent, dir.resolve("first"));
 
     // The database is a restored one, so that its identity has a fork.
     Path database = dir.resolve("database");
@@ -107,7 +105,7 @@ class FixtureMaker {
       Files.write(
           fixture.resolve("answers.edn"), Fixture.answers(varve, export.checkpoint().size()));
     }
-    backUp(database, dir.resolve("backup"));
+    Fixture.backUp(database, dir.resolve("backup"));
     Fixture.copy(database, fixture.resolve("database"));
     Fixture.copy(dir.resolve("backup"), fixture.resolve("backup"));
     assertThat(Fixture.all()).endsWith(fixture);
@@ -171,11 +169,5 @@ class FixtureMaker {
             usual.feed(),
             NodeConfig.defaults().relay()),
         PeerConfig.defaults());
-  }
-
-  private static void backUp(Path database, Path to) throws IOException {
-    try (DirectoryDisk target = DirectoryDisk.forWriting(to)) {
-      Fixture.stopped(database, source -> Backup.run(source, target, _ -> {}));
-    }
   }
 }

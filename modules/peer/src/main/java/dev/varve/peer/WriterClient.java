@@ -120,7 +120,10 @@ public final class WriterClient implements AutoCloseable {
         (finding, waitedNs, limit) ->
             offer(
                     finding.writer(),
-                    new TxProtocol.Offer(submit, finding.ticket(), waitedNs),
+                    new TxProtocol.Offer(
+                        submit,
+                        finding.ticket(),
+                        request.key() == null ? TxProtocol.Offer.ONLY_CALL : waitedNs),
                     adminToken,
                     limit)
                 .thenApply(answer -> heard(finding, answer)));

@@ -8,6 +8,7 @@ import dev.varve.runtime.Loop;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
@@ -126,6 +127,12 @@ public final class LogNode implements AutoCloseable {
                 throw new VarveException(
                     ErrorCode.FORBIDDEN,
                     "only an operator may change the log group or the access list");
+              }
+              if (request instanceof Protocol.RefCall call
+                  && caller.role() == Role.TRANSACTOR
+                  && !call.name().startsWith(Refs.WRITERS)) {
+                throw new VarveException(
+                    ErrorCode.FORBIDDEN, "a transactor may not change the ref " + call.name());
               }
               current();
               return Unit.done().thenComposeAsync(_ -> handler.apply(current(), request), loop);

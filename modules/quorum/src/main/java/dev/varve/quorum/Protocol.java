@@ -30,7 +30,8 @@ final class Protocol {
   static final Rpc<Long, Vote> TRIM =
       Rpc.restricted("log.trim", Long.class, Vote.class, Role.INDEXER, Role.STORAGE);
   static final Rpc<RefCall, RefVote> REF =
-      Rpc.restricted("ref.vote", RefCall.class, RefVote.class, Role.INDEXER, Role.STORAGE);
+      Rpc.restricted(
+          "ref.vote", RefCall.class, RefVote.class, Role.INDEXER, Role.STORAGE, Role.TRANSACTOR);
   static final Rpc<Stamp, Report> POLL =
       Rpc.restricted("log.poll", Stamp.class, Report.class, Role.STORAGE);
   static final Rpc<Long, Copy> COPY =

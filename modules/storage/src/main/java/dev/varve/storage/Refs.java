@@ -4,6 +4,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Small named values with linearizable reads and compare-and-set. */
 public interface Refs extends RefReader {
+  /** The start of the names of the only refs that transactors may read and set. */
+  String WRITERS = "varve/writer/";
+
   /** Returns the newest committed value. */
   CompletableFuture<Ref> read(String name);
 

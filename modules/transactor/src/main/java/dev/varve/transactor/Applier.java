@@ -210,7 +210,8 @@ final class Applier implements AutoCloseable {
       return;
     } catch (RuntimeException | StackOverflowError e) {
       VarveException refusal = refusal(attempt, e);
-      group.onConfirm.add(_ -> reply.completeExceptionally(refusal));
+      CompletableFuture<Unit> binding = binding(attempt, refusal);
+      group.onConfirm.add(_ -> once(binding, () -> reply.completeExceptionally(refusal), reply));
       return;
     } finally {
       attempt.plan = null;
@@ -234,7 +235,9 @@ final class Applier implements AutoCloseable {
         outcome = judge(live.latest(), attempt, group.end);
       } catch (RuntimeException | StackOverflowError e) {
         // A key that was saved just now is compared in the next session.
-        slice.refuse(e instanceof KeyIsSaved ? Load.startAgain() : refusal(attempt, e));
+        VarveException refusal = e instanceof KeyIsSaved ? Load.startAgain() : refusal(attempt, e);
+        slice.call.binding = binding(attempt, refusal);
+        slice.refuse(refusal);
         break;
       }
       append(outcome, group);
@@ -243,8 +246,24 @@ final class Applier implements AutoCloseable {
     slice.attempts.clear();
     if (slice.endsCall) {
       Load.Call call = slice.call;
-      group.onConfirm.add(_ -> call.answer());
+      group.onConfirm.add(_ -> once(call.binding, call::answer, call.reply));
     }
+  }
+
+  private CompletableFuture<Unit> binding(Attempt attempt, VarveException refusal) {
+    return isVerdict(refusal) ? tickets.binding(attempt) : Unit.done();
+  }
+
+  /** A refusal that could not be stored is no answer, so its sender is left to ask again. */
+  private static void once(
+      CompletableFuture<Unit> binding, Runnable answer, CompletableFuture<?> reply) {
+    binding.whenComplete((_, failure) -> {
+      if (failure == null) {
+        answer.run();
+      } else {
+        reply.completeExceptionally(Retries.unknown(VarveException.from(failure).getMessage()));
+      }
+    });
   }
 
   private void append(TxRules.Outcome outcome, Group group) {
@@ -264,6 +283,11 @@ final class Applier implements AutoCloseable {
     try {
       outcome = applyRules(db, attempt, after);
     } catch (VarveException e) {
+      if (e.code() == ErrorCode.FORBIDDEN && attempt.origin.by() != Long.MAX_VALUE) {
+        // An HTTP peer answers this with a new call, as an admin, which would pass for a new
+        // request.
+        tickets.requireNoRefusalSince(attempt);
+      }
       if (isVerdict(e)) {
         tickets.refused(attempt);
       }

@@ -28,7 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class Load {
   /** What has become of one call. The serial stage owns it. */
   static final class Call {
-    private final CompletableFuture<TxProtocol.Loaded> reply;
+    final CompletableFuture<TxProtocol.Loaded> reply;
+
+    /** Completes once its refusal, if it has one, binds later writers. */
+    CompletableFuture<Unit> binding = Unit.done();
+
     private int saved;
     private int repeated;
     private long facts;

@@ -1,51 +1,53 @@
 package dev.varve.transactor;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxProtocol.Ticket;
-import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
- * Makes a refusal final: once the rules have refused a key, no attempt that was sent before may
- * commit, however long it was held up.
+ * Makes a refusal final: once the rules have refused a key, no call that began before may commit,
+ * however long it was held up and whichever writer it reaches.
  *
- * <p>Every answer carries a ticket, and every attempt shows the last one that its sender got. A
- * ticket thus proves that an attempt was sent after a moment of this epoch. An attempt commits only
- * if that moment is later than its key's last refusal. Otherwise it is handed back, and only a
- * sender that is still waiting sends it again. No ticket outlasts its epoch, so a successor need
- * not know what was refused.
+ * <p>Every answer carries a ticket, and every attempt shows the last one that its sender got, and
+ * how long its call has lasted. That puts the call's start between two moments of this writer's. An
+ * attempt commits only if both are later than its key's last {@link Refusals refusal}, and fails if
+ * both are earlier. Otherwise it is handed back, and a sender that is still waiting sends it again
+ * with a newer ticket.
  *
- * <p>Moments are nanoseconds since the epoch began, and each is used once. Only the serial stage
- * calls {@link #refused} and {@link #requireNoRefusalSince}. The rest is thread-safe.
+ * <p>Moments are nanoseconds, and each is used once. Only the serial stage calls {@link #refused}
+ * and {@link #requireNoRefusalSince}. The rest is thread-safe.
  */
 final class Tickets {
   /**
-   * What is known of when an attempt was made.
+   * What is known of when an attempt's call began.
    *
-   * @param sentAfter a moment before it was sent
-   * @param begunBy a moment by which its caller was waiting for it
+   * @param after a moment before that
+   * @param by a moment by which it had
+   * @param shared whether other calls may have its key
    */
-  record Origin(long sentAfter, long begunBy) {
+  record Origin(long after, long by, boolean shared) {
     /** A peer of release 0.2 shows no ticket. */
-    static final Origin UNKNOWN = new Origin(Long.MAX_VALUE, Long.MAX_VALUE);
+    static final Origin UNKNOWN = new Origin(Long.MAX_VALUE, Long.MAX_VALUE, true);
   }
-
-  /** Forgetting a refusal expires every ticket from before it, which costs their holders a trip. */
-  private static final int MOST_REFUSALS = 1 << 13;
 
   private final long epoch;
   private final LongSupplier clockNs;
   private final long startNs;
-  private final AtomicLong lastMoment = new AtomicLong();
-  private final LinkedHashMap<String, Long> refusals = new LinkedHashMap<>();
-  private volatile long forgotten;
+  private final AtomicLong lastMoment;
+  private final Refusals refusals;
 
-  Tickets(long epoch, LongSupplier clockNs) {
+  Tickets(long epoch, LongSupplier clockNs, Refusals refusals) {
     this.epoch = epoch;
     this.clockNs = clockNs;
-    this.startNs = clockNs.getAsLong();
+    this.refusals = refusals;
+    this.lastMoment = new AtomicLong(refusals.lastMoment());
+    this.startNs = clockNs.getAsLong() - refusals.lastMoment();
   }
 
   Ticket issue() {
@@ -54,42 +56,58 @@ final class Tickets {
 
   boolean isExpired(Ticket ticket) {
     return ticket.epoch() != epoch
-        || ticket.moment() <= forgotten
+        || ticket.moment() <= refusals.forgotten()
         || ticket.moment() > lastMoment.get();
   }
 
-  /** Dates an attempt that has just arrived, and whose caller had waited so long before. */
+  /** Dates an attempt that has just arrived, and whose call had lasted so long before. */
   Origin origin(Ticket ticket, long waitedNs) {
-    return new Origin(ticket.moment(), nextMoment() - waitedNs);
+    return waitedNs == TxProtocol.Offer.ONLY_CALL
+        ? new Origin(ticket.moment(), Long.MAX_VALUE, false)
+        : new Origin(ticket.moment() - waitedNs, nextMoment() - waitedNs, true);
   }
 
   /** Dates every attempt of an import's session that starts now. */
   Origin session() {
-    return new Origin(nextMoment(), Long.MAX_VALUE);
+    return new Origin(nextMoment(), Long.MAX_VALUE, true);
   }
 
   void refused(Attempt attempt) {
     String key = attempt.request.key();
     if (key != null) {
-      refusals.putLast(key, nextMoment());
-      if (refusals.size() > MOST_REFUSALS) {
-        forgotten = refusals.pollFirstEntry().getValue();
-      }
+      refusals.add(
+          new Refusals.Entry(hash(key), attempt.digest(), nextMoment()), attempt.origin.shared());
     }
+  }
+
+  /** Completes once an attempt's refusal binds later writers, so that its caller may hear of it. */
+  CompletableFuture<Unit> binding(Attempt attempt) {
+    return attempt.origin.shared() ? refusals.stored() : Unit.done();
   }
 
   /** Throws unless an attempt may commit, and says in it whether its sender should try again. */
   void requireNoRefusalSince(Attempt attempt) {
-    Long refused = refusals.get(attempt.request.key());
-    if (refused != null && attempt.origin.begunBy() < refused) {
+    String key = attempt.request.key();
+    Refusals.Entry last = key == null ? null : refusals.of(hash(key));
+    if (last != null && attempt.origin.equals(Origin.UNKNOWN) && last.covers(attempt.digest())) {
+      throw VarveException.invalid(
+          "this request was refused before, and a peer of release 0.2.0 cannot show that it has been sent anew: give it a new key, or upgrade the peer");
+    }
+    long refused = last == null ? refusals.forgotten() : last.moment();
+    if (attempt.origin.by() < refused) {
       attempt.fate = Attempt.Fate.OVERTAKEN;
       throw new VarveException(
-          ErrorCode.UNAVAILABLE, "its key was refused while this call was under way");
+          ErrorCode.UNAVAILABLE,
+          "this call may have begun before its key was refused, so it saved nothing: send it again if it is still meant");
     }
-    if (attempt.origin.sentAfter() <= (refused == null ? forgotten : refused)) {
+    if (attempt.origin.after() <= refused) {
       attempt.fate = Attempt.Fate.HANDED_BACK;
       throw new VarveException(ErrorCode.UNAVAILABLE, "it may have been sent before a refusal");
     }
+  }
+
+  private static long hash(String key) {
+    return Hashing.xxh3_64().hashCharsToLong(key);
   }
 
   private long nextMoment() {

@@ -8,6 +8,7 @@ import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.IdRanges;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
@@ -18,6 +19,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
+import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.AdminProtocol;
@@ -65,6 +67,7 @@ public final class Transactor implements AutoCloseable {
   private final Host host;
   private final Cluster cluster;
   private final LogStore log;
+  private final Refs refs;
   private final StoredDatabase stored;
   private final TransactorConfig config;
   private final FeedServer feed;
@@ -89,7 +92,13 @@ public final class Transactor implements AutoCloseable {
   private volatile Set<String> keysInDoubt = Set.of();
 
   private Transactor(
-      Host host, Cluster cluster, LogStore log, StoredDatabase stored, TransactorConfig config) {
+      Host host,
+      Cluster cluster,
+      LogStore log,
+      Refs refs,
+      StoredDatabase stored,
+      TransactorConfig config) {
+    this.refs = refs;
     this.host = host;
     this.cluster = cluster;
     this.log = log;
@@ -103,8 +112,13 @@ public final class Transactor implements AutoCloseable {
 
   /** Starts as a standby, without waiting for storage or for the database to be created. */
   public static Transactor start(
-      Host host, Cluster cluster, LogStore log, StoredDatabase stored, TransactorConfig config) {
-    Transactor transactor = new Transactor(host, cluster, log, stored, config);
+      Host host,
+      Cluster cluster,
+      LogStore log,
+      Refs refs,
+      StoredDatabase stored,
+      TransactorConfig config) {
+    Transactor transactor = new Transactor(host, cluster, log, refs, stored, config);
     transactor.serve();
     transactor.exportGauges();
     host.spawn(transactor::run).whenComplete((_, _) -> transactor.closed.complete(Unit.UNIT));
@@ -291,14 +305,19 @@ public final class Transactor implements AutoCloseable {
   /** Goes once round the steps, and returns or throws why that ended. */
   private VarveException followThenWrite(long notBeforeNs) {
     StoredDatabase.Opened opened = awaitUnlessClosing(stored.newest());
-    LiveDb tiered =
+    IdRanges ranges =
+        opened.root().database().forks().isEmpty()
+            ? IdRanges.ALL
+            : IdRanges.decode(awaitUnlessClosing(refs.read(IdRanges.REF)).bytes());
+    TieredDb tiered =
         new TieredDb(
             host,
             opened.runs(),
             () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
             config.db());
+    tiered.skipFamiliesTo(ranges.firstFamily());
     Present live = new Present(tiered, opened.runs(), config.presentBytes(), host);
-    TxRules rules = new TxRules(live);
+    TxRules rules = new TxRules(live, ranges);
     AtomicReference<Supplier<Position>> progress = new AtomicReference<>();
     WarmUp warming = new WarmUp(host, stored, files, live, rules, () -> positionOf(progress));
     Follower follower =
@@ -316,9 +335,11 @@ public final class Transactor implements AutoCloseable {
       Consumer<Throwable> fail = failure -> ended.complete(VarveException.from(failure));
       feed.open(start, new FeedWriter(host.name(), writer.epoch()));
       try (Committer committer = new Committer(host, writer, start, feed, config, fail)) {
+        CompletableFuture<Refusals> refusals =
+            host.spawn(() -> Refusals.inherit(host, refs, writer.epoch()));
         catchUp(follower, live, start, ended);
         progress.set(committer::committed);
-        Tickets tickets = new Tickets(writer.epoch(), host::nowNs);
+        Tickets tickets = new Tickets(writer.epoch(), host::nowNs, awaitUnlessClosing(refusals));
         try (Applier applier =
                 new Applier(host, live, rules, committer, retries, tickets, config, fail);
             SlowAnswers slow = new SlowAnswers(host, this::background, LOG::warn)) {

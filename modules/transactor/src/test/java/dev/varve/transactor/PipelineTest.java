@@ -36,7 +36,7 @@ class PipelineTest {
     assertThat(rig.outcome(rig.a.send("k", "{:no/such 1}"))).isEqualTo("invalid");
     assertThat(rig.outcome(rig.a.send("k", "[:db/retractEntity [:claim/number \"x\"]]")))
         .isEqualTo("lookup");
-    assertThat(rig.outcome(rig.a.send("k", ""))).isEqualTo("t=2");
+    assertThat(rig.outcome(rig.a.offer("k", "", Duration.ZERO))).isEqualTo("t=2");
   }
 
   @Test

@@ -54,7 +54,7 @@ final class Rig {
       host = world.host(cluster.node(name));
       link = new DistantLog(host, peer, log);
       StoredReader stored = new StoredReader(host, log, refs, segments, RunConfig.defaults());
-      transactor = Transactor.start(host, cluster, link, stored, config);
+      transactor = Transactor.start(host, cluster, link, refs, stored, config);
     }
 
     CompletableFuture<TxResult> send(String key, String operations) {
@@ -65,6 +65,30 @@ final class Rig {
       TxRequest request = TxRequest.of(Edn.parseAll(operations)).withKey(key);
       TxProtocol.Submit submit = new TxProtocol.Submit(request, onBehalfOf);
       return from.network().call(address, TxProtocol.TRANSACT, submit, Duration.ofSeconds(20));
+    }
+
+    /** Makes a call that began so long ago, and sends it again while it is handed back. */
+    CompletableFuture<TxResult> offer(String key, String operations, Duration age) {
+      TxRequest request = TxRequest.of(Edn.parseAll(operations)).withKey(key);
+      return offer(
+          new TxProtocol.Submit(request, null),
+          TxProtocol.Ticket.NONE,
+          peer.nowNs() - age.toNanos());
+    }
+
+    private CompletableFuture<TxResult> offer(
+        TxProtocol.Submit submit, TxProtocol.Ticket ticket, long startNs) {
+      TxProtocol.Offer offer = new TxProtocol.Offer(submit, ticket, peer.nowNs() - startNs);
+      return peer.network()
+          .call(address, TxProtocol.OFFER, offer, Duration.ofSeconds(20))
+          .thenCompose(answer -> {
+            if (answer.refusal() != null) {
+              throw answer.refusal().toException("");
+            }
+            return answer.result() == null
+                ? offer(submit, answer.ticket(), startNs)
+                : CompletableFuture.completedFuture(answer.result());
+          });
     }
 
     TxResult commit(String key, String operations) {

@@ -150,6 +150,7 @@ class TransactorBench {
                 host,
                 cluster,
                 log,
+                refs,
                 new StoredReader(host, log, refs, segments, RunConfig.forTransactor()),
                 TransactorConfig.defaults())) {
       while (!transactor.active()) {

@@ -116,7 +116,7 @@ final class Allocator {
   private long under(long owner) {
     boolean hasFamily =
         owner != Ids.NONE && !Ids.isTransaction(owner) && Ids.family(owner) != Ids.SCHEMA_FAMILY;
-    return hasFamily ? join(Ids.family(owner)) : startFamily();
+    return hasFamily ? join(reads.ranges.growing(Ids.family(owner))) : startFamily();
   }
 
   static void checkFamilies(long count) {
@@ -129,9 +129,8 @@ final class Allocator {
   }
 
   private long join(long family) {
-    long last = lastId(family);
-    if (Ids.member(last) + 1 < Ids.MEMBERS_PER_FAMILY) {
-      long e = Math.max(last + 1, Ids.FIRST_USER_MEMBER);
+    long e = Math.max(lastId(family) + 1, reads.ranges.firstNamed());
+    if (Ids.family(e) == family) {
       lastIds.put(Ids.family(e), e);
       return e;
     }
@@ -146,16 +145,17 @@ final class Allocator {
     if (overflow != null) {
       return join(overflow);
     }
-    long e = startFamily();
-    overflows.put(family, Ids.family(e));
-    return e;
+    long first = startFamily();
+    overflows.put(family, Ids.family(first));
+    return first;
   }
 
+  /** For an annex that is still empty, this is the id before its first. */
   private long lastId(long family) {
     Long last = lastIds.get(family);
     if (last != null) {
       return last;
     }
-    return Ids.of(family, family >= firstNewFamily ? 0 : reads.nextMember(family) - 1);
+    return Ids.of(family, 0) + (family >= firstNewFamily ? 0 : reads.nextMember(family) - 1);
   }
 }

@@ -2,6 +2,7 @@ package dev.varve.tx;
 
 import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.tx.present.Present;
@@ -23,7 +24,7 @@ final class Needs {
 
   Needs(Db db, Plan plan, @Nullable Present present) {
     this.plan = plan;
-    this.reads = new Reads(db, plan, present);
+    this.reads = new Reads(db, plan, present, IdRanges.ALL);
     this.present = present;
   }
 

@@ -2,6 +2,7 @@ package dev.varve.tx;
 
 import dev.varve.db.Db;
 import dev.varve.model.Datom;
+import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
 import dev.varve.tx.present.Present;
 import java.util.HashMap;
@@ -59,6 +60,7 @@ final class Reads {
   }
 
   final Db db;
+  final IdRanges ranges;
   private final Notes notes;
   private final @Nullable Present present;
 
@@ -66,7 +68,8 @@ final class Reads {
    * Takes the database at which the plan's notes stand. The summary may be ahead of it, but then
    * differs only in what has changed since, and no such note is trusted.
    */
-  Reads(Db db, Plan plan, @Nullable Present present) {
+  Reads(Db db, Plan plan, @Nullable Present present, IdRanges ranges) {
+    this.ranges = ranges;
     if (db.t() != plan.notes.basisT) {
       throw new IllegalArgumentException("notes of t = " + plan.notes.basisT + " at " + db.t());
     }

@@ -5,6 +5,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -101,7 +102,7 @@ final class Resolver {
     return ref.e();
   }
 
-  /** Ids are given out without gaps, and only to entities that get a fact. */
+  /** Ids go only to entities that get a fact, and only a restore leaves gaps between them. */
   private boolean isAllocated(long e) {
     if (Ids.isTransaction(e)) {
       return Ids.t(e) >= 1 && Ids.t(e) <= db.t();
@@ -109,10 +110,14 @@ final class Resolver {
     long family = Ids.family(e);
     if (family == Ids.SCHEMA_FAMILY) {
       return db.schema().ident(e) != null
-          || (e >= Ids.FIRST_USER_MEMBER && e < reads.nextMember(family));
+          || (e >= Ids.FIRST_USER_MEMBER
+              && e < reads.nextMember(family)
+              && (e >= reads.ranges.firstNamed()
+                  || db.history(Scan.entity(e, Scan.ANY), -1).hasNext()));
     }
     return family < db.nextFamily()
-        && (Ids.member(e) == 0 || Ids.member(e) < reads.nextMember(family));
+        && ((Ids.member(e) == 0 && family >= reads.ranges.firstFamily())
+            || Ids.member(e) < reads.nextMember(family));
   }
 
   private long found(Ref.Lookup ref) {

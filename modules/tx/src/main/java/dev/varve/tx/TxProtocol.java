@@ -45,9 +45,12 @@ public final class TxProtocol {
    * One attempt to commit a transaction.
    *
    * @param ticket the last that its sender got
-   * @param waitedNs how long ago its caller asked
+   * @param waitedNs how long ago its call may have begun, or {@link #ONLY_CALL}
    */
-  public record Offer(Submit submit, Ticket ticket, long waitedNs) {}
+  public record Offer(Submit submit, Ticket ticket, long waitedNs) {
+    /** Says that the peer made the key up, so that no other call has it yet. */
+    public static final long ONLY_CALL = -1;
+  }
 
   /**
    * The reply to an {@link Offer}. With neither a result nor a refusal, the offer's ticket was too

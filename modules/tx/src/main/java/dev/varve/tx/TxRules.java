@@ -6,6 +6,7 @@ import dev.varve.model.Bytes;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.FrameTemplate;
+import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Instants;
@@ -46,6 +47,7 @@ public final class TxRules {
 
   private final Extensions extensions = new Extensions();
   private final @Nullable Present present;
+  private final IdRanges ranges;
   private volatile Composites recentComposites = new Composites(Schema.BUILT_IN);
 
   /** Finds the transaction functions and predicates on the class path. */
@@ -55,6 +57,12 @@ public final class TxRules {
 
   /** Makes a writer's rules, which are given only values of this database. */
   public TxRules(@Nullable Present present) {
+    this(present, IdRanges.ALL);
+  }
+
+  /** As {@link #TxRules(Present)}, for a database whose next family lies in these ranges. */
+  public TxRules(@Nullable Present present, IdRanges ranges) {
+    this.ranges = ranges;
     this.present = present;
   }
 
@@ -108,7 +116,7 @@ public final class TxRules {
   public long savedAs(Db db, Plan plan) {
     return plan.key == null
         ? Ids.NONE
-        : new Reads(db, plan, present).holder(BuiltIns.TX_KEY, plan.key);
+        : new Reads(db, plan, present, ranges).holder(BuiltIns.TX_KEY, plan.key);
   }
 
   /**
@@ -145,7 +153,7 @@ public final class TxRules {
     if (savedAs(db, plan) != Ids.NONE) {
       return;
     }
-    Reads reads = new Reads(db, plan, present);
+    Reads reads = new Reads(db, plan, present, ranges);
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()));
     List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
@@ -192,7 +200,7 @@ public final class TxRules {
     }
     long t = db.t() + 1;
     long instant = stamp.instantMicros(plan.instant);
-    Reads reads = new Reads(db, plan, present);
+    Reads reads = new Reads(db, plan, present, ranges);
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()));
     List<Change> toSchema = new ArrayList<>();

@@ -16,11 +16,7 @@ class RelayCacheRaceTest {
   @Test
   void aRelaysLoadLandsAfterItsNoveltyWasDropped() {
     Stage.play(stage -> {
-      stage.rig.start("r1");
-      stage.until(() -> stage.rig.figure("r1", "t") > 0);
-      SimNetwork.Trap late =
-          stage.network.hold(SimNetwork.replies("segments.read").and(m -> m.to().equals("r1")));
-      stage.until(() -> late.caught() > 0);
+      SimNetwork.Trap late = holdALoad(stage);
       stage.world.runFor(Duration.ofMillis(20));
       late.disarm();
       stage.changeClaims(Claims.CLAIMS);
@@ -33,6 +29,22 @@ class RelayCacheRaceTest {
       assertThat(stage.rig.figure("r1", "relay_families")).isPositive();
       assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
     });
+  }
+
+  /** Restarts the relay until its load is caught, since that may be over before its t is seen. */
+  private static SimNetwork.Trap holdALoad(Stage stage) {
+    for (int start = 0; start < 10; start++) {
+      stage.rig.start("r1");
+      stage.until(() -> stage.rig.figure("r1", "t") > 0);
+      SimNetwork.Trap late =
+          stage.network.hold(SimNetwork.replies("segments.read").and(m -> m.to().equals("r1")));
+      stage.until(() -> late.caught() > 0 || stage.rig.figure("r1", "relay_warm") == 1);
+      if (late.caught() > 0) {
+        return late;
+      }
+      late.close();
+    }
+    throw new AssertionError("no load was caught");
   }
 
   @Test

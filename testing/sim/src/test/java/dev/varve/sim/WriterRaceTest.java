@@ -100,6 +100,30 @@ class WriterRaceTest {
   }
 
   @Test
+  void aCallIsStillWaitingWhenTheWriterThatRefusedItsKeyIsReplaced() {
+    Stage.play(stage -> {
+      String old = stage.active(Role.TRANSACTOR);
+      stage.trial.write("p1", Claims.setReserve(0, 1));
+      SimNetwork.Trap heldUp = stage.network.hold(Stage.from("p1", "tx.offer"));
+      Write swap = stage.trial.writers.prepare(Claims.swap(0, 1, 2), true);
+      CompletableFuture<Boolean> first = stage.send("p1", swap);
+      stage.world.runFor(Duration.ofMillis(100));
+      stage.trial.write("p2", Claims.setReserve(0, 3));
+      assertThat(stage.world.await(stage.send("p2", swap))).isFalse();
+      stage.trial.write("p2", Claims.setReserve(0, 1));
+      stage.rig.host(old).kill();
+      stage.trial.write("p2", Claims.setReserve(1, 1));
+      assertThat(first).isNotDone();
+      heldUp.close();
+
+      assertThat(stage.world.await(first)).isFalse();
+      assertThat(swap.savedT).isZero();
+      assertThat(stage.world.await(stage.send("p1", swap))).as("sent anew").isTrue();
+      stage.rig.start(old);
+    });
+  }
+
+  @Test
   void aDateIsReadAcrossAFailoverToASlowerClock() {
     Stage.play(stage -> {
       String old = stage.active(Role.TRANSACTOR);

@@ -252,9 +252,14 @@ public final class Sieves {
         });
   }
 
+  /** Counts the families in the runs, since a restore leaves a wide gap below the last one. */
+  private long families() {
+    return source.runs.get().familiesAfter(0).getLongCardinality();
+  }
+
   private boolean hasRoomForSpans() {
     long taken = kept.values().filter(Spans.class::isInstance).mapToLong(Tenures::heapBytes).sum();
-    return taken + Spans.heapBytesFor(source.tiers().lastFamily()) <= eraBytes;
+    return taken + Spans.heapBytesFor(families()) <= eraBytes;
   }
 
   private Holders caughtUp(Key key, Holders known, long t) {

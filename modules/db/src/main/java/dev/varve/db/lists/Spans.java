@@ -39,8 +39,8 @@ final class Spans implements Tenures {
     shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(t) + 2 - TICK_BITS);
   }
 
-  static long heapBytesFor(long lastFamily) {
-    return (lastFamily + PAGE_WORDS) * Long.BYTES;
+  static long heapBytesFor(long families) {
+    return (families + PAGE_WORDS) * Long.BYTES;
   }
 
   @Override

@@ -1,4 +1,4 @@
-package dev.varve.cli;
+package dev.varve.audit;
 
 import dev.varve.api.Import.Mark;
 import dev.varve.model.ErrorCode;
@@ -13,25 +13,31 @@ import dev.varve.storage.Refs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far each import of a file has got. It is a ref of the database, so every machine sees it and
  * none can lose it.
  */
-final class ImportMarks {
+public final class ImportMarks {
   /**
    * One import.
    *
-   * @param head a digest of its first so many transactions, which does not depend on its name
+   * @param head a digest of its first so many transactions, which does not depend on its name. A
+   *     restore reads it from the log, and so counts only those without keys of their own
    */
-  record Entry(String name, Mark saved, int headLength, long head) {}
+  public record Entry(String name, Mark saved, int headLength, long head) {}
 
   private record Stored(int format, List<Entry> entries) {}
 
+  /** The most transactions that a head covers. */
+  public static final int HEAD_LENGTH = 256;
+
   private static final String REF = "varve/imports";
   private static final int FORMAT = 1;
-  private static final int MOST = 10_000;
+  static final int MOST = 10_000;
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Codec<Stored> CODEC = Codec.of(Stored.class);
@@ -39,32 +45,43 @@ final class ImportMarks {
   private final Host host;
   private final Refs refs;
 
-  ImportMarks(Host host, Cluster cluster) {
+  public ImportMarks(Host host, Cluster cluster) {
     this.host = host;
     this.refs = new QuorumClient(host, cluster, LogConfig.defaults()).refs();
   }
 
+  /** Returns a head with one more transaction, given its own key and its request's digest. */
+  public static long extended(long head, @Nullable String key, long digest) {
+    return 31 * (31 * head + Objects.hashCode(key)) + digest;
+  }
+
   /** Returns the imports, oldest first. Blocks. */
-  List<Entry> all() {
+  public List<Entry> all() {
     return decode(patiently(() -> host.await(refs.read(REF))));
   }
 
   /**
    * Replaces the entry of the same name. One with no head and nothing saved is left out. Blocks.
    */
-  void put(Entry entry) {
-    boolean done = false;
+  public void put(Entry entry) {
+    putAll(List.of(entry));
+  }
+
+  void putAll(List<Entry> given) {
+    boolean done = given.isEmpty();
     while (!done) {
-      done = patiently(() -> tryPut(entry));
+      done = patiently(() -> tryPut(given));
     }
   }
 
-  private boolean tryPut(Entry entry) {
+  private boolean tryPut(List<Entry> given) {
     RefReader.Ref ref = host.await(refs.read(REF));
     List<Entry> entries = new ArrayList<>(decode(ref));
-    entries.removeIf(other -> other.name.equals(entry.name));
-    if (entry.headLength > 0 || entry.saved.transactions() > 0) {
-      entries.add(entry);
+    for (Entry entry : given) {
+      entries.removeIf(other -> other.name.equals(entry.name));
+      if (entry.headLength > 0 || entry.saved.transactions() > 0) {
+        entries.add(entry);
+      }
     }
     Stored next =
         new Stored(FORMAT, entries.subList(Math.max(0, entries.size() - MOST), entries.size()));

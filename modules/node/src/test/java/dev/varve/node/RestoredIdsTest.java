@@ -1,0 +1,117 @@
+package dev.varve.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Connection;
+import dev.varve.api.HistoryRequest;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.TxRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An id that a restore has lost never comes to name another entity. */
+class RestoredIdsTest {
+  private static final String SCHEMA =
+      """
+      [{:db/ident :claim/number :db/valueType :string :db/cardinality :one :db/unique :identity}
+       {:db/ident :claim/notes :db/valueType :ref :db/cardinality :many :db/isComponent true}
+       {:db/ident :note/body :db/valueType :string :db/cardinality :one :db/index true}]
+      """;
+
+  @TempDir Path dir;
+
+  @Test
+  void lostIdsNameNothingInAnyLaterGeneration() throws IOException {
+    Path parent = dir.resolve("0");
+    List<Long> kept = new ArrayList<>();
+    List<Long> lost = new ArrayList<>();
+    try (Connection varve = Embedded.open(parent)) {
+      varve.transact(SCHEMA);
+      kept.addAll(write(varve, "first"));
+    }
+    for (int generation = 1; generation <= 3; generation++) {
+      Path backup = dir.resolve("backup-" + generation);
+      Fixture.backUp(parent, backup);
+      try (Connection varve = Embedded.open(parent)) {
+        lost.addAll(write(varve, "lost" + generation));
+      }
+      parent = dir.resolve(Integer.toString(generation));
+      Embedded.restore(backup, parent);
+      for (String round : List.of("a", "b")) {
+        try (Connection varve = Embedded.open(parent)) {
+          kept.addAll(write(varve, round + generation));
+          check(varve, kept, lost);
+        }
+      }
+    }
+    try (Connection varve = Embedded.open(parent)) {
+      assertThat(
+              varve
+                  .db()
+                  .query(
+                      "[:find (count ?n) . :where [?c :claim/number \"C\"] [?c :claim/notes ?n]]"))
+          .isEqualTo(7L * 40);
+      long claim =
+          (Long)
+              varve.db().pull("[:db/id]", List.of("claim/number", "C")).get(new Keyword("db/id"));
+      assertThat(varve.db().history(HistoryRequest.of(claim).withComponents()).changes())
+          .hasSize(1 + 7 * 40 * 2);
+    }
+  }
+
+  private static void check(Connection varve, List<Long> kept, List<Long> lost) {
+    assertThat(kept).doesNotHaveDuplicates().doesNotContainAnyElementsOf(lost);
+    assertThat(varve.db().pullMany("[*]", kept)).doesNotContainNull();
+    assertThat(varve.db().pullMany("[*]", lost)).containsOnlyNulls();
+    for (long e : lost) {
+      assertThatThrownBy(() -> varve.transact(List.of(List.of("db/add", e, "db/doc", "x"))))
+          .hasMessageContaining("has never existed");
+    }
+    List<Long> named = kept.stream().filter(Ids::isOrdinary).toList();
+    varve.transact(named.stream().map(e -> List.of("db/retract", e, "db/doc")).toList());
+  }
+
+  /** Makes claims, parts of them and of an old claim, an attribute and an ident, many at once. */
+  private static List<Long> write(Connection varve, String name) {
+    List<Long> ids = new ArrayList<>();
+    ids.addAll(
+        varve
+            .transact(
+                """
+                [{:db/id "a" :db/ident :%1$s/size :db/valueType :long :db/cardinality :one}
+                 {:db/id "i" :db/ident :region/%1$s}]
+                """
+                    .formatted(name))
+            .tempids()
+            .values());
+    varve.transact("[{:claim/number \"C\"}]");
+    IntStream.range(0, 40)
+        .mapToObj(i ->
+            varve.transactAsync(
+                TxRequest.of(
+                    List.of(
+                        claim("C", "old"),
+                        claim(name + i, "new"),
+                        List.of("db/add", "new", name + "/size", i)))))
+        .toList()
+        .forEach(reply ->
+            List.of("old-note", "new", "new-note")
+                .forEach(tempid -> ids.add(reply.join().tempids().get(tempid))));
+    return ids;
+  }
+
+  private static Map<String, Object> claim(String number, String tempid) {
+    return Map.of(
+        "db/id", tempid,
+        "claim/number", number,
+        "claim/notes", List.of(Map.of("db/id", tempid + "-note", "note/body", number)));
+  }
+}

@@ -1,0 +1,245 @@
+package dev.varve.transactor;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.Codec;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.Refs;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When the rules last refused each of the keys that they have refused lately. Thread-safe.
+ *
+ * <p>A refusal is stored before anyone hears of it, so every later writer knows of it. One ref has
+ * the newest few, and a second takes them over in bulk. A writer begins by putting its epoch in the
+ * first, after which its predecessor can store nothing more there.
+ *
+ * <p>A writer's moments go on from the last one stored. The time between two writers is thus lost,
+ * which makes a refusal seem more recent than it was, and never older.
+ */
+final class Refusals {
+  /**
+   * One key's last refusal.
+   *
+   * @param key its hash
+   * @param digest that of the refused request, or {@link #SEVERAL}
+   */
+  record Entry(long key, long digest, long moment) {
+    boolean covers(long request) {
+      return digest == request || digest == SEVERAL;
+    }
+  }
+
+  private record Stored(int format, long epoch, long moment, long forgotten, List<Entry> entries) {}
+
+  private static final String NEWEST = Refs.WRITERS + "refusals";
+  private static final String OLDER = Refs.WRITERS + "older-refusals";
+  private static final int FORMAT = 1;
+  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
+  private static final long SEVERAL = 0;
+  private static final long NEVER = Long.MIN_VALUE;
+  private static final int MOST = 1 << 13;
+  private static final int MOST_NEWEST = 128;
+
+  /** A flood of refusals writes 2 MB a second at most, so that it does not hold up commits. */
+  private static final long REST_NS_PER_BYTE = 500;
+
+  private final Host host;
+  private final Refs refs;
+  private final long epoch;
+
+  // Only one write is under way at a time, and it owns these.
+  private final Map<String, Long> versions = new HashMap<>();
+  private long restedNs;
+
+  // Guarded by this.
+  private final LinkedHashMap<Long, Entry> entries = new LinkedHashMap<>();
+  private final List<Entry> newest = new ArrayList<>();
+  private long lastMoment;
+  private boolean changed;
+  private CompletableFuture<Unit> writing = Unit.done();
+  private @Nullable CompletableFuture<Unit> next;
+
+  private volatile long forgotten = NEVER;
+
+  private Refusals(Host host, Refs refs, long epoch) {
+    this.host = host;
+    this.refs = refs;
+    this.epoch = epoch;
+    this.restedNs = host.nowNs();
+  }
+
+  /** Shuts earlier writers out, and reads what they refused. Blocks. */
+  static Refusals inherit(Host host, Refs refs, long epoch) {
+    Refusals refusals = new Refusals(host, refs, epoch);
+    Stored first;
+    do {
+      first = refusals.read(NEWEST);
+    } while (!refusals.swap(NEWEST, first.moment, NEVER, first.entries));
+    refusals.start(first, refusals.read(OLDER));
+    return refusals;
+  }
+
+  private synchronized void start(Stored first, Stored older) {
+    lastMoment = first.moment;
+    // The second ref may be ahead, by refusals that nobody has heard of.
+    forgotten = Math.min(older.forgotten, lastMoment);
+    for (Entry entry : older.entries) {
+      keep(new Entry(entry.key, entry.digest, Math.min(entry.moment, lastMoment)));
+    }
+    first.entries.forEach(this::keep);
+    newest.addAll(first.entries);
+  }
+
+  synchronized long lastMoment() {
+    return lastMoment;
+  }
+
+  /** Returns the moment up to which any key may have been refused. */
+  long forgotten() {
+    return forgotten;
+  }
+
+  synchronized @Nullable Entry of(long key) {
+    return entries.get(key);
+  }
+
+  /** Takes whether the refusal must outlast this writer. Moments rise. */
+  synchronized void add(Entry entry, boolean lasting) {
+    Entry kept = keep(entry);
+    lastMoment = entry.moment;
+    if (lasting) {
+      // Past their bound they are all written from the entries.
+      if (newest.size() <= MOST_NEWEST) {
+        newest.add(kept);
+      }
+      changed = true;
+    }
+  }
+
+  private Entry keep(Entry entry) {
+    Entry before = entries.get(entry.key);
+    Entry kept =
+        before == null
+            ? entry
+            : new Entry(
+                entry.key,
+                before.digest == entry.digest ? entry.digest : SEVERAL,
+                Math.max(before.moment, entry.moment));
+    entries.putLast(kept.key, kept);
+    if (entries.size() > MOST) {
+      forgotten = Math.max(forgotten, entries.pollFirstEntry().getValue().moment);
+    }
+    return kept;
+  }
+
+  /** Completes once every lasting refusal so far is stored. Those who wait share a write. */
+  synchronized CompletableFuture<Unit> stored() {
+    if (next != null) {
+      return next;
+    }
+    if (!changed) {
+      return writing;
+    }
+    CompletableFuture<Unit> done = new CompletableFuture<>();
+    next = done;
+    writing
+        .exceptionally(_ -> Unit.UNIT)
+        .thenCompose(_ -> host.spawn(() -> write(done)))
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            done.complete(Unit.UNIT);
+          } else {
+            failed(done, VarveException.from(failure));
+          }
+        });
+    return done;
+  }
+
+  private void failed(CompletableFuture<Unit> done, VarveException cause) {
+    synchronized (this) {
+      changed = true;
+    }
+    done.completeExceptionally(
+        new VarveException(
+            ErrorCode.UNAVAILABLE, "a refusal could not be stored: " + cause.getMessage(), cause));
+  }
+
+  private Unit write(CompletableFuture<Unit> done) {
+    host.await(host.delay(Duration.ofNanos(Math.max(0, restedNs - host.nowNs()))));
+    List<Entry> few;
+    List<Entry> all;
+    long moment;
+    long horizon;
+    synchronized (this) {
+      writing = done;
+      next = null;
+      changed = false;
+      moment = lastMoment;
+      horizon = forgotten;
+      few = List.copyOf(newest);
+      all = few.size() > MOST_NEWEST ? List.copyOf(entries.values()) : List.of();
+      if (!all.isEmpty()) {
+        newest.clear();
+      }
+    }
+    if (!all.isEmpty()) {
+      fold(few, all, moment, horizon);
+    }
+    replace(NEWEST, moment, NEVER, all.isEmpty() ? few : List.of());
+    return Unit.UNIT;
+  }
+
+  /** After a failure the list of the newest is too long again, so the next write starts over. */
+  private void fold(List<Entry> few, List<Entry> all, long moment, long horizon) {
+    try {
+      replace(OLDER, moment, horizon, all);
+    } catch (VarveException e) {
+      synchronized (this) {
+        newest.addAll(0, few);
+      }
+      throw e;
+    }
+  }
+
+  private void replace(String name, long moment, long horizon, List<Entry> list) {
+    while (!swap(name, moment, horizon, list)) {
+      read(name);
+    }
+  }
+
+  private boolean swap(String name, long moment, long horizon, List<Entry> list) {
+    long version = versions.getOrDefault(name, 0L);
+    byte[] bytes = CODEC.encode(new Stored(FORMAT, epoch, moment, horizon, list));
+    boolean swapped = host.await(refs.compareAndSet(name, version, bytes));
+    if (swapped) {
+      versions.put(name, version + 1);
+    }
+    restedNs = Math.max(restedNs, host.nowNs()) + bytes.length * REST_NS_PER_BYTE;
+    return swapped;
+  }
+
+  private Stored read(String name) {
+    RefReader.Ref ref = host.await(refs.read(name));
+    Stored stored =
+        ref.version() == 0 ? new Stored(FORMAT, 0, 0, NEVER, List.of()) : CODEC.decode(ref.bytes());
+    if (stored.format != FORMAT) {
+      throw VarveException.invalid(
+          "the list of refusals has format " + stored.format + ", which needs a later release");
+    }
+    if (stored.epoch > epoch) {
+      throw new VarveException(ErrorCode.FENCED, "epoch " + stored.epoch + " has begun");
+    }
+    versions.put(name, ref.version());
+    return stored;
+  }
+}

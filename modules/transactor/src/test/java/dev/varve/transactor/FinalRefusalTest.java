@@ -1,0 +1,71 @@
+package dev.varve.transactor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.BuiltIns;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Once a key has been told of a conflict, no call that began before commits. */
+class FinalRefusalTest {
+  private static final String SWAP = "[:db/cas [:claim/number \"C\"] :claim/count 1 2]";
+  private static final String UNDO = "{:claim/number \"C\" :claim/count 1}";
+
+  private final Rig rig = new Rig();
+  private final long begunNs;
+
+  FinalRefusalTest() {
+    rig.a.commit("open", "{:claim/number \"C\" :claim/count 0}");
+    begunNs = rig.peer.nowNs();
+    rig.run(50);
+    assertThat(rig.outcome(rig.a.offer("k", SWAP, Duration.ZERO))).isEqualTo("cas");
+  }
+
+  /** The refusal is then among the newest, among the older ones, and forgotten. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 9000})
+  void aCallThatWaitsAcrossTwoFailoversSavesNothing(int laterRefusals) {
+    assertThat(
+            IntStream.range(0, laterRefusals)
+                .mapToObj(i -> rig.a.offer("other-" + i, SWAP, Duration.ZERO))
+                .toList())
+        .allSatisfy(reply -> assertThat(rig.outcome(reply)).isEqualTo("cas"));
+    rig.a.commit("undo", UNDO);
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(rig.outcome(rig.b.offer("k", SWAP, waited()))).isEqualTo("unavailable");
+
+    rig.b.host.kill();
+    rig.log.expireLease();
+    Rig.Node third = rig.restart("a");
+    third.awaitWriting();
+    assertThat(rig.outcome(third.offer("k", SWAP, waited()))).isEqualTo("unavailable");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).doesNotContain("k");
+    assertThat(rig.outcome(third.offer("k", SWAP, Duration.ZERO))).isEqualTo("t=4");
+  }
+
+  @Test
+  void aCallWithAnotherKeyOutlastsTheFailover() {
+    rig.a.commit("undo", UNDO);
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(rig.outcome(rig.b.offer("other", SWAP, waited()))).isEqualTo("t=4");
+  }
+
+  @Test
+  void aPeerThatShowsNoTicketCannotRepeatARefusedRequestButMayMendIt() {
+    rig.a.commit("undo", UNDO);
+    assertThat(rig.outcome(rig.a.send("k", SWAP))).isEqualTo("invalid");
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(rig.outcome(rig.b.send("k", SWAP))).isEqualTo("invalid");
+    assertThat(rig.outcome(rig.b.send("k", SWAP.replace("2]", "3]")))).isEqualTo("t=4");
+  }
+
+  private Duration waited() {
+    return Duration.ofNanos(rig.peer.nowNs() - begunNs);
+  }
+}
