@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Real runs in memory, flushed and compacted when a test says so. */
-final class RealStorage {
+public final class RealStorage {
   final MemorySegments segments = new MemorySegments();
 
   private final Host host;
@@ -24,7 +24,7 @@ final class RealStorage {
   private final List<RunRef> runs = new CopyOnWriteArrayList<>();
   private long jobs;
 
-  RealStorage(Host host, RunConfig config) {
+  public RealStorage(Host host, RunConfig config) {
     this.host = host;
     this.config = config;
     writer = new RunWriter(host, segments, config);
@@ -32,7 +32,7 @@ final class RealStorage {
   }
 
   /** Opens a database that has nothing cached, not even blocks. */
-  TieredDb open(DbConfig dbConfig) {
+  public TieredDb open(DbConfig dbConfig) {
     RunOpener cold = new RunOpener(host, segments, config);
     return new TieredDb(
         host,
@@ -41,7 +41,7 @@ final class RealStorage {
         dbConfig);
   }
 
-  Runs flush(List<Frame> frames, Schema schema) {
+  public Runs flush(List<Frame> frames, Schema schema) {
     runs.add(writer.write(new SegmentId.Job(1, ++jobs), frames, schema));
     return host.await(opener.open(List.copyOf(runs)));
   }

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -236,7 +237,7 @@ public final class Changes {
 
   /** Keeps the net of the rows after some transaction. */
   private static final class Net implements WholeHistory.Listener {
-    private final Map<List<Object>, Datom> odd = new HashMap<>();
+    private final Map<List<Object>, Datom> odd = new LinkedHashMap<>();
     private final long afterT;
     private final Allowance allowance;
     private int longest;
@@ -264,9 +265,16 @@ public final class Changes {
       }
     }
 
+    @Override
+    public long firstT() {
+      return afterT + 1;
+    }
+
     List<Datom> sorted() {
       requireFew(odd.size());
-      return odd.values().stream().sorted(ORDER).toList();
+      List<Datom> rows = new ArrayList<>(odd.values());
+      TimeOrder.sort(rows);
+      return Collections.unmodifiableList(rows);
     }
   }
 }

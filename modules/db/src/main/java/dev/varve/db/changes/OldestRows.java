@@ -53,6 +53,11 @@ final class OldestRows implements WholeHistory.Listener {
   }
 
   @Override
+  public long firstT() {
+    return fromT;
+  }
+
+  @Override
   public long lastT() {
     return dropped == null ? Long.MAX_VALUE : dropped.t();
   }

@@ -3,17 +3,21 @@ package dev.varve.db.changes;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.carrotsearch.hppc.cursors.LongObjectCursor;
+import com.carrotsearch.hppc.sorting.IndirectSort;
 import dev.varve.db.Batches;
 import dev.varve.db.Datoms;
+import dev.varve.db.Snapshot;
+import dev.varve.db.history.Attributes;
+import dev.varve.db.history.History;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -34,9 +38,15 @@ final class WholeHistory {
   private static final long MEMBER_BYTES = 88;
   private static final long FLIP_BYTES = 24;
   private static final long HELD_ENTRY_BYTES = 40;
+  private static final long LINK_BYTES = 24;
 
   /** Hears the rows. */
   interface Listener extends Consumer<Datom> {
+    /** Returns a transaction before which no row matters. */
+    default long firstT() {
+      return -1;
+    }
+
     /** Returns a transaction after which no row matters any more. It never rises. */
     default long lastT() {
       return Long.MAX_VALUE;
@@ -50,6 +60,7 @@ final class WholeHistory {
   }
 
   private final Batches batches;
+  private final Attributes at;
   private final LongObjectHashMap<Member> members = new LongObjectHashMap<>();
   private final LongArrayList queue = new LongArrayList();
   private final Map<Integer, Periods> asComponent = new HashMap<>();
@@ -57,13 +68,21 @@ final class WholeHistory {
   /** The values of the attribute being read, kept only while a join or a departure lies ahead. */
   private Map<Object, Datom> holding = new HashMap<>();
 
-  /** When the attribute being read gained and lost each of its targets, if it has components. */
-  private final NavigableMap<Long, LongArrayList> targets = new TreeMap<>();
+  /** The targets that the attribute being read gained and lost, if it has components, and when. */
+  private final LongArrayList targets = new LongArrayList();
 
+  private final LongArrayList times = new LongArrayList();
+
+  /** The members of {@link #queue}, and how many of them have been visited. */
+  private final List<Member> queued = new ArrayList<>();
+
+  private int visited;
   private int mostHeld;
+  private int mostLinks;
 
   private WholeHistory(Batches batches) {
     this.batches = batches;
+    this.at = new Attributes(batches.db.t(), batches.db.schema());
   }
 
   /**
@@ -93,9 +112,12 @@ final class WholeHistory {
 
   private void visitEveryone(Listener listener) {
     queue.clear();
+    queued.clear();
+    visited = 0;
     for (LongObjectCursor<Member> member : members) {
       member.value.isQueued = true;
       queue.add(member.key);
+      queued.add(member.value);
     }
     batches.forEach(queue, e -> visit(e, listener));
   }
@@ -118,22 +140,24 @@ final class WholeHistory {
         member.isQueued = true;
         batches.allowance.take(MEMBER_BYTES);
         queue.add(e);
+        queued.add(member);
       }
     }
   }
 
+  /** Takes the next entity of the queue. */
   private void visit(long e, Listener listener) {
-    Member member = members.get(e);
+    Member member = queued.get(visited++);
     member.isQueued = false;
     Periods belongs = member.belongs;
-    if (belongs.flip(0) > listener.lastT()) {
+    if (belongs.flip(0) > listener.lastT() || isOverBefore(e, belongs, listener.firstT())) {
       return;
     }
     Iterator<Datom> datoms = batches.db.history(Scan.entity(e, Scan.ANY), -1);
     for (Datom datom = Datoms.poll(datoms); datom != null; ) {
       Attribute attribute = batches.db.schema().attributeOf(datom.a());
       boolean leadsOn = !attribute.componentFlips().isEmpty();
-      Consumer<Datom> out = leadsOn ? listener.andThen(this::noteTarget) : listener;
+      Consumer<Datom> out = leadsOn ? listener.andThen(this::noteLink) : listener;
       int passed = 0;
       for (; datom != null && datom.a() == attribute.id(); datom = Datoms.poll(datoms)) {
         passed = pass(belongs, passed, datom.t(), out);
@@ -190,19 +214,54 @@ final class WholeHistory {
     }
   }
 
-  private void noteTarget(Datom row) {
-    targets.computeIfAbsent((Long) row.v(), _ -> new LongArrayList(2)).add(row.t());
-    Changes.requireFew(targets.size());
+  /** Tells, without decoding it, that a member has no rows from t on and leads to no others. */
+  private boolean isOverBefore(long e, Periods belongs, long t) {
+    if (belongs.flip(belongs.flips() - 1) >= t || !(batches.db instanceof Snapshot snapshot)) {
+      return false;
+    }
+    History history = snapshot.historyOf(e);
+    if (history.isGiant() || history.lastT() >= t) {
+      return false;
+    }
+    at.open(history, e);
+    Attribute attribute = at.next();
+    while (attribute != null && attribute.componentFlips().isEmpty()) {
+      attribute = at.next();
+    }
+    return attribute == null;
+  }
+
+  private void noteLink(Datom row) {
+    targets.add((Long) row.v());
+    times.add(row.t());
+    if (targets.size() > mostLinks) {
+      mostLinks++;
+      batches.allowance.take(LINK_BYTES);
+    }
   }
 
   private void admitTargets(Attribute attribute, long lastT) {
     Periods component =
         asComponent.computeIfAbsent(attribute.id(), _ -> Periods.of(attribute.componentFlips()));
-    targets.forEach((target, flips) -> {
-      if (flips.get(0) <= lastT) {
-        admit(target, Periods.of(flips.toArray()).and(component));
+    // The sort is stable, so each target's times stay in order.
+    int[] order =
+        IndirectSort.mergesort(
+            0, targets.size(), (x, y) -> Long.compare(targets.get(x), targets.get(y)));
+    for (int start = 0, end; start < order.length; start = end) {
+      long target = targets.get(order[start]);
+      end = start + 1;
+      while (end < order.length && targets.get(order[end]) == target) {
+        end++;
       }
-    });
+      if (times.get(order[start]) <= lastT) {
+        long[] flips = new long[end - start];
+        for (int i = 0; i < flips.length; i++) {
+          flips[i] = times.get(order[start + i]);
+        }
+        admit(target, Periods.of(flips).and(component));
+      }
+    }
     targets.clear();
+    times.clear();
   }
 }

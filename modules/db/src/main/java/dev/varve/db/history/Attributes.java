@@ -4,6 +4,7 @@ import dev.varve.db.Datoms;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,32 @@ public final class Attributes {
     Object value = last == null ? null : last.value();
     if (last != null && value != null) {
       out.add(last.datom(value));
+    }
+  }
+
+  /**
+   * Returns the first datoms that hold for the current attribute, by value.
+   *
+   * <p>Each layer gives its lowest assertions, as many as are wanted and one for each retraction.
+   * Enough of them then hold, and nothing that was left out is below those.
+   */
+  public List<Datom> firstFacts(int wanted) {
+    long retractions = 0;
+    for (Layer.Groups groups = newest; groups != null; groups = groups.older) {
+      retractions += groups.a == a ? groups.mostRetractions() : 0;
+    }
+    List<Datom> facts = new ArrayList<>();
+    addLowChanges(newest, wanted + retractions, facts);
+    Datoms.keepHolding(facts, 0);
+    return facts.subList(0, Math.min(wanted, facts.size()));
+  }
+
+  private void addLowChanges(Layer.@Nullable Groups groups, long wanted, List<Datom> out) {
+    if (groups != null) {
+      addLowChanges(groups.older, wanted, out);
+      if (groups.a == a) {
+        groups.lowChanges(t, wanted, out);
+      }
     }
   }
 

@@ -48,6 +48,9 @@ public final class Layer {
 
   private final byte[] bytes;
 
+  /** Found for a long group when its first values are asked for. A race only repeats the work. */
+  private @Nullable Outliers outliers;
+
   /** The entities of a written layer, wherever they are kept. */
   public interface Body {
     /** Returns a copy of some of their bytes. */
@@ -228,7 +231,8 @@ public final class Layer {
     /** The attribute after the last. */
     static final int END = Integer.MAX_VALUE;
 
-    private static final ByteReader UNOPENED = new ByteReader(new byte[0]);
+    private static final Layer UNOPENED = new Layer(new long[0], new int[1], new byte[0], 0, 0, 0);
+    private static final ByteReader UNREAD = new ByteReader(UNOPENED.bytes);
 
     final @Nullable Groups older;
 
@@ -238,7 +242,8 @@ public final class Layer {
     int a;
 
     private long e;
-    private ByteReader in = UNOPENED;
+    private Layer layer = UNOPENED;
+    private ByteReader in = UNREAD;
     private int entityEnd;
     private int start;
     private int bodyStart;
@@ -259,8 +264,9 @@ public final class Layer {
 
     /** Moves to the first attribute of the entity at a place. */
     @SuppressWarnings("ReferenceEquality")
-    Groups open(Layer layer, int place) {
-      if (in.buffer() != layer.bytes) {
+    Groups open(Layer opened, int place) {
+      if (layer != opened) {
+        layer = opened;
         in = new ByteReader(layer.bytes);
       }
       e = layer.entities[place];
@@ -343,6 +349,57 @@ public final class Layer {
           ValueCodec.skip(in);
         }
       }
+    }
+
+    /** Returns a number that this attribute's retractions do not exceed. */
+    int mostRetractions() {
+      int[] offsets = outliers();
+      return offsets == null ? count : offsets.length;
+    }
+
+    /**
+     * Adds this attribute's datoms up to t, but may leave out assertions of values that are above
+     * some number of others that it asserts.
+     */
+    void lowChanges(long t, long wanted, List<Datom> out) {
+      int[] offsets = outliers();
+      if (offsets == null || wanted + offsets.length >= count) {
+        changes(-1, t, out);
+        return;
+      }
+      moveToMark(0);
+      for (long left = wanted + offsets.length; left > 0 && addEntry(t, out); ) {
+        left--;
+      }
+      int passed = in.position();
+      for (int offset : offsets) {
+        if (offset >= passed) {
+          in.moveTo(offset);
+          addEntry(t, out);
+        }
+      }
+    }
+
+    private boolean addEntry(long t, List<Datom> out) {
+      stamp = in.readVarLong();
+      return stamp >>> 1 <= t && out.add(datom(ValueCodec.read(in)));
+    }
+
+    /** Opens this attribute, and returns its outliers if it is long and has few. */
+    private int @Nullable [] outliers() {
+      open();
+      if (count < Outliers.LEAST_ENTRIES) {
+        return null;
+      }
+      Outliers found = layer.outliers;
+      while (found != null && found.start != entriesStart) {
+        found = found.next;
+      }
+      if (found == null) {
+        found = new Outliers(in.moveTo(entriesStart), end, layer.outliers);
+        layer.outliers = found;
+      }
+      return found.offsets;
     }
 
     /** Reads the rest of the header, and returns where the last entry starts. */

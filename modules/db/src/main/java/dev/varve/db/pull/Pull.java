@@ -145,10 +145,7 @@ public final class Pull {
    */
   @SuppressWarnings("ReferenceEquality")
   private @Nullable Object entity(Trail trail, History near) {
-    if (trail.depth() > MAX_DEPTH) {
-      throw tooDeep(trail);
-    }
-    charge(ROW_BYTES);
+    enter(trail);
     long e = trail.e();
     PullPlan plan = trail.plan();
     if (plan.readsRefs && !hasRefs(trail)) {
@@ -174,14 +171,17 @@ public final class Pull {
     return row;
   }
 
-  private static VarveException tooDeep(Trail trail) {
-    return new VarveException(
-        ErrorCode.TOO_LARGE,
-        "the result nests entities more than "
-            + MAX_DEPTH
-            + " deep, at entity "
-            + trail.e()
-            + ": limit the recursion");
+  private void enter(Trail trail) {
+    if (trail.depth() > MAX_DEPTH) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the result nests entities more than "
+              + MAX_DEPTH
+              + " deep, at entity "
+              + trail.e()
+              + ": limit the recursion");
+    }
+    charge(ROW_BYTES);
   }
 
   private Hole hole(Trail trail) {
@@ -245,14 +245,19 @@ public final class Pull {
   /** Takes the history in which the entity is open, or a giant one to ask the database instead. */
   private @Nullable Row row(Trail trail, History history) {
     PullPlan plan = trail.plan();
-    int base = rows.top;
-    int first = base + plan.selected.length;
-    rows.start(trail.e(), plan);
+    int base = rows.start(trail.e(), plan);
     if (history.isGiant()) {
       readApart(trail, base);
     } else {
       rows.readOpened(plan, base);
     }
+    return complete(base, trail, history);
+  }
+
+  /** Follows the refs of the entity that has just been read, and applies its plan's options. */
+  private @Nullable Row complete(int base, Trail trail, History history) {
+    PullPlan plan = trail.plan();
+    int first = base + plan.selected.length;
     charge(rows.valueBytes);
     boolean exists = rows.hasFacts;
     if (rows.hasUnfollowed) {
@@ -360,13 +365,16 @@ public final class Pull {
       Trail trail,
       History history) {
     boolean reverse = step != null && step.reverse();
+    Columns columns = step != null && reverse ? Columns.of(db, step.nested(), facts) : null;
     List<Object> values = new ArrayList<>(facts.size());
     int holesBefore = holes.size();
     int settled = 0;
     for (int i = 0; i < facts.size(); i++) {
       Datom fact = facts.get(i);
       Object value = fact.v();
-      if (attribute.isRef()) {
+      if (step != null && columns != null) {
+        value = flatRow(fact.e(), columns.facts(fact.e()), step, trail);
+      } else if (attribute.isRef()) {
         value = nested(reverse ? fact.e() : (Long) value, attribute, step, trail, history);
       } else {
         charge(RowBuilder.PAIR_BYTES + Views.heapBytes(value));
@@ -380,6 +388,16 @@ public final class Pull {
       }
     }
     return values.isEmpty() ? null : Collections.unmodifiableList(values);
+  }
+
+  /** Returns the row of a referrer whose facts have been read, or null if it matches nothing. */
+  private @Nullable Row flatRow(long e, List<Datom> facts, PullPlan.Step step, Trail above) {
+    Trail trail = above.down(e, Objects.requireNonNull(step.nested()), step);
+    enter(trail);
+    int base = rows.start(e, trail.plan());
+    rows.read(facts, trail.plan(), base);
+    Row row = complete(base, trail, History.GIANT);
+    return row == null || row.isEmpty() ? null : row;
   }
 
   /** Finishes a stretch of a long list now, so that a giant result is never held twice. */

@@ -26,6 +26,9 @@ final class PullPlan {
   /** The attributes that steps read forwards, in rising order. */
   final int[] selected;
 
+  /** For each of those, how many of its first values the steps' offsets and limits reach. */
+  final int[] mostRead;
+
   /** Whether a step's key can already be in the row, and must then replace that value. */
   final boolean keysMayRepeat;
 
@@ -77,6 +80,15 @@ final class PullPlan {
             .distinct()
             .toArray();
     this.steps = Arrays.stream(steps).map(step -> step.among(selected)).toArray(Step[]::new);
+    mostRead = new int[selected.length];
+    for (Step step : this.steps) {
+      if (step.attribute != null && !step.reverse) {
+        PullPattern.Options options = step.selection.options();
+        mostRead[step.place] =
+            Math.clamp(
+                (long) options.offset() + options.limit(), mostRead[step.place], Integer.MAX_VALUE);
+      }
+    }
     List<Keyword> keys = Arrays.stream(steps).map(step -> step.selection.options().key()).toList();
     keysMayRepeat =
         Set.copyOf(keys).size() < keys.size()

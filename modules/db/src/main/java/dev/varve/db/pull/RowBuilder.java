@@ -51,8 +51,9 @@ final class RowBuilder {
     return at.open(history, e);
   }
 
-  /** Starts an entity's part of the stack. */
-  void start(long e, PullPlan plan) {
+  /** Starts an entity's part of the stack, and returns its base. */
+  int start(long e, PullPlan plan) {
+    int base = top;
     hasFacts = false;
     hasUnfollowed = false;
     valueBytes = 0;
@@ -63,6 +64,7 @@ final class RowBuilder {
     if (plan.wildcard) {
       push(PullPattern.ID, e);
     }
+    return base;
   }
 
   /** Reads what a plan asks of the opened entity, whose part starts at {@code base}. */
@@ -76,7 +78,10 @@ final class RowBuilder {
       }
       boolean isSelected = place < selected.length && selected[place] == a;
       if (isSelected || plan.wildcard) {
-        Object stored = attribute.everMany() ? storedOfMany(attribute) : at.value();
+        Object stored =
+            attribute.everMany()
+                ? storedOfMany(attribute, isSelected ? plan.mostRead[place] : Integer.MAX_VALUE)
+                : at.value();
         if (stored != null) {
           add(attribute, stored, isSelected ? base + place : -1);
         }
@@ -119,9 +124,11 @@ final class RowBuilder {
     return new Row(pairs);
   }
 
-  private @Nullable Object storedOfMany(Attribute attribute) {
-    List<Datom> facts = new ArrayList<>();
-    at.addFacts(attribute, facts);
+  private @Nullable Object storedOfMany(Attribute attribute, int wanted) {
+    List<Datom> facts = wanted == Integer.MAX_VALUE ? new ArrayList<>() : at.firstFacts(wanted);
+    if (wanted == Integer.MAX_VALUE) {
+      at.addFacts(attribute, facts);
+    }
     return facts.isEmpty() ? null : stored(attribute, facts);
   }
 

@@ -75,6 +75,42 @@ class PullTest {
   }
 
   @Test
+  void aRenamedSelectionTakesTheKeyThatAWildcardGave() {
+    expect(
+        "[* [:claim/party :as :note/body] [:db/id :xform str]]",
+        ROOF,
+        "{:db/id \"1048578\" :note/body {:db/id 2097152}}");
+  }
+
+  @Test
+  void anEntityThatIsNamedTwiceIsReadByEachPattern() {
+    ledger.set(HAIL, PARTY, BEN).set(CLAIM, PARTY, BEN).commit();
+
+    expect(
+        "[{:claim/party [:db/id]} {:claim/notes [{:claim/party [:party/name]}]}]",
+        CLAIM,
+        """
+        {:claim/party {:db/id 2097152}
+         :claim/notes [{:claim/party {:party/name "Ben"}} {:claim/party {:party/name "Ben"}}]}\
+        """);
+  }
+
+  @Test
+  void theWildcardFetchesComponentsOfOtherFamiliesAtAnyDepth() {
+    ledger.set(HAIL, NOTES, Ids.of(7, 0)).set(Ids.of(7, 0), NOTES, Ids.of(8, 0));
+    ledger.set(Ids.of(8, 0), BODY, "far").commit();
+
+    expect(
+        "[*]",
+        HAIL,
+        """
+        {:db/id 1048577
+         :claim/notes [{:db/id 7340032 :claim/notes [{:db/id 8388608 :note/body "far"}]}]
+         :note/body "hail"}\
+        """);
+  }
+
+  @Test
   void aReverseRefIsAListUnlessItIsAComponents() {
     expect("[:claim/_party]", ANN, "{:claim/_party [{:db/id 1048576}]}");
     expect("[{:claim/_notes [:claim/number]}]", HAIL, "{:claim/_notes {:claim/number \"C-1\"}}");
