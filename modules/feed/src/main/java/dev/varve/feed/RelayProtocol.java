@@ -37,12 +37,24 @@ public final class RelayProtocol {
    * @param schemaT the last that changed its schema
    * @param topics the {@link Key#topic topics} of the keys that it may have cached. Never changed
    */
-  public record Heard(long t, long schemaT, BitSet topics) {}
+  public record Heard(long t, long schemaT, BitSet topics) {
+    private static final long EVERYTHING_T = 1L << 62;
+
+    /** Returns a stand-in whose news lists no keys or instants, and so must not be applied. */
+    public Heard withoutNews() {
+      return new Heard(EVERYTHING_T, schemaT, new BitSet());
+    }
+
+    public boolean wantsNews() {
+      return t != EVERYTHING_T;
+    }
+  }
 
   /**
    * A position that the relay is to reach before it answers.
    *
-   * @param holdMs how long it may wait for that. It then answers with the news alone
+   * @param holdMs how long a request for the news alone may wait for that. Any other waits as long
+   *     as the relay sees fit, and then fails as not ready
    * @param urgent whether a reader is waiting, so that the relay should hurry its own feed
    */
   public record Wait(Position goal, int holdMs, boolean urgent) {}
@@ -88,8 +100,8 @@ public final class RelayProtocol {
   /**
    * The answer to a {@link Read}.
    *
-   * @param found the first wants, at least one if the relay reached the goal, as many as fit. A
-   *     lone want is followed by what will most likely be read next
+   * @param found the first wants, at least one and as many as fit. A lone want is followed by what
+   *     will most likely be read next
    * @param dateT the date's transaction, or -1
    */
   public record Reply(News news, List<Found> found, long dateT) {}

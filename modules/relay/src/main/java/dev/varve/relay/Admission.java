@@ -1,5 +1,6 @@
 package dev.varve.relay;
 
+import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -10,33 +11,65 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
-/** Bounds how many requests of one kind a relay works on at once, and refuses the rest at once. */
+/**
+ * Bounds the memory that one kind of work may take in a relay, and refuses the rest at once. Work
+ * whose caller has given up is refused too. Thread-safe.
+ */
 final class Admission {
   private final Host host;
   private final String kind;
-  private final Semaphore places;
+  private final int limitBytes;
+  private final Semaphore freeBytes;
   private final LongAdder refusals;
 
-  Admission(Host host, String kind, int places) {
+  Admission(Host host, String kind, int limitBytes, LongAdder refusals) {
     this.host = host;
     this.kind = kind;
-    this.places = new Semaphore(places);
-    this.refusals = host.metrics().counter("relay_refusals", "Requests refused as overload");
+    this.limitBytes = limitBytes;
+    this.freeBytes = new Semaphore(limitBytes);
+    this.refusals = refusals;
   }
 
-  /** Starts work that does not block on this thread, or fails as overloaded. */
-  <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> work) {
-    if (!places.tryAcquire()) {
+  /** Refuses a call whose time is up. */
+  static void requireAwaited(Host host, Timed<?> call) {
+    if (call.hasExpired(host.nowNs())) {
+      host.metrics().counter("relay_expired", "Requests dropped past their deadline").increment();
+      throw new VarveException(
+          ErrorCode.TIMEOUT, host.name() + " came to this request after its deadline");
+    }
+  }
+
+  /**
+   * Starts work that does not block on this thread, or fails as overloaded.
+   *
+   * @param bytes what the work is likely to hold. The largest counts as a quarter of the limit, so
+   *     that it finds room beside others
+   */
+  <T> CompletableFuture<T> admit(Timed<?> call, long bytes, Supplier<CompletableFuture<T>> work) {
+    int taken = (int) Math.min(bytes, limitBytes / 4);
+    if (!freeBytes.tryAcquire(taken)) {
       refusals.increment();
       return CompletableFuture.failedFuture(
           new VarveException(
               ErrorCode.OVERLOADED, host.name() + " has too many " + kind + " under way"));
     }
-    return Unit.done().thenCompose(_ -> work.get()).whenComplete((_, _) -> places.release());
+    return Unit.done()
+        .thenCompose(_ -> {
+          requireAwaited(host, call);
+          return work.get();
+        })
+        .whenComplete((_, _) -> freeBytes.release(taken));
   }
 
   /** As {@link #admit}, for work that may block, or take too long for a network thread. */
-  <T> CompletableFuture<T> spawn(Callable<T> work) {
-    return admit(() -> host.spawn(work));
+  <T> CompletableFuture<T> spawn(Timed<?> call, long bytes, Callable<T> work) {
+    return admit(
+        call,
+        bytes,
+        () ->
+            host.spawn(() -> {
+              requireAwaited(host, call);
+              return work.call();
+            }));
   }
 }

@@ -1,23 +1,18 @@
 package dev.varve.relay;
 
-import dev.varve.db.Db;
 import dev.varve.db.history.History;
 import dev.varve.db.lists.Field;
 import dev.varve.db.lists.Sieve;
-import dev.varve.feed.Follower;
 import dev.varve.feed.RelayProtocol.Datoms;
 import dev.varve.feed.RelayProtocol.Holders;
 import dev.varve.feed.RelayProtocol.Values;
 import dev.varve.feed.RelayProtocol.Verdicts;
+import dev.varve.feed.Timed;
 import dev.varve.model.Datom;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
-import dev.varve.model.Position;
 import dev.varve.model.Schema;
-import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Hurry;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -29,44 +24,43 @@ import java.util.concurrent.CompletableFuture;
  * of each. Neither needs their families to be sent, or a closed one to be fetched. Thread-safe.
  */
 final class ListServer {
-  /** How long a relay that is a little behind its peer may take to catch up. */
-  private static final Duration CATCH_UP = Duration.ofMillis(400);
+  /** A single value is read from one block or two. */
+  private static final int FIELD_BYTES = 8 << 10;
 
   /** So many entities are sieved quickly enough for a network thread. */
   private static final int FEW_ENTITIES = 4096;
 
   private final Host host;
   private final RelayDb db;
-  private final Follower follower;
-  private final Admission batches;
+  private final Gate gate;
 
-  ListServer(Host host, RelayDb db, Follower follower, Admission batches) {
+  ListServer(Host host, RelayDb db, Gate gate) {
     this.host = host;
     this.db = db;
-    this.follower = follower;
-    this.batches = batches;
+    this.gate = gate;
   }
 
-  CompletableFuture<Datoms> values(Values request) {
-    return reach(request.t())
-        .thenCompose(newest -> values(request, newest.schema().asOf(request.t())));
+  CompletableFuture<Datoms> values(Timed<Values> call) {
+    long t = call.request().t();
+    return gate.reach(t).thenCompose(newest -> values(call, newest.db().schema().asOf(t)));
   }
 
-  CompletableFuture<Verdicts> holders(Holders request) {
-    return reach(request.t())
+  CompletableFuture<Verdicts> holders(Timed<Holders> call) {
+    Holders request = call.request();
+    long entities = request.entities().length;
+    return gate.reach(request.t())
         .thenCompose(_ -> {
-          Verdicts quick =
-              request.entities().length <= FEW_ENTITIES
-                  ? Hurry.attempt(() -> verdicts(request))
-                  : null;
+          Verdicts quick = entities <= FEW_ENTITIES ? Hurry.attempt(() -> verdicts(request)) : null;
           return quick != null
               ? CompletableFuture.completedFuture(quick)
-              : batches.spawn(() -> verdicts(request));
+              : gate.lists.spawn(
+                  call, Gate.TASK_BYTES + entities * Long.BYTES, () -> verdicts(request));
         });
   }
 
   /** Reads the families in memory on this thread, and leaves the rest to another. */
-  private CompletableFuture<Datoms> values(Values request, Schema schema) {
+  private CompletableFuture<Datoms> values(Timed<Values> call, Schema schema) {
+    Values request = call.request();
     List<Datom> datoms = new ArrayList<>();
     List<Field> absent = new ArrayList<>();
     History entity = null;
@@ -85,12 +79,16 @@ final class ListServer {
     if (absent.isEmpty()) {
       return CompletableFuture.completedFuture(new Datoms(datoms));
     }
-    return batches.spawn(() -> {
-      int[] soon = request.soon().stream().mapToInt(a -> a).toArray();
-      Map<Field, List<Datom>> searched = host.await(db.tiered.values(absent, soon, request.t()));
-      absent.forEach(field -> datoms.addAll(searched.getOrDefault(field, List.of())));
-      return new Datoms(datoms);
-    });
+    return gate.lists.spawn(
+        call,
+        Gate.TASK_BYTES + (long) absent.size() * FIELD_BYTES,
+        () -> {
+          int[] soon = request.soon().stream().mapToInt(a -> a).toArray();
+          Map<Field, List<Datom>> searched =
+              host.await(db.tiered.values(absent, soon, request.t()));
+          absent.forEach(field -> datoms.addAll(searched.getOrDefault(field, List.of())));
+          return new Datoms(datoms);
+        });
   }
 
   private Verdicts verdicts(Holders request) {
@@ -104,20 +102,5 @@ final class ListServer {
       }
     }
     return verdicts;
-  }
-
-  /** Completes with the newest value, once that has reached t. */
-  private CompletableFuture<Db> reach(long t) {
-    return follower
-        .within(new Position(t, Position.NEVER, false), CATCH_UP, true)
-        .thenApply(_ -> {
-          Db newest = follower.view().db();
-          if (newest.t() < t) {
-            throw new VarveException(
-                ErrorCode.NOT_READY,
-                host.name() + " is at transaction " + newest.t() + ", and lacks " + t);
-          }
-          return newest;
-        });
   }
 }

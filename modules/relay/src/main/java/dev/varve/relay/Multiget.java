@@ -5,6 +5,7 @@ import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Want;
+import dev.varve.feed.Timed;
 import dev.varve.model.Attribute;
 import dev.varve.model.Ids;
 import dev.varve.model.Schema;
@@ -39,17 +40,22 @@ final class Multiget {
   private final RelayDb db;
   private final long t;
   private final Schema schema;
-  private final Admission fetches;
+  private final Gate gate;
+  private final Admission room;
+  private final Timed<?> call;
   private final List<Found> found = new ArrayList<>();
   private long bytes;
   private int rounds;
   private boolean readsFamily;
 
-  Multiget(RelayDb db, Db newest, Admission fetches) {
+  /** Takes the room in which it fetches what was asked for. */
+  Multiget(RelayDb db, Db newest, Gate gate, Admission room, Timed<?> call) {
     this.db = db;
     this.t = newest.t();
     this.schema = newest.schema();
-    this.fetches = fetches;
+    this.gate = gate;
+    this.room = room;
+    this.call = call;
   }
 
   /** Returns how often it has waited for storage, one wait after another. */
@@ -85,7 +91,7 @@ final class Multiget {
   }
 
   private CompletableFuture<Map<Key, History>> fetch(Collection<Key> keys) {
-    CompletableFuture<Map<Key, History>> loading = fetches.admit(() -> db.tiered.load(keys, t));
+    CompletableFuture<Map<Key, History>> loading = gate.load(room, call, keys, t);
     rounds += loading.isDone() ? 0 : 1;
     return loading;
   }
@@ -128,7 +134,7 @@ final class Multiget {
       History held = db.peek(key, t);
       if (held == null) {
         CompletableFuture<Map<Key, History>> loading =
-            fetches.admit(() -> db.tiered.load(List.of(key), t));
+            gate.load(gate.guesses, call, List.of(key), t);
         held = loading.state() == Future.State.SUCCESS ? loading.resultNow().get(key) : null;
       }
       if (held != null && held.heapBytes() <= MOST_SHARED_BYTES) {

@@ -9,6 +9,7 @@ import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.feed.RelayProtocol.Wait;
+import dev.varve.feed.Timed;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,30 +25,26 @@ final class ReadServer {
   /** A request for up to so many keys is quick enough to start on a network thread. */
   private static final int FEW_KEYS = 8;
 
-  private static final int MOST_FETCHES = 1024;
-  private static final int MOST_CHANGED_KEYS = 1 << 15;
+  /** A peer that is further behind has to ask anew about every key that it has cached. */
+  private static final int MOST_DATOMS_IN_NEWS = 1 << 19;
+
   private static final int MOST_COUNTED_ROUNDS = 3;
   private static final long MOST_HOLD_MS = 1000;
 
-  private final Host host;
   private final RelayDb db;
   private final Follower follower;
   private final FamilyLoader loader;
   private final SchemaLog schemaLog;
-  private final Admission fetches;
-  private final Admission batches;
+  private final Gate gate;
   private final List<LongAdder> byRounds = new ArrayList<>();
   private final LongAdder reads;
 
-  /** Takes the admission of long requests, which are refused before any single claim is. */
-  ReadServer(Host host, RelayDb db, Follower follower, FamilyLoader loader, Admission batches) {
-    this.host = host;
+  ReadServer(Host host, RelayDb db, Follower follower, FamilyLoader loader, Gate gate) {
     this.db = db;
     this.follower = follower;
     this.loader = loader;
-    this.batches = batches;
+    this.gate = gate;
     this.schemaLog = new SchemaLog(host);
-    this.fetches = new Admission(host, "reads of storage", MOST_FETCHES);
     this.reads =
         host.metrics().counter("relay_reads", "Peers' requests for histories, dates or news");
     for (int rounds = 0; rounds <= MOST_COUNTED_ROUNDS; rounds++) {
@@ -59,18 +56,27 @@ final class ReadServer {
     }
   }
 
-  CompletableFuture<Reply> read(Read request) {
+  CompletableFuture<Reply> read(Timed<Read> call) {
     reads.increment();
-    Wait until = request.until();
+    Wait until = call.request().until();
+    if (!isPoll(call.request())) {
+      return gate.reach(until.goal().t()).thenCompose(view -> answer(call, view));
+    }
     Duration hold = Duration.ofMillis(Math.min(until.holdMs(), MOST_HOLD_MS));
-    return follower.within(until.goal(), hold, until.urgent()).thenCompose(_ -> answer(request));
+    return follower
+        .within(until.goal(), hold, until.urgent())
+        .thenCompose(_ -> answer(call, follower.view()));
   }
 
-  private CompletableFuture<Reply> answer(Read request) {
-    Follower.View view = follower.view();
+  private static boolean isPoll(Read request) {
+    return request.wants().isEmpty() && request.date() == null;
+  }
+
+  private CompletableFuture<Reply> answer(Timed<Read> call, Follower.View view) {
+    Read request = call.request();
     Heard heard = request.heard();
     long t = view.db().t();
-    long[] changed = db.tiered.changedKeys(heard.topics(), heard.t(), t, MOST_CHANGED_KEYS);
+    long[] changed = db.tiered.changedKeys(heard.topics(), heard.t(), t, MOST_DATOMS_IN_NEWS);
     Status status =
         new Status(
             view.position(),
@@ -88,26 +94,31 @@ final class ReadServer {
                   schema,
                   changed,
                   changed == null ? new long[0] : db.tiered.instants(heard.t(), t));
-          if (t < request.until().goal().t()
-              || (request.wants().isEmpty() && request.date() == null)) {
+          if (isPoll(request)) {
             return CompletableFuture.completedFuture(new Reply(news, List.of(), -1));
           }
           return request.wants().size() <= FEW_KEYS
-              ? gather(request, view.db(), news)
-              : batches.spawn(() -> host.await(gather(request, view.db(), news)));
+              ? gather(call, gate.claims, view.db(), news)
+              : gate.lists
+                  .spawn(call, Gate.TASK_BYTES, () -> gather(call, gate.lists, view.db(), news))
+                  .thenCompose(reply -> reply);
         });
   }
 
   /** Looks up the date beside the histories, so that a cold one costs no further round trip. */
-  private CompletableFuture<Reply> gather(Read request, Db newest, News news) {
+  private CompletableFuture<Reply> gather(Timed<Read> call, Admission room, Db newest, News news) {
+    Read request = call.request();
     Date date = request.date();
     long recentT = date == null ? -1 : db.tiered.recentTAt(date.instantMicros(), date.upToT());
     CompletableFuture<Long> dated =
         date == null || recentT >= 0
             ? CompletableFuture.completedFuture(recentT)
-            : fetches.admit(() -> db.tiered.tAt(date.instantMicros(), date.upToT(), List.of()));
+            : room.admit(
+                call,
+                Gate.FETCH_BYTES,
+                () -> db.tiered.tAt(date.instantMicros(), date.upToT(), List.of()));
     int dateRounds = dated.isDone() ? 0 : 1;
-    Multiget multiget = new Multiget(db, newest, fetches);
+    Multiget multiget = new Multiget(db, newest, gate, room, call);
     return multiget
         .gather(request.wants())
         .thenCombine(

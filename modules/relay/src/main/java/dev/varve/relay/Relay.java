@@ -7,6 +7,7 @@ import dev.varve.feed.FeedServer;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.RelayProtocol;
+import dev.varve.feed.Timed;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Batch;
 import dev.varve.model.DatabaseInfo;
@@ -39,8 +40,6 @@ public final class Relay implements AutoCloseable {
 
   /** A family that takes more is read by slice, through the heap's cache. */
   private static final int FAMILY_BYTES_PER_DATOM = 16;
-
-  private static final int BATCHES_PER_CORE = 32;
 
   private final Host host;
   private final Cluster cluster;
@@ -138,31 +137,33 @@ public final class Relay implements AutoCloseable {
     t = () -> follower.position().t();
     isWarm = loader::isWarm;
 
-    Admission batches = new Admission(host, "lists", BATCHES_PER_CORE * host.cores());
-    ReadServer reads = new ReadServer(host, db, follower, loader, batches);
-    ListServer lists = new ListServer(host, db, follower, batches);
+    Gate gate = new Gate(host, db, follower);
+    ReadServer reads = new ReadServer(host, db, follower, loader, gate);
+    ListServer lists = new ListServer(host, db, gate);
     DatabaseInfo database = root.root().database();
     Network network = host.network();
-    network.serve(
+    gate.serve(
         RelayProtocol.READ,
-        (_, request) -> {
+        call -> {
+          RelayProtocol.Read request = call.request();
           // A peer that has just started has heard nothing, and lags nobody.
-          if (request.wants().isEmpty() && request.heard().t() > 0) {
+          if (request.wants().isEmpty() && request.heard().wantsNews() && request.heard().t() > 0) {
             feed.notePeerLag(follower.position().t() - request.heard().t());
           }
           if (file != null) {
             file.news.follow(request.heard().topics());
           }
-          return reads.read(request);
+          return reads.read(call);
         });
-    network.serve(RelayProtocol.VALUES, (_, request) -> lists.values(request));
-    network.serve(RelayProtocol.HOLDERS, (_, request) -> lists.holders(request));
-    network.serve(
+    gate.serve(RelayProtocol.VALUES, lists::values);
+    gate.serve(RelayProtocol.HOLDERS, lists::holders);
+    gate.serve(
         RelayProtocol.ESTIMATE,
-        (_, scan) -> CompletableFuture.completedFuture(db.latest().estimate(scan)));
+        call -> CompletableFuture.completedFuture(db.latest().estimate(call.request())));
     CacheFile.Offer offer = file == null ? new CacheFile.Offer(null, 0) : file.offer();
     network.serve(CacheFile.OFFER, (_, _) -> CompletableFuture.completedFuture(offer));
-    network.serve(RelayProtocol.OPEN, (_, _) -> CompletableFuture.completedFuture(database));
+    network.serve(Timed.CLOCK, (_, _) -> CompletableFuture.completedFuture(host.nowNs()));
+    gate.serve(RelayProtocol.OPEN, _ -> CompletableFuture.completedFuture(database));
   }
 
   /** Passes on what the relay's follower takes in. */

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.model.ErrorCode;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
+import dev.varve.storage.Backoff;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
@@ -26,7 +27,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ReadTest {
   private static BlockRequest range(SegmentId id, int from, int to) {
@@ -63,18 +64,18 @@ class ReadTest {
     assertThat(metric(w.indexer, "segment_client_joined")).isEqualTo(9);
   }
 
-  /**
-   * Each outlasts the call timeout. Small reads are refused after six seconds, and scans are not.
-   */
+  /** It outlasts the call timeout. Small reads are refused after six seconds, and tried again. */
   @ParameterizedTest
-  @CsvSource({"SHORT, 1100", "SCAN, 2000"})
-  void aBacklogWaitsInTheClientAndIsFetchedOnce(SegmentReader.Priority priority, int count) {
+  @EnumSource
+  void aBacklogWaitsInTheClientAndIsFetchedOnce(SegmentReader.Priority priority) {
+    int count = 2000;
     SegmentWorld w = new SegmentWorld(9, 1);
     SegmentId id = w.put(1, 0);
     w.world.network().delay(Duration.ofMillis(40), Duration.ofMillis(40));
+    SegmentReader reader = Backoff.around(w.indexer, w.client);
     List<CompletableFuture<List<BlockRequest.Reply>>> reads =
         IntStream.range(0, count)
-            .mapToObj(i -> w.client.read(List.of(range(id, 0, i)), priority))
+            .mapToObj(i -> reader.read(List.of(range(id, 0, i)), priority))
             .toList();
     w.world.runFor(Duration.ofMillis(60));
     assertThat(w.total("segment_read_requests")).isEqualTo(16);

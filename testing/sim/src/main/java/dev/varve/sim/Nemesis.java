@@ -40,7 +40,8 @@ final class Nemesis {
           "segments.delete",
           "segments.read",
           "relay.read",
-          "relay.values",
+          "relay.readBy",
+          "relay.valuesBy",
           "tx.offer",
           "tx.sync",
           "feed.poll");

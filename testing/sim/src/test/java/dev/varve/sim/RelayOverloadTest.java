@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
-import dev.varve.feed.RelayProtocol;
+import dev.varve.feed.RelayProtocol.Heard;
+import dev.varve.feed.RelayProtocol.Read;
+import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
@@ -12,6 +14,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -94,6 +97,48 @@ class RelayOverloadTest {
   }
 
   @Test
+  void aRelayDoesNothingForCallsThatItComesToAfterTheirDeadline() {
+    Stage.play(
+        1,
+        stage -> {
+          Stall stall = new Stall(stage);
+          stall.elsewhere.close();
+          stage.world.runFor(Duration.ofMillis(200));
+          SimNetwork.Trap queue = stage.network.hold(Stage.from("p1", Timed.READ.name()));
+          CompletableFuture<?> read = stall.spawn(RelayOverloadTest::single);
+          stage.world.runFor(Duration.ofMillis(100));
+          queue.disarm();
+          assertThat(queue.caught()).isEqualTo(1);
+          stage.world.await(read);
+
+          queue.close();
+          stage.world.runFor(Duration.ofMillis(100));
+          assertThat(stage.rig.figure("r1", "relay_expired")).isEqualTo(1);
+          stall.storage.close();
+        });
+  }
+
+  @Test
+  void fewOfAPeersCallsAskForTheNewsAtOnce() {
+    whileStorageStalls(stall -> {
+      List<Heard> asked = new ArrayList<>();
+      stall.stage.network.watch(
+          Timed.READ.name(),
+          (message, request, _) -> {
+            if (message.from().equals("p1")
+                && !message.reply()
+                && request instanceof Timed<?>(long _, Read read)) {
+              asked.add(read.heard());
+            }
+          });
+      List<CompletableFuture<?>> reads = stall.start(100, RelayOverloadTest::single);
+      assertThat(asked).hasSize(100);
+      assertThat(asked.stream().filter(Heard::wantsNews)).hasSize(3);
+      stall.finish(reads);
+    });
+  }
+
+  @Test
   void aSieveThatFailsIsAskedOfNoOtherRelayAndMovesNoPeer() {
     Stage.play(
         1,
@@ -108,7 +153,7 @@ class RelayOverloadTest {
                 .host(relay)
                 .network()
                 .serve(
-                    RelayProtocol.HOLDERS,
+                    Timed.HOLDERS,
                     (_, _) -> {
                       asked.add(relay);
                       throw new VarveException(ErrorCode.UNAVAILABLE, "storage does not answer");
@@ -155,7 +200,7 @@ class RelayOverloadTest {
 
     private static boolean isElsewhere(SimNetwork.Message message) {
       return message.rpc().equals("segments.read")
-          || (message.to().equals("r2") && !message.rpc().equals(RelayProtocol.OPEN.name()));
+          || (message.to().equals("r2") && !message.rpc().equals(Timed.CLOCK.name()));
     }
 
     double figure(String name) {

@@ -1,7 +1,6 @@
 package dev.varve.system;
 
 import dev.varve.api.Fact;
-import dev.varve.api.Transaction;
 import dev.varve.model.Values;
 import java.util.HashMap;
 import java.util.List;
@@ -24,9 +23,9 @@ final class Replayed {
     this.entities = entities;
   }
 
-  Replayed after(Transaction transaction) {
+  Replayed after(List<Fact> facts) {
     Replayed next = new Replayed(new TreeMap<>(entities));
-    for (Fact fact : transaction.facts()) {
+    for (Fact fact : facts) {
       if (fact.a().text().startsWith("c/")) {
         next.change(fact.e(), fact.a().text().substring(2), fact.v(), fact.added());
       }

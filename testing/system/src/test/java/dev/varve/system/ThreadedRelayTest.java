@@ -1,5 +1,12 @@
 package dev.varve.system;
 
+import static dev.varve.system.RandomClaims.ATTRIBUTES;
+import static dev.varve.system.RandomClaims.CLAIMS;
+import static dev.varve.system.RandomClaims.SCHEMA;
+import static dev.varve.system.RandomClaims.change;
+import static dev.varve.system.RandomClaims.oneQueueEach;
+import static dev.varve.system.RandomClaims.turnOver;
+import static dev.varve.system.RandomClaims.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
@@ -20,18 +27,14 @@ import dev.varve.model.Index;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.Values;
-import dev.varve.model.text.Edn;
 import dev.varve.node.NodeConfig;
 import dev.varve.peer.PeerConfig;
 import dev.varve.relay.RelayConfig;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -40,10 +43,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,25 +56,11 @@ import org.junit.jupiter.params.provider.CsvSource;
  * changes and relays restart. No read may fail, and every answer must be what the log says.
  */
 class ThreadedRelayTest {
-  private static final int CLAIMS = 400;
   private static final int PEERS = 3;
   private static final int READERS_A_PEER = 2;
   private static final int TRANSACTIONS = 900;
   private static final int READS_A_TRANSACTION = 4;
   private static final Basis PATIENT = Basis.NEWEST.within(Duration.ofMinutes(1));
-  private static final List<String> ATTRIBUTES =
-      List.of("status", "queue", "tags", "desk", "days", "amount");
-  private static final String SCHEMA =
-      """
-      [{:db/ident :c/number :db/valueType :db.type/long :db/cardinality :db.cardinality/one :db/unique :db.unique/identity}
-       {:db/ident :c/status :db/valueType :db.type/long :db/cardinality :db.cardinality/one :db/index true}
-       {:db/ident :c/queue :db/valueType :db.type/long :db/cardinality :db.cardinality/one :db/index true}
-       {:db/ident :c/tags :db/valueType :db.type/long :db/cardinality :db.cardinality/many :db/index true}
-       {:db/ident :c/desk :db/valueType :db.type/ref :db/cardinality :db.cardinality/one}
-       {:db/ident :c/days :db/valueType :db.type/long :db/cardinality :db.cardinality/one}
-       {:db/ident :c/amount :db/valueType :db.type/bigdec :db/cardinality :db.cardinality/one :db/index true}
-       {:db/ident :c/parts :db/valueType :db.type/ref :db/cardinality :db.cardinality/many :db/isComponent true}]
-      """;
 
   private final List<Transaction> log = new CopyOnWriteArrayList<>();
 
@@ -164,7 +151,7 @@ class ThreadedRelayTest {
   private void transact(Connection writer, String edn) {
     long t = writer.transact(edn).t();
     for (Transaction transaction : writer.log(t, t)) {
-      states.add(states.getLast().after(transaction));
+      states.add(states.getLast().after(transaction.facts()));
       log.add(transaction);
     }
     assertThat(log).hasSize((int) t);
@@ -221,7 +208,7 @@ class ThreadedRelayTest {
 
   private static void checkEntity(Database db, Object pulled, long e, Replayed expected) {
     for (String name : ATTRIBUTES) {
-      assertThat(Values.key(values(pulled, name)))
+      assertThat(Values.key(RandomClaims.values(pulled, name)))
           .as("%s of %d at %d", name, e, db.t())
           .isEqualTo(Values.key(List.copyOf(expected.of(e, name))));
     }
@@ -255,117 +242,15 @@ class ThreadedRelayTest {
   }
 
   private void checkList(Database db, Replayed facts, Random random) {
-    List<String> names = new ArrayList<>(ATTRIBUTES);
-    Collections.shuffle(names, random);
-    Object first = value(random, names.get(0));
-    Object second = value(random, names.get(1));
-    String key = random.nextBoolean() ? "number" : names.get(2);
-    List<String> shown = names.subList(3, 5);
-    int limit = random.nextBoolean() ? 3 : 1000;
-    String query =
-        "[:find ?k ?c (pull ?c [:c/%s :c/%s]) :where [?c :c/%s ?k] [?c :c/%s %s] [?c :c/%s %s] :limit %d]"
-            .formatted(
-                shown.getFirst(),
-                shown.getLast(),
-                key,
-                names.get(0),
-                Edn.print(first),
-                names.get(1),
-                Edn.print(second),
-                limit);
-    List<List<Object>> expected = new ArrayList<>();
-    for (long e : facts.holders(names.get(0), first)) {
-      if (facts.of(e, names.get(1)).contains(second)) {
-        List<?> values = shown.stream().map(name -> List.copyOf(facts.of(e, name))).toList();
-        facts.of(e, key).forEach(k -> expected.add(List.of(k, e, values)));
-      }
-    }
-    expected.sort(Values::compare);
-    QueryResult answer = db.query(Query.of(query));
-    List<Object> found = new ArrayList<>();
-    for (Object item : answer) {
-      List<?> row = (List<?>) Objects.requireNonNull(item);
-      found.add(
-          List.of(
-              row.get(0),
-              row.get(1),
-              shown.stream().map(name -> values(row.get(2), name)).toList()));
-    }
-    sieved.addAndGet(answer.plan().toString().contains("sieved") ? 1 : 0);
-    assertThat(Values.key(found))
-        .as("%s at %d", query, db.t())
-        .isEqualTo(Values.key(expected.subList(0, Math.min(limit, expected.size()))));
-  }
-
-  private static List<?> values(@Nullable Object pulled, String name) {
-    return switch (pulled instanceof Map<?, ?> map ? map.get(Keyword.of("c/" + name)) : null) {
-      case null -> List.of();
-      case List<?> many -> many;
-      case Map<?, ?> ref -> List.copyOf(ref.values());
-      case Object one -> List.of(one);
-    };
-  }
-
-  private static String change(Random random, Replayed now) {
-    StringBuilder data = new StringBuilder("[");
-    for (long number :
-        random.longs(3, random.nextInt(4) == 0 ? 20 : CLAIMS).distinct().limit(6).toArray()) {
-      List<Long> holders = now.holders("number", number);
-      boolean hasPart = number % 4 == 0;
-      if (holders.isEmpty()) {
-        data.append(
-            "{:c/number %d %s :c/parts [%s]}"
-                .formatted(number, all(random), hasPart ? "{" + all(random) + "}" : ""));
-        continue;
-      }
-      String name = ATTRIBUTES.get(random.nextInt(ATTRIBUTES.size()));
-      long e = holders.getFirst() + (hasPart && random.nextBoolean() ? 1 : 0);
-      data.append(
-          random.nextInt(5) == 0
-              ? "[:db/retract %d :c/%s]".formatted(e, name)
-              : "[:db/add %d :c/%s %s]".formatted(e, name, Edn.print(value(random, name))));
-    }
-    return data.append("]").toString();
-  }
-
-  /** Passes a status on to other claims, so that a run has far more holders than any moment. */
-  private static String turnOver(Random random, Replayed now) {
-    StringBuilder data = new StringBuilder("[");
-    for (long status = 0; status < 3; status++) {
-      for (long e : now.holders("status", status)) {
-        if (random.nextInt(status == 0 ? 2 : 20) == 0) {
-          data.append("[:db/add %d :c/status %d]".formatted(e, status == 0 ? 1 : 0));
-        }
-      }
-    }
-    return data.append("]").toString();
-  }
-
-  private static String oneQueueEach(Replayed now) {
-    StringBuilder data = new StringBuilder("[");
-    for (long queue = 0; queue < 3; queue++) {
-      for (long e : now.holders("queue", queue)) {
-        if (!now.of(e, "queue").iterator().next().equals(queue)) {
-          data.append("[:db/retract %d :c/queue %d]".formatted(e, queue));
-        }
-      }
-    }
-    return data.append("]").toString();
-  }
-
-  private static String all(Random random) {
-    return ATTRIBUTES.stream()
-        .map(name -> ":c/" + name + " " + Edn.print(value(random, name)))
-        .collect(Collectors.joining(" "));
-  }
-
-  private static Object value(Random random, String name) {
-    long value = random.nextInt(3);
-    return switch (name) {
-      case "desk" -> Ids.of(1 + value, 0);
-      case "amount" -> BigDecimal.valueOf(value).setScale(random.nextInt(3));
-      default -> value;
-    };
+    RandomClaims.checkList(
+        db.t(),
+        facts,
+        random,
+        query -> {
+          QueryResult answer = db.query(Query.of(query));
+          sieved.addAndGet(answer.plan().toString().contains("sieved") ? 1 : 0);
+          return answer;
+        });
   }
 
   private static NodeConfig nodes(int storeBytes, DbConfig db) {

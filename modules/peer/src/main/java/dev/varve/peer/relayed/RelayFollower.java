@@ -6,9 +6,9 @@ import dev.varve.feed.FeedConfig;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
-import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Wait;
+import dev.varve.feed.Timed;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
@@ -103,7 +103,7 @@ public final class RelayFollower implements Following {
   public DatabaseInfo open() {
     return relays.read(
         place -> {
-          DatabaseInfo database = relays.call(place, RelayProtocol.OPEN, Unit.UNIT);
+          DatabaseInfo database = relays.call(place, Timed.OPEN, Unit.UNIT);
           ask(place, new Wait(Position.start(false), 0, false));
           return database;
         },
@@ -153,11 +153,16 @@ public final class RelayFollower implements Following {
       glance();
     }
     int place = relays.current();
-    if (place < relays.size() && limit.compareTo(config.hold()) > 0 && goal.isAfter(position())) {
+    if (place < relays.size()
+        && limit.compareTo(config.hold()) > 0
+        && goal.isAfter(position())
+        && db.askingForNews.tryAcquire()) {
       try {
         poll(place, goal, true, limit);
       } catch (VarveException e) {
         LOG.debug("No news from {}: {}", relays.at(place).node(), e.getMessage());
+      } finally {
+        db.askingForNews.release();
       }
     }
     db.progress().await(host, goal, limit.minusNanos(host.nowNs() - startNs));
@@ -183,11 +188,13 @@ public final class RelayFollower implements Following {
 
   private void ask(int place, Wait until) {
     Read poll = db.poll(until);
-    db.hear(poll, relays.call(place, RelayProtocol.READ, poll));
+    db.hear(poll, relays.call(place, Timed.READ, poll));
   }
 
   private Read probe() {
-    return db.poll(new Wait(position(), (int) config.hold().toMillis(), false));
+    Read poll =
+        db.poll(new Wait(db.state().view().position(), (int) config.hold().toMillis(), false));
+    return new Read(poll.heard().withoutNews(), poll.until(), poll.wants(), null);
   }
 
   private void step() {

@@ -9,7 +9,6 @@ import dev.varve.db.lists.Field;
 import dev.varve.db.lists.Sieve;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Progress;
-import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Date;
 import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Heard;
@@ -20,15 +19,14 @@ import dev.varve.feed.RelayProtocol.Status;
 import dev.varve.feed.RelayProtocol.Values;
 import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.RelayProtocol.Want;
+import dev.varve.feed.Timed;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
-import dev.varve.model.VarveException;
 import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.FifoCache;
 import dev.varve.runtime.HeapBudget;
@@ -43,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +50,11 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class RelayedDb implements Backend {
-  /** How long a relay that is a little behind this peer may take to catch up. */
-  private static final int CATCH_UP_MS = 400;
+  /**
+   * So many reads at once may ask for the news. Every one of them is sent all that the peer has
+   * missed, so a peer that has fallen behind would otherwise pay for its backlog with each read.
+   */
+  private static final int MOST_ASKING_FOR_NEWS = 3;
 
   /** An estimate is used until the database has grown by a sixteenth, or for this long. */
   private static final long ESTIMATE_LIFE_NS = Duration.ofMinutes(1).toNanos();
@@ -63,6 +65,7 @@ final class RelayedDb implements Backend {
   private record Estimate(long datoms, long t, long madeNs) {}
 
   final LocalFile file;
+  final Semaphore askingForNews = new Semaphore(MOST_ASKING_FOR_NEWS);
   private final Host host;
   private final Relays relays;
   private final Direct direct;
@@ -83,7 +86,7 @@ final class RelayedDb implements Backend {
     this.readMemory = readMemory;
     this.cache = new PeerCache(this, cacheBytes, host.metrics());
     this.heardNs = host.nowNs();
-    this.heap = HeapBudget.of(host);
+    this.heap = host.heap();
     limitCache(cacheBytes);
     this.file = new LocalFile(host, relays, () -> state().view().db().t());
   }
@@ -236,7 +239,7 @@ final class RelayedDb implements Backend {
     Values request = new Values(fields, Arrays.stream(soon).boxed().toList(), t);
     return CompletableFuture.completedFuture(
         relays.read(
-            place -> byField(fields, relays.call(place, RelayProtocol.VALUES, request).datoms()),
+            place -> byField(fields, relays.call(place, Timed.VALUES, request).datoms()),
             () -> await(direct.reaching(t).values(fields, soon, t))));
   }
 
@@ -267,7 +270,7 @@ final class RelayedDb implements Backend {
         || (newestT > known.t && host.nowNs() - known.madeNs > ESTIMATE_LIFE_NS)) {
       long datoms =
           relays.read(
-              place -> relays.call(place, RelayProtocol.ESTIMATE, scan),
+              place -> relays.call(place, Timed.ESTIMATE, scan),
               () -> direct.reaching(newestT).estimate(scan, key, newestT));
       known = new Estimate(datoms, newestT, host.nowNs());
       estimates.merge(scan, known, (_, newer) -> newer);
@@ -327,15 +330,18 @@ final class RelayedDb implements Backend {
   private Fetched fetch(int place, Map<Key, Held> missing, long t, @Nullable Date date) {
     List<Want> wants = new ArrayList<>(missing.size());
     missing.forEach((key, held) -> wants.add(new Want(key, held.coversT())));
-    Wait until = new Wait(new Position(t, Position.NEVER, false), CATCH_UP_MS, true);
-    Read request = new Read(cache.heard(wants), until, wants, date);
-    Reply reply = relays.call(place, RelayProtocol.READ, request);
-    hear(request, reply);
-    long reachedT = reply.news().status().position().t();
-    if (reachedT < t) {
-      throw new VarveException(
-          ErrorCode.NOT_READY,
-          relays.at(place).node() + " is at transaction " + reachedT + ", and lacks " + t);
+    Wait until = new Wait(new Position(t, Position.NEVER, false), 0, true);
+    Heard heard = cache.heard(wants);
+    boolean asks = askingForNews.tryAcquire();
+    Read request = new Read(asks ? heard : heard.withoutNews(), until, wants, date);
+    Reply reply;
+    try {
+      reply = relays.call(place, Timed.READ, request);
+      if (asks) {
+        hear(request, reply);
+      }
+    } finally {
+      askingForNews.release(asks ? 1 : 0);
     }
     Map<Key, History> histories = new HashMap<>();
     for (Found found : reply.found()) {

@@ -2,9 +2,9 @@ package dev.varve.peer.relayed;
 
 import dev.varve.db.history.Key;
 import dev.varve.db.lists.Sieve;
-import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Holders;
 import dev.varve.feed.RelayProtocol.Verdicts;
+import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.util.Arrays;
@@ -43,7 +43,7 @@ final class RelayedSieve implements Sieve {
     }
     Arrays.sort(asked);
     try {
-      verdicts = relays.call(place, RelayProtocol.HOLDERS, new Holders(value, t, asked));
+      verdicts = relays.call(place, Timed.HOLDERS, new Holders(value, t, asked));
       entities = asked;
     } catch (VarveException e) {
       if (e.code() == ErrorCode.OVERLOADED || e.code() == ErrorCode.TIMEOUT) {

@@ -4,6 +4,7 @@ import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Reply;
 import dev.varve.feed.RelayProtocol.Status;
+import dev.varve.feed.Timed;
 import dev.varve.feed.Upstream;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -14,15 +15,19 @@ import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Refusal;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.Backoff;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,8 +60,11 @@ final class Relays {
   private static final Duration SLOWEST_PROBE_PACE = Duration.ofSeconds(5);
   private static final int ABSENCE_PER_PACE = 4;
 
-  /** The next relay is called this often, so that turning to it needs no handshake. */
-  private static final Duration SPARE_PACE = Duration.ofSeconds(5);
+  /**
+   * The clocks of the current relay and the next are read this often. So turning to the next needs
+   * no handshake.
+   */
+  private static final Duration CLOCK_PACE = Duration.ofSeconds(5);
 
   /**
    * A probe cannot tell whether a relay reaches storage. So one that kept a read waiting and then
@@ -69,6 +77,8 @@ final class Relays {
    * add load.
    */
   private static final int TRIED_PER_READ = 2;
+
+  private static final long UNKNOWN = Long.MIN_VALUE;
 
   private static final Set<ErrorCode> ANOTHER_MAY_ANSWER =
       EnumSet.of(
@@ -83,11 +93,15 @@ final class Relays {
   private final Supplier<Read> probe;
   private final Watchdog watchdog;
   private final long[] nextProbeNs;
+
+  /** How far each relay's clock is ahead of this peer's, or {@link #UNKNOWN}. */
+  private final AtomicLongArray leadsNs;
+
   private final LongAdder calls;
   private final LongAdder refusals;
   private volatile int current;
   private long movedNs;
-  private long nextSpareNs;
+  private long nextClockNs;
 
   /** The place that was last left for its silence alone, or -1. */
   private volatile int suspect = -1;
@@ -99,9 +113,10 @@ final class Relays {
     order = Upstream.relays(host, cluster);
     watchdog = new Watchdog(host, this);
     movedNs = host.nowNs();
-    nextSpareNs = movedNs;
+    nextClockNs = movedNs;
     nextProbeNs = new long[order.size()];
     Arrays.fill(nextProbeNs, movedNs);
+    leadsNs = new AtomicLongArray(LongStream.generate(() -> UNKNOWN).limit(size()).toArray());
     calls = host.metrics().counter("peer_relay_calls", "Calls that reads made to relays");
     refusals =
         host.metrics().counter("peer_relay_refusals", "Of those, the ones refused as overload");
@@ -182,14 +197,24 @@ final class Relays {
   }
 
   /** Calls the relay at a place, and gives up early if that relay is left meanwhile. */
-  <Q, R> R call(int place, Rpc<Q, R> rpc, Q request) {
+  <Q, R> R call(int place, Rpc<Timed<Q>, R> rpc, Q request) {
     for (Backoff backoff = new Backoff(host); ; ) {
+      long leadNs = leadsNs.get(place);
+      long deadlineNs = leadNs == UNKNOWN ? Timed.NEVER : backoff.deadlineNs() + leadNs;
       try {
         calls.increment();
-        return exchange(place, rpc, request, backoff.left());
+        return exchange(place, rpc, new Timed<>(deadlineNs, request), backoff.left());
       } catch (VarveException e) {
-        refusals.add(e.code() == ErrorCode.OVERLOADED ? 1 : 0);
-        host.await(backoff.after(e));
+        if (e.code() == ErrorCode.TIMEOUT
+            && leadNs != UNKNOWN
+            && backoff.left().isPositive()
+            && !Thread.currentThread().isInterrupted()) {
+          // The relay's clock is not where it was, as after a reboot.
+          leadsNs.set(place, UNKNOWN);
+        } else {
+          refusals.add(e.code() == ErrorCode.OVERLOADED ? 1 : 0);
+          host.await(backoff.after(e));
+        }
       }
     }
   }
@@ -250,9 +275,9 @@ final class Relays {
    */
   synchronized void probe() {
     long nowNs = host.nowNs();
-    if (current + 1 < order.size() && nowNs - nextSpareNs >= 0) {
-      nextSpareNs = nowNs + jitteredNs(SPARE_PACE.toNanos());
-      var _ = host.network().call(at(current + 1), RelayProtocol.OPEN, Unit.UNIT, SPARE_PACE);
+    if (nowNs - nextClockNs >= 0) {
+      nextClockNs = nowNs + jitteredNs(CLOCK_PACE.toNanos());
+      IntStream.range(current, Math.min(current + 2, size())).forEach(this::readClock);
     }
     for (int place = 0; place < current; place++) {
       if (nowNs - nextProbeNs[place] >= 0) {
@@ -271,6 +296,12 @@ final class Relays {
         return;
       }
     }
+  }
+
+  private void readClock(int place) {
+    host.network()
+        .call(at(place), Timed.CLOCK, Unit.UNIT, CLOCK_PACE)
+        .thenAccept(clockNs -> leadsNs.set(place, clockNs - host.nowNs()));
   }
 
   private synchronized void returnTo(int place) {
@@ -294,7 +325,7 @@ final class Relays {
     current = place;
     suspect = -1;
     movedNs = host.nowNs();
-    nextSpareNs = movedNs;
+    nextClockNs = movedNs;
   }
 
   /** Returns from once to twice a duration. */

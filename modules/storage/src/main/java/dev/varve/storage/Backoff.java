@@ -1,10 +1,9 @@
-package dev.varve.peer.relayed;
+package dev.varve.storage;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
-import dev.varve.storage.SegmentReader;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -15,7 +14,7 @@ import java.util.function.Supplier;
  */
 public final class Backoff {
   /** Longer than a relay waits for storage, so that its own account of a failure comes first. */
-  static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  public static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration FIRST_PAUSE = Duration.ofMillis(4);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
@@ -24,7 +23,7 @@ public final class Backoff {
   private final long deadlineNs;
   private long pauseNs = FIRST_PAUSE.toNanos();
 
-  Backoff(Host host) {
+  public Backoff(Host host) {
     this.host = host;
     deadlineNs = host.nowNs() + READ_TIMEOUT.toNanos();
   }
@@ -34,13 +33,17 @@ public final class Backoff {
     return (requests, priority) -> new Backoff(host).retry(() -> storage.read(requests, priority));
   }
 
+  public long deadlineNs() {
+    return deadlineNs;
+  }
+
   /** Returns how much of the read's time is left. */
-  Duration left() {
+  public Duration left() {
     return Duration.ofNanos(deadlineNs - host.nowNs());
   }
 
   /** Completes when the next try is due, or fails with this failure if there is to be none. */
-  CompletableFuture<Unit> after(VarveException failure) {
+  public CompletableFuture<Unit> after(VarveException failure) {
     Duration pause = Duration.ofNanos(pauseNs + host.random().nextLong(pauseNs));
     pauseNs = Math.min(2 * pauseNs, LONGEST_PAUSE.toNanos());
     // The last try needs time for its reply too.

@@ -1,0 +1,110 @@
+package dev.varve.relay;
+
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.feed.Follower;
+import dev.varve.feed.Timed;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Rpc;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+
+/**
+ * What a peer's call must pass before a relay works on it: its caller is still waiting, the relay
+ * has its transaction, and there is room for its kind of work. Each kind has room of its own, so
+ * lists and guesses never keep a claim out. Thread-safe.
+ */
+final class Gate {
+  /** What a task is taken to hold, besides what it fetches. */
+  static final int TASK_BYTES = 256 << 10;
+
+  /** What the blocks for one short read of the runs take. */
+  static final int FETCH_BYTES = 64 << 10;
+
+  /** How long a relay that is a little behind its peer may take to catch up. */
+  private static final Duration CATCH_UP = Duration.ofMillis(400);
+
+  private static final int ROOM_BYTES = 64 << 20;
+  private static final int GUESS_SHARE = 8;
+
+  /** A history is fetched as datoms, which take several times its packed size. */
+  private static final int DECODED_PER_PACKED = 4;
+
+  private static final int HISTORIES_AVERAGED = 64;
+
+  /** Fetches for requests of a few keys. */
+  final Admission claims;
+
+  final Admission lists;
+
+  /** Fetches of what nobody has asked for yet. */
+  final Admission guesses;
+
+  private final Host host;
+  private final RelayDb db;
+  private final Follower follower;
+
+  /** Of the histories fetched lately. An update that is lost in a race does no harm. */
+  private volatile long meanHistoryBytes;
+
+  Gate(Host host, RelayDb db, Follower follower) {
+    this.host = host;
+    this.db = db;
+    this.follower = follower;
+    LongAdder refusals = host.metrics().counter("relay_refusals", "Requests refused as overload");
+    LongAdder skipped =
+        host.metrics().counter("relay_guesses_skipped", "Fetches ahead of need that found no room");
+    claims = new Admission(host, "reads of storage", ROOM_BYTES, refusals);
+    lists = new Admission(host, "lists", ROOM_BYTES, refusals);
+    guesses = new Admission(host, "guesses", ROOM_BYTES / GUESS_SHARE, skipped);
+  }
+
+  /** Starts answering a call, with a deadline and without. */
+  <Q, R> void serve(Rpc<Q, R> rpc, Function<Timed<Q>, CompletableFuture<R>> handler) {
+    host.network().serve(rpc, (_, request) -> handler.apply(new Timed<>(Timed.NEVER, request)));
+    host.network()
+        .serve(
+            Timed.of(rpc),
+            (_, call) -> {
+              Admission.requireAwaited(host, call);
+              return handler.apply(call);
+            });
+  }
+
+  /** Completes with the newest view once that has reached t, or fails as not ready. */
+  CompletableFuture<Follower.View> reach(long t) {
+    return follower
+        .within(new Position(t, Position.NEVER, false), CATCH_UP, true)
+        .thenApply(_ -> {
+          Follower.View newest = follower.view();
+          if (newest.db().t() < t) {
+            throw new VarveException(
+                ErrorCode.NOT_READY,
+                host.name() + " is at transaction " + newest.db().t() + ", and lacks " + t);
+          }
+          return newest;
+        });
+  }
+
+  /** Fetches histories up to t, if there is room for ones of the size that has been usual. */
+  CompletableFuture<Map<Key, History>> load(
+      Admission room, Timed<?> call, Collection<Key> keys, long t) {
+    long bytes = keys.size() * Math.max(FETCH_BYTES, DECODED_PER_PACKED * meanHistoryBytes);
+    return room.admit(call, bytes, () -> db.tiered.load(keys, t))
+        .thenApply(loaded -> {
+          long mean = meanHistoryBytes;
+          for (History history : loaded.values()) {
+            mean += (history.heapBytes() - mean) / HISTORIES_AVERAGED;
+          }
+          meanHistoryBytes = mean;
+          return loaded;
+        });
+  }
+}
