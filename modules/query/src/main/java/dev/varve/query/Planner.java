@@ -150,13 +150,16 @@ final class Planner {
     return new Priced(scan.option(), scan.estimate(), scan.cost() + work * PatternJoin.SEEK_COST);
   }
 
-  /** Guesses how many entities refer to one that is not known yet. */
+  /**
+   * Guesses how many entities refer to one that is not known yet. It asks about a transaction that
+   * never exists, since the refs to an ordinary entity may be counted exactly, as none.
+   */
   private static long usualReferrers(PatternJoin join, List<@Nullable Object[]> sample) {
     List<Probe> probes = join.probes(sample);
     Attribute attribute = probes.isEmpty() ? null : probes.getFirst().attribute();
     return attribute == null || !attribute.isRef()
         ? 0
-        : join.estimate(Scan.refsTo(Ids.FIRST_TRANSACTION - 1, attribute.id()));
+        : join.estimate(Scan.refsTo(Ids.LIMIT - 1, attribute.id()));
   }
 
   /**
