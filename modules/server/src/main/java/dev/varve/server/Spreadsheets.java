@@ -1,9 +1,11 @@
 package dev.varve.server;
 
 import java.math.BigDecimal;
-import java.util.Locale;
-import java.util.Set;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Knows which cells of a CSV a spreadsheet would run or alter. Those get a leading apostrophe. The
@@ -18,12 +20,14 @@ final class Spreadsheets {
 
   private static final Pattern CONSTANT =
       Pattern.compile("\\s*+(true|false|#[A-Z/\\d]++[!?]?)\\s*+", Pattern.CASE_INSENSITIVE);
-  private static final int LONGEST_WORD = "september".length();
-  private static final Set<String> DATE_WORDS =
-      Set.of(
-          ("a p am pm jan feb mar apr may jun jul aug sep sept oct nov dec january february march"
-                  + " april june july august september october november december")
-              .split(" "));
+
+  /** By their length. */
+  private static final Map<Integer, List<String>> DATE_WORDS =
+      Stream.of(
+              ("a p am pm jan feb mar apr may jun jul aug sep sept oct nov dec january february march"
+                      + " april june july august september october november december")
+                  .split(" "))
+          .collect(Collectors.groupingBy(String::length));
 
   private Spreadsheets() {}
 
@@ -57,13 +61,20 @@ final class Spreadsheets {
       // An exponent's E and a time's T stand after a digit, and are not last.
       boolean joins =
           digit && end == at + 1 && end < text.length() && "eEtT".indexOf(text.charAt(at)) >= 0;
-      if (!joins
-          && (end - at > LONGEST_WORD
-              || !DATE_WORDS.contains(text.substring(at, end).toLowerCase(Locale.ROOT)))) {
+      if (!joins && !isDateWord(text, at, end)) {
         return false;
       }
       at = end;
     }
     return digit;
+  }
+
+  private static boolean isDateWord(String text, int from, int to) {
+    for (String word : DATE_WORDS.getOrDefault(to - from, List.of())) {
+      if (text.regionMatches(true, from, word, 0, to - from)) {
+        return true;
+      }
+    }
+    return false;
   }
 }
