@@ -135,6 +135,20 @@ export async function basis(asOf, from) {
 }
 
 /**
+ * Streams a query's answer, so that the query runs once however many rows it has.
+ * @param {object} query @param {(text: string) => unknown} instant makes the value of an instant
+ * @returns {Promise<Value[]>}
+ */
+export async function allRows(query, instant) {
+  const reply = await send("v1/query", { ...query, stream: true }, { edn: true });
+  const lines = parseEdn(`[${await reply.text()}]`, instant);
+  if (!lines.at(-1).end) {
+    throw new Error("The answer was cut short. Try again.");
+  }
+  return lines.slice(1, -1).map((/** @type {Tree} */ line) => line.row);
+}
+
+/**
  * Follows a read's cursors to its end.
  * @template T
  * @param {string} path

@@ -2,7 +2,7 @@
 
 /** @import { Basis, Tree, Value } from "./api.js" */
 /** @import { Names } from "./values.js" */
-import { allPages, basis, call, parseExactly } from "./api.js";
+import { allRows, basis, call, parseExactly } from "./api.js";
 import { csv, Time } from "./csv.js";
 import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
 import { formatExactly } from "./moments.js";
@@ -113,7 +113,7 @@ async function run({ q, args = "", at, db }, newest) {
         const options = { edn: true, instant: (/** @type {string} */ at) => new Time(at, zone()) };
         const answer = shape.single
           ? (await call("v1/query", request, options)).result
-          : await allPages("v1/query", request, options);
+          : await allRows(request, options.instant);
         const all = tabulate(shape, answer).rows;
         const named = await namesIn(all);
         return csv([

@@ -243,6 +243,20 @@ test("a pull names its refs, and a wide answer breaks no word", async () => {
   assert.ok(status && status.height < 30, "the status takes more than one line");
 });
 
+test("a long answer's CSV is whole, and takes one run of its query", async () => {
+  await page.getByLabel("Datalog").fill("[:find [?n ...] :where [(range 25000) [?n ...]]]");
+  await press("Run");
+  await see("The first 5,000 rows");
+  let runs = 0;
+  page.on("request", (request) => {
+    runs += request.postData()?.includes("range 25000") ? 1 : 0;
+  });
+  const lines = readFileSync(await saved("All rows as CSV"), "utf8")
+    .trimEnd()
+    .split("\r\n");
+  assert.deepEqual([lines.length, lines.at(-1), runs], [25_001, "24999", 1]);
+});
+
 test("the URL of now keeps its moment", async () => {
   await transact({ data: [{ "claim/number": "C-moving", "claim/reserve": "1.00" }] });
   await find("C-moving");
