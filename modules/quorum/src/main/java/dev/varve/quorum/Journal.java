@@ -6,7 +6,9 @@ import dev.varve.model.codec.ByteWriter;
 import dev.varve.quorum.JournalFormat.Place;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.tail.Group;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,11 +30,13 @@ final class Journal {
 
   private static final long SLOW_SYNC_NS = Duration.ofMillis(200).toNanos();
 
+  private static final Duration TURN = Duration.ofMillis(200);
+
   private record Write(long file, int offset, ByteWriter bytes, CompletableFuture<Unit> synced) {}
 
   private final Host host;
   private final Executor loop;
-  private final Executor diskLoop;
+  private final Loop diskLoop;
   private final LongConsumer syncTime;
   private final Deque<Write> waiting = new ArrayDeque<>();
   private final CompletableFuture<VarveException> failed = new CompletableFuture<>();
@@ -44,7 +48,7 @@ final class Journal {
   private long unsyncedBytes;
   private volatile Disk.@Nullable OpenFile open;
 
-  Journal(Host host, Executor loop, Executor diskLoop, long lastFile, long states) {
+  Journal(Host host, Executor loop, Loop diskLoop, long lastFile, long states) {
     this.host = host;
     this.loop = loop;
     this.diskLoop = diskLoop;
@@ -93,20 +97,25 @@ final class Journal {
     return unsyncedBytes;
   }
 
-  /** Deletes files once everything appended so far is durable. */
-  void delete(List<Long> files) {
-    durable.thenRunAsync(
-        () -> {
-          try {
-            for (long number : files) {
-              host.disk().delete(JournalFormat.path(number));
-            }
-            host.disk().syncDirectory(JournalFormat.DIRECTORY);
-          } catch (IOException e) {
-            loop.execute(() -> fail("cannot delete a log file: " + e));
-          }
-        },
-        diskLoop);
+  /**
+   * Deletes files once everything appended so far is durable, and this member's turn has come.
+   * Syncs wait tens of milliseconds for that, so members that did it together would stop commits.
+   */
+  void delete(List<Long> files, Group group) {
+    int turn = group.everyone().stream().map(Group.Member::name).toList().indexOf(host.name());
+    durable.thenRun(
+        () -> diskLoop.schedule(TURN.multipliedBy(Math.max(0, turn)), () -> deleteNow(files)));
+  }
+
+  private void deleteNow(List<Long> files) {
+    try {
+      for (long number : files) {
+        host.disk().delete(JournalFormat.path(number));
+      }
+      host.disk().syncDirectory(JournalFormat.DIRECTORY);
+    } catch (IOException e) {
+      loop.execute(() -> fail("cannot delete a log file: " + e));
+    }
   }
 
   void fail(String cause) {

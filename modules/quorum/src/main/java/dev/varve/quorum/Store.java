@@ -202,7 +202,7 @@ final class Store {
         files.subList(0, files.size() - 1).stream().filter(file -> !inUse.contains(file)).toList();
     if (!unused.isEmpty()) {
       files.removeAll(unused);
-      journal.delete(unused);
+      journal.delete(unused, group);
     }
   }
 }

@@ -166,6 +166,20 @@ class LogTest {
   }
 
   @Test
+  void membersDeleteTrimmedFilesInTurn() {
+    Rig rig = Rig.of(3);
+    rig.write(rig.writer("a"), 1, 500);
+    long before = rig.world.disk("s1").usedBytes();
+    List<String> members = List.of("s1", "s2", "s3");
+    rig.await(rig.admin().log().trim(450));
+    for (int done = 1; done <= members.size(); done++) {
+      rig.run(done == 1 ? 100 : 200);
+      assertThat(members.stream().filter(name -> rig.world.disk(name).usedBytes() < before / 3))
+          .hasSize(done);
+    }
+  }
+
+  @Test
   void watermarksDoNotPileUp() {
     Rig rig = Rig.of(3);
     LogWriter writer = rig.writer("a");
