@@ -157,6 +157,16 @@ final class FamilyStore {
     return pages.available() <= pages.capacity() / 64 || placements.size() >= maxFamilies;
   }
 
+  /** Returns how many runs of consecutive pages a family lies in. */
+  int runs(long family) {
+    int[] held = placements.getOrDefault(family, Placement.EMPTY).pages;
+    int runs = 0;
+    for (int first = 0; first < held.length; first = Pages.endOfRun(held, first)) {
+      runs++;
+    }
+    return runs;
+  }
+
   /** Shows a visitor the families that are held. */
   void forEach(LongConsumer visitor) {
     byLastWrite.forEach(visitor::accept);

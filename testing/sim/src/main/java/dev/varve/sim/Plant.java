@@ -26,7 +26,9 @@ public enum Plant {
   /** A peer keeps a cached history current although its relay says that the key has changed. */
   IGNORING_CHANGED_KEYS,
   /** A relay stores a family as it was fetched, without the transactions that came since. */
-  STORING_A_LATE_FETCH;
+  STORING_A_LATE_FETCH,
+  /** A relay leaves a small history in its file although the key has changed. */
+  SHARING_A_CHANGED_HISTORY;
 
   List<Patch> patches() {
     ClassDesc feed = ClassDesc.of("dev.varve.feed.FeedServer");
@@ -91,6 +93,12 @@ public enum Plant {
                   "dev.varve.relay.RelayDb",
                   "TieredDb.caughtUp",
                   (code, _) -> code.pop2().swap().pop().swap().pop()));
+      case SHARING_A_CHANGED_HISTORY ->
+          List.of(
+              new Patch(
+                  "dev.varve.relay.RelayDb",
+                  "SharedTable.removeUnpaged",
+                  (code, _) -> code.pop2().pop()));
       case NO_WATERMARK ->
           Stream.of("dev.varve.peer.Bases", "dev.varve.peer.PeerDatabase")
               .map(name ->

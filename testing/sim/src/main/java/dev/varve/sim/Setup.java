@@ -43,6 +43,13 @@ record Setup(
         false);
   }
 
+  /** The plain cluster, whose relays' caches are small enough for the simulation to share. */
+  static Setup sharing() {
+    Setup plain = plain();
+    return new Setup(
+        plain.cluster, plain.peers, plain.nodes.withRelayCache(1 << 20), plain.peer, false);
+  }
+
   /** Draws sizes at which a few hundred transactions reach every limit. */
   static Setup random(RandomGenerator random) {
     int keepers = Chance.among(random, 3, 3, 4, 5);
@@ -93,7 +100,8 @@ record Setup(
     config = Parts.with(config, "transactorRuns", runs(random).withPreloadedFilters());
     config = vary(random, config, "transactorRuns.filterFileBytes", 0L, 1L, 200L);
     config = Parts.with(config, "feed", feed(random));
-    config = vary(random, config, "relay.cacheBytes", 0L, 4096L, 16_384L, 1L << 20);
+    config =
+        vary(random, config, "relay.cacheBytes", 0L, 4096L, 16_384L, 1L << 16, 1L << 18, 1L << 20);
     config = Parts.with(config, "relay.db", db(random));
     config = Parts.with(config, "relay.runs", runs(random));
     config = vary(random, config, "relay.noveltyBytes", 120_000L, 16L << 20);

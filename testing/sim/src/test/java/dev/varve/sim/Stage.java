@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** The moves of a scripted race on the plain cluster. Every invariant is checked throughout. */
@@ -34,22 +35,27 @@ final class Stage {
   }
 
   static void play(int seeds, Consumer<Stage> race) {
-    play(seeds, 2, race);
+    play(seeds, Setup::plain, race);
   }
 
   /** Plays it on a cluster whose peers read storage themselves. */
   static void playWithoutRelays(Consumer<Stage> race) {
-    play(2, 0, race);
+    play(2, () -> Setup.plain(0), race);
   }
 
-  private static void play(int seeds, int relays, Consumer<Stage> race) {
+  /** Plays it on a cluster whose relays share their files. */
+  static void playSharing(Consumer<Stage> race) {
+    play(2, Setup::sharing, race);
+  }
+
+  private static void play(int seeds, Supplier<Setup> setup, Consumer<Stage> race) {
     LongStream.rangeClosed(1, seeds)
         .parallel()
         .forEach(seed -> {
           Outcome outcome =
               Trial.run(
                   seed,
-                  _ -> Setup.plain(relays),
+                  _ -> setup.get(),
                   trial -> {
                     Stage stage = new Stage(trial);
                     stage.changeClaims(20);

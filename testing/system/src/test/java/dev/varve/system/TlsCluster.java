@@ -7,7 +7,9 @@ import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SystemHost;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,8 @@ final class TlsCluster implements AutoCloseable {
 
   private final CertificateAuthority authority = CertificateAuthority.create();
   private final SequencedMap<String, Started> processes = new LinkedHashMap<>();
+  private final Map<String, Credentials> issued = new HashMap<>();
+  private final Revocations revoked;
   private final Path directory;
   private final NodeConfig config;
   private final Cluster cluster;
@@ -40,6 +45,7 @@ final class TlsCluster implements AutoCloseable {
   TlsCluster(Path directory, NodeConfig config) {
     this.directory = directory;
     this.config = config;
+    revoked = Revocations.beside(directory.resolve("cluster.json"));
     List<Cluster.Node> nodes = new ArrayList<>();
     nodes.add(node("storage", Role.STORAGE));
     nodes.add(node("transactor", Role.TRANSACTOR));
@@ -71,6 +77,10 @@ final class TlsCluster implements AutoCloseable {
     process.host.close();
   }
 
+  void revoke(String name) {
+    revoked.addAll(List.of(Revocations.entry(Objects.requireNonNull(issued.get(name)))));
+  }
+
   /** Returns the counters and gauges of a process since its last start. */
   Map<String, Double> figures(String name) {
     return Objects.requireNonNull(processes.get(name)).host.metrics().values();
@@ -84,7 +94,9 @@ final class TlsCluster implements AutoCloseable {
   }
 
   private Host host(String name, Role role, @Nullable Address listen, @Nullable Path data) {
-    return SystemHost.start(name, cluster, listen, data, authority.issue(name, role, List.of()));
+    Credentials credentials = authority.issue(name, role, List.of());
+    issued.put(name, credentials);
+    return SystemHost.start(name, cluster, listen, data, credentials, revoked);
   }
 
   private static Cluster.Node node(String name, Role role) {

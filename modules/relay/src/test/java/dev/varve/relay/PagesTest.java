@@ -1,0 +1,96 @@
+package dev.varve.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.db.history.Layer;
+import dev.varve.index.run.PackedDatoms;
+import dev.varve.model.BuiltIns;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.runtime.SharedMemory;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PagesTest {
+  /** A file whose folder has room for only so many bytes. */
+  private static final class Cramped implements SharedMemory.Writer {
+    private final MemorySegment memory = MemorySegment.ofArray(new byte[8 << 20]);
+    private long room;
+
+    Cramped(long room) {
+      this.room = room;
+    }
+
+    @Override
+    public SharedMemory.Handle handle() {
+      return new SharedMemory.Handle("cramped", 0);
+    }
+
+    @Override
+    public MemorySegment memory() {
+      return memory;
+    }
+
+    @Override
+    public boolean reserve(long offset, long length) {
+      room -= length;
+      return room >= 0;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  /** Open families grow to some 30 KB each, close, and are pushed out, ten times the store over. */
+  @Test
+  void aFamilyLiesInFewRunsAfterLongUse() {
+    FamilyStore store = new FamilyStore(new Pages(16 << 20, null), null, 1 << 24, 1 << 20);
+    Random random = new Random(1);
+    long[] open = LongStream.rangeClosed(1, 400).toArray();
+    long nextFamily = open.length + 1L;
+    for (long t = 1; t <= 400_000; t++) {
+      int place = random.nextInt(open.length);
+      open[place] = random.nextInt(60) == 0 ? nextFamily++ : open[place];
+      store.append(open[place], change(open[place], t, 100 + random.nextInt(700)));
+    }
+
+    double runs = LongStream.of(open).mapToInt(store::runs).average().orElseThrow();
+    assertThat(runs).isLessThan(4);
+    assertThat(store.usedBytes()).isGreaterThan(15 << 20);
+  }
+
+  @Test
+  void aFolderThatFillsUpStopsTheStoreFromGrowing() {
+    LongAdder refusals = new LongAdder();
+    SharedCache file = new SharedCache(new Cramped(2 << 20), refusals);
+    FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 24, 1 << 20);
+
+    for (long family = 1; family <= 5000; family++) {
+      assertThat(store.append(family, change(family, family, 1000))).isTrue();
+    }
+
+    assertThat(refusals.sum()).isPositive();
+    assertThat(store.usedBytes()).isBetween(1L << 19, 2L << 20);
+    assertThat(store.read(5000)).isNotNull();
+    assertThat(store.read(1)).isNull();
+  }
+
+  @Test
+  void aFolderWithNoRoomLeavesTheStoreEmpty() {
+    SharedCache file = new SharedCache(new Cramped(0), new LongAdder());
+    FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 24, 1 << 20);
+
+    assertThat(store.append(1, change(1, 1, 10))).isFalse();
+    assertThat(store.size()).isZero();
+  }
+
+  private static Layer change(long family, long t, int bytes) {
+    Datom datom =
+        new Datom(Ids.of(family, (int) (t % 5)), BuiltIns.TX_REASON, "x".repeat(bytes), t, true);
+    return Layer.of(PackedDatoms.of(List.of(datom)), 0, 1);
+  }
+}

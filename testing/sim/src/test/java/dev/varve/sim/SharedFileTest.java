@@ -1,0 +1,122 @@
+package dev.varve.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Database;
+import dev.varve.model.Keyword;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** A peer, p1, reads the file of the relay on its machine, r1. */
+class SharedFileTest {
+  @Test
+  void aNewPeerReadsClaimsAndAnotherPeersWritesWithOnePollASecond() {
+    Stage.playSharing(stage -> {
+      stage.restart("p1");
+      awaitFile(stage);
+      askEveryClaim(stage);
+      assertThat(stage.rig.figure("p1", "peer_shared_hits")).isGreaterThan(Claims.CLAIMS);
+      stage.changeClaims(2);
+
+      AtomicInteger calls = new AtomicInteger();
+      stage.network.drop(message -> {
+        calls.addAndGet(Stage.from("p1", "relay.read").test(message) ? 1 : 0);
+        return false;
+      });
+      long startNs = stage.rig.host("p1").nowNs();
+      for (int i = 0; i < 300; i++) {
+        stage.trial.write("p3", Claims.setReserve(0, 5000L + i));
+        long t = stage.rig.ledger.shownT();
+        stage.until(() -> stage.rig.figure("r1", "t") >= t);
+        assertThat(stage.answers("p1", Basis.NEWEST.atLeast(t))).isTrue();
+      }
+      long seconds = Duration.ofNanos(stage.rig.host("p1").nowNs() - startNs).toSeconds();
+      assertThat((long) calls.get()).isBetween(seconds, seconds + 3);
+    });
+  }
+
+  @Test
+  void aPeerThatItsRelayNoLongerAnswersStopsReadingTheFileAlthoughItMovesOn() {
+    Stage.playSharing(stage -> {
+      awaitFile(stage);
+      stage.network.cut("p1", "r1");
+      stage.changeClaims(200);
+
+      double reads = stage.rig.figure("p1", "peer_shared_reads");
+      stage.changeClaims(10);
+      askEveryClaim(stage);
+      assertThat(stage.rig.figure("p1", "peer_shared_reads")).isEqualTo(reads);
+
+      stage.network.heal();
+      awaitFile(stage);
+    });
+  }
+
+  @Test
+  void aPausedOrRestartedRelaysOldFileGivesNoOldAnswer() {
+    Stage.playSharing(stage -> {
+      awaitFile(stage);
+      stage.rig.host("r1").pause();
+      stage.changeClaims(2);
+      askEveryClaim(stage);
+
+      stage.rig.start("r1");
+      stage.changeClaims(Claims.CLAIMS);
+      awaitFile(stage);
+      double hits = stage.rig.figure("p1", "peer_shared_hits");
+      stage.changeClaims(Claims.CLAIMS);
+      askEveryClaim(stage);
+      assertThat(stage.rig.figure("p1", "peer_shared_hits")).isGreaterThan(hits);
+    });
+  }
+
+  @Test
+  void aUniqueValueMovesWhileItsAttributeHasNoIndex() {
+    Stage.playSharing(stage -> {
+      stage.trial.write(
+          "p3", List.of(Map.of("db/id", "old", "party/id", 77L, "party/name", "Old")));
+      stage.restart("p1");
+      awaitFile(stage);
+      assertThat(nameOf77(stage)).isEqualTo("Old");
+      assertThat(stage.rig.figure("p1", "peer_shared_misses")).isZero();
+      long old =
+          (Long) newest(stage).pull("[:db/id]", List.of("party/id", 77L)).get(Keyword.of("db/id"));
+
+      stage.trial.write(
+          "p3", List.of(List.of("db/retract", ":party/id", "db/unique", ":db.unique/identity")));
+      stage.trial.write("p3", List.of(List.of("db/retract", old, "party/id", 77L)));
+      stage.trial.write(
+          "p3", List.of(Map.of("db/id", "new", "party/id", 77L, "party/name", "New")));
+      stage.trial.write(
+          "p3", List.of(List.of("db/add", ":party/id", "db/unique", ":db.unique/identity")));
+
+      assertThat(nameOf77(stage)).isEqualTo("New");
+    });
+  }
+
+  private static Object nameOf77(Stage stage) {
+    return newest(stage)
+        .pull("[:party/name]", List.of("party/id", 77L))
+        .get(Keyword.of("party/name"));
+  }
+
+  private static Database newest(Stage stage) {
+    return stage.rig.client("p1").peer().db(Basis.NEWEST.synced());
+  }
+
+  private static void awaitFile(Stage stage) {
+    stage.until(() ->
+        stage.rig.figure("r1", "relay_warm") == 1 && stage.rig.figure("p1", "peer_shared") == 1);
+    stage.world.runFor(Duration.ofSeconds(1));
+  }
+
+  private static void askEveryClaim(Stage stage) {
+    for (int claim = 0; claim < Claims.CLAIMS; claim++) {
+      assertThat(stage.answers("p1", Basis.NEWEST.synced(), Question.claim(claim))).isTrue();
+    }
+  }
+}
