@@ -1,6 +1,7 @@
 package dev.varve.cli;
 
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.SystemSharedMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,8 @@ final class Down implements Callable<Integer> {
       long stopped =
           local.stop(
               names.isEmpty() ? cluster.nodes() : names.stream().map(cluster::node).toList());
+      // A relay that was killed has left its cache in memory.
+      new SystemSharedMemory().sweep();
       Console.print("Stopped " + stopped + (stopped == 1 ? " node" : " nodes"));
     }
     return 0;

@@ -105,6 +105,11 @@ final class FamilyLoader implements AutoCloseable {
       }
     } catch (VarveException e) {
       LOG.info("Cannot load families for now: {}", e.getMessage());
+    } catch (IllegalStateException e) {
+      // The file is unmapped as the relay stops.
+      if (!closed) {
+        throw e;
+      }
     } finally {
       loop.schedule(PACE.plusNanos(host.random().nextLong(PACE.toNanos())), this::step);
     }

@@ -6,6 +6,7 @@ import dev.varve.feed.CacheFile;
 import dev.varve.feed.Cell;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Metrics;
 import dev.varve.runtime.SharedMemory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -23,14 +24,16 @@ final class SharedCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedCache.class);
 
   final CacheFile layout;
-  final SharedTable table = new SharedTable(this);
+  final SharedTable table;
   final SharedNews news;
   private final SharedMemory.Writer file;
   private final LongAdder refusals;
 
-  SharedCache(SharedMemory.Writer file, LongAdder refusals) {
+  SharedCache(SharedMemory.Writer file, Metrics metrics) {
     this.file = file;
-    this.refusals = refusals;
+    refusals =
+        metrics.counter("relay_shared_refusals", "Times that the cache's folder had no more room");
+    table = new SharedTable(this, metrics);
     layout = new CacheFile(file.memory().byteSize());
     news = new SharedNews(this, file.memory().asSlice(CacheFile.NEWS, layout.newsBytes()));
   }
@@ -63,10 +66,7 @@ final class SharedCache implements AutoCloseable {
         throw new IOException("there is no room for " + file.handle().path());
       }
       LOG.info("Sharing the cache in {}", file.handle().path());
-      return new SharedCache(
-          file,
-          host.metrics()
-              .counter("relay_shared_refusals", "Times that the cache's folder had no more room"));
+      return new SharedCache(file, host.metrics());
     } catch (IOException e) {
       LOG.warn(
           "Keeping the cache in private memory, so the peers on this machine will read more slowly: {}",

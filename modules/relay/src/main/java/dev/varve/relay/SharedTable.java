@@ -7,7 +7,9 @@ import static dev.varve.feed.CacheFile.RECORD_KEY;
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.Cell;
 import dev.varve.model.codec.ByteWriter;
+import dev.varve.runtime.Metrics;
 import java.util.BitSet;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The buckets of a {@link CacheFile}. Thread-safe.
@@ -21,6 +23,7 @@ final class SharedTable {
 
   private final SharedCache file;
   private final BitSet reserved = new BitSet();
+  private final LongAdder evictions;
   private int epoch;
 
   // The bucket that is being changed.
@@ -28,8 +31,11 @@ final class SharedTable {
   private int number;
   private int end;
 
-  SharedTable(SharedCache file) {
+  SharedTable(SharedCache file, Metrics metrics) {
     this.file = file;
+    evictions =
+        metrics.counter(
+            "relay_shared_evictions", "Records that left the shared table for want of room");
   }
 
   synchronized int epoch() {
@@ -62,6 +68,7 @@ final class SharedTable {
     }
     while (end + length > BLOCK_BYTES) {
       cut(victim());
+      evictions.increment();
     }
     bucket.fields.position(end).putLong(hash).putShort((short) length).put((byte) (paged ? 1 : 0));
     bucket.fields.put(contents.buffer(), 0, contents.size());

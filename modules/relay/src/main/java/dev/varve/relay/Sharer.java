@@ -73,9 +73,12 @@ final class Sharer implements AutoCloseable {
         warmUp();
         warmAfterJumps = jumps;
       }
-    } catch (VarveException | IllegalStateException e) {
+    } catch (VarveException e) {
+      LOG.info("Cannot share small histories for now: {}", e.getMessage());
+    } catch (IllegalStateException e) {
+      // The file is unmapped as the relay stops.
       if (!closed) {
-        LOG.info("Cannot share small histories for now: {}", e.getMessage());
+        throw e;
       }
     } finally {
       loop.schedule(PACE, this::step);
@@ -88,8 +91,11 @@ final class Sharer implements AutoCloseable {
     for (int i = 0; i < Math.max(1, host.cores() / 3); i++) {
       workers.add(host.spawnHeavy("relay-warm-up", this::shareWaiting));
     }
-    dates.catchUp(db.tiered);
-    host.await(Unit.all(workers));
+    try {
+      dates.catchUp(db.tiered);
+    } finally {
+      host.await(Unit.all(workers));
+    }
     LOG.info(
         "Shared the small histories and dates, after {} ms", (host.nowNs() - startNs) / 1_000_000);
   }

@@ -2,16 +2,18 @@ package dev.varve.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.codec.ByteWriter;
+import dev.varve.runtime.Metrics;
 import dev.varve.runtime.SharedMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -65,15 +67,15 @@ class PagesTest {
 
   @Test
   void aFolderThatFillsUpStopsTheStoreFromGrowing() {
-    LongAdder refusals = new LongAdder();
-    SharedCache file = new SharedCache(new Cramped(2 << 20), refusals);
+    Metrics metrics = new Metrics();
+    SharedCache file = new SharedCache(new Cramped(2 << 20), metrics);
     FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 24, 1 << 20);
 
     for (long family = 1; family <= 5000; family++) {
       assertThat(store.append(family, change(family, family, 1000))).isTrue();
     }
 
-    assertThat(refusals.sum()).isPositive();
+    assertThat(metrics.counts().get("relay_shared_refusals")).isPositive();
     assertThat(store.usedBytes()).isBetween(1L << 19, 2L << 20);
     assertThat(store.read(5000)).isNotNull();
     assertThat(store.read(1)).isNull();
@@ -81,11 +83,27 @@ class PagesTest {
 
   @Test
   void aFolderWithNoRoomLeavesTheStoreEmpty() {
-    SharedCache file = new SharedCache(new Cramped(0), new LongAdder());
+    SharedCache file = new SharedCache(new Cramped(0), new Metrics());
     FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 24, 1 << 20);
 
     assertThat(store.append(1, change(1, 1, 10))).isFalse();
     assertThat(store.size()).isZero();
+  }
+
+  @Test
+  void aFullTableDropsOldHistoriesBeforeThePlacesOfFamilies() {
+    SharedTable table = new SharedCache(new Cramped(8 << 20), new Metrics()).table;
+    ByteWriter contents = new ByteWriter().writeRaw(new byte[200]);
+    long family = Key.family(1).hash();
+    table.put(family, true, contents);
+
+    for (long other = 2; other <= 20_000; other++) {
+      table.put(Key.family(other).hash(), false, contents);
+    }
+
+    assertThat(table.has(family)).isTrue();
+    assertThat(table.has(Key.family(2).hash())).isFalse();
+    assertThat(table.has(Key.family(20_000).hash())).isTrue();
   }
 
   private static Layer change(long family, long t, int bytes) {

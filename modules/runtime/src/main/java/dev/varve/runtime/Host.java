@@ -1,7 +1,6 @@
 package dev.varve.runtime;
 
 import dev.varve.model.VarveException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -134,7 +133,7 @@ public interface Host extends AutoCloseable {
 
   /** Returns the memory that this node can share with the others on its machine. */
   default SharedMemory sharedMemory() {
-    return new SystemSharedMemory(Path.of("/dev/shm"));
+    return new SystemSharedMemory();
   }
 
   Metrics metrics();

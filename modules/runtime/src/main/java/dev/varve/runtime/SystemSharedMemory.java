@@ -61,6 +61,11 @@ public final class SystemSharedMemory implements SharedMemory {
 
   private final Path root;
 
+  /** Keeps its folders where Linux has shared memory. */
+  public SystemSharedMemory() {
+    this(Path.of("/dev/shm"));
+  }
+
   /** Keeps its folders in one that lies on a tmpfs. */
   public SystemSharedMemory(Path root) {
     this.root = root;

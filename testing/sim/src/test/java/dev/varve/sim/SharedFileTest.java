@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
+import dev.varve.api.Transaction;
+import dev.varve.feed.CacheFile;
 import dev.varve.model.Keyword;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -71,6 +75,29 @@ class SharedFileTest {
       stage.changeClaims(Claims.CLAIMS);
       askEveryClaim(stage);
       assertThat(stage.rig.figure("p1", "peer_shared_hits")).isGreaterThan(hits);
+    });
+  }
+
+  @Test
+  void datesFromBeforeTheRelayAndThePeerStartedNeedNoCall() {
+    Stage.playSharing(stage -> {
+      for (int i = 0; i < 2 * CacheFile.DATE_STRIDE; i++) {
+        stage.trial.write("p3", Claims.setReserve(0, 5000L + i));
+      }
+      stage.until(() -> stage.indexedT() == stage.rig.ledger.shownT());
+      stage.rig.start("r1");
+      stage.until(() -> stage.rig.figure("r1", "relay_warm") == 1);
+      Rig.Client client = stage.restart("p1");
+      awaitFile(stage);
+      List<Transaction> log = new ArrayList<>();
+      client.peer().log(1, 2L * CacheFile.DATE_STRIDE).forEach(log::add);
+
+      double calls = stage.rig.figure("p1", "peer_relay_calls");
+      for (Transaction transaction : log) {
+        Instant instant = transaction.provenance().instant();
+        assertThat(client.peer().db().asOf(instant).t()).isEqualTo(transaction.t());
+      }
+      assertThat(stage.rig.figure("p1", "peer_relay_calls")).isEqualTo(calls);
     });
   }
 

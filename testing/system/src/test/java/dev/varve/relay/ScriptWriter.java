@@ -8,6 +8,7 @@ import dev.varve.feed.CacheFile;
 import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SharedMemory;
 import dev.varve.runtime.SystemSharedMemory;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A process that writes the {@link Script} into the smallest file, as a relay would and as fast as
@@ -38,7 +38,7 @@ final class ScriptWriter {
     SharedMemory.Writer memory =
         new SystemSharedMemory(Path.of(args[0]))
             .create(0, UUID.randomUUID(), "relay", CacheFile.LEAST_BYTES, null);
-    SharedCache file = new SharedCache(memory, new LongAdder());
+    SharedCache file = new SharedCache(memory, new Metrics());
     Host host = new SimWorld(1).host("relay", Role.RELAY);
     Pages pages = new Pages(file.layout.pages() + PAGES * Pages.PAGE_BYTES, file);
     RelayDb db =
