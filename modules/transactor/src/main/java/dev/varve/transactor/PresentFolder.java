@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a {@link PresentFile} lies in a transactor's data directory. Its methods block. */
 final class PresentFolder {
-  static final String INDEX = "present";
+  private static final String INDEX = "present";
   private static final String DRAFT = INDEX + ".tmp";
   private static final String CHUNKS = "families";
 
@@ -31,7 +31,7 @@ final class PresentFolder {
     this.disk = disk;
   }
 
-  static String chunkPath(String name) {
+  private static String chunkPath(String name) {
     return CHUNKS + "/" + name;
   }
 
@@ -81,12 +81,14 @@ final class PresentFolder {
   /** The files of one save. Unless it is published, closing it deletes its chunks. */
   final class Draft implements PresentFile.Sink, AutoCloseable {
     private final Guard guard;
+    private final Set<String> earlier;
     private final Appender index;
     private final List<String> made = new ArrayList<>();
     private @Nullable Appender chunk;
 
     private Draft(Guard guard) throws IOException {
       this.guard = guard;
+      this.earlier = new HashSet<>(disk.list(CHUNKS));
       this.index = new Appender(disk.create(DRAFT));
     }
 
@@ -105,6 +107,11 @@ final class PresentFolder {
         chunk = new Appender(disk.create(chunkPath(name)));
       }
       chunk.append(bytes);
+    }
+
+    @Override
+    public boolean has(String name) {
+      return earlier.contains(name);
     }
 
     /** Puts the new index in the place of the old. */

@@ -34,7 +34,10 @@ final class PresentStore {
   /** Some bytes of a chunk, or with no chunk of the index. */
   record Part(@Nullable String chunk, long position, int length) {}
 
-  /** Reads from the files. An index that is replaced between two reads fails its checksums. */
+  /**
+   * Reads from the files. An index that is replaced between two reads fails its checksums, and a
+   * chunk that is gone gives no bytes.
+   */
   static final Rpc<Part, byte[]> READ =
       Rpc.restricted("tx.present.part", Part.class, byte[].class, Role.TRANSACTOR);
 
@@ -237,6 +240,9 @@ final class PresentStore {
       byte[] whole = new byte[bytes];
       for (int at = 0; at < bytes; at += COPIED_AT_ONCE) {
         byte[] part = host.await(fetch(new Part(name, at, Math.min(COPIED_AT_ONCE, bytes - at))));
+        if (part.length == 0) {
+          return MemorySegment.NULL;
+        }
         System.arraycopy(part, 0, whole, at, part.length);
       }
       return MemorySegment.ofArray(whole);
@@ -257,6 +263,9 @@ final class PresentStore {
     try {
       return folder().read(part.chunk(), part.position(), part.length());
     } catch (IOException e) {
+      if (e instanceof NoSuchFileException && part.chunk() != null) {
+        return new byte[0];
+      }
       throw new VarveException(ErrorCode.UNAVAILABLE, "its file cannot be read: " + e);
     }
   }

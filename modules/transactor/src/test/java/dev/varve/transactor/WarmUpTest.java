@@ -101,6 +101,21 @@ class WarmUpTest {
   }
 
   @Test
+  void whatTheOtherNoLongerHasIsReadFromStorageWhenItIsNeeded() throws IOException {
+    Rig rig = written(false, TransactorConfig.defaults().withDisk());
+    for (String chunk : rig.a.host.disk().list("families")) {
+      rig.a.host.disk().delete("families/" + chunk);
+    }
+    Rig.Node fresh = replace(rig, "b");
+
+    assertThat(rig.outcome(fresh.send("stale", SWAP.formatted(1, 0, 3)))).isEqualTo("cas");
+    for (int i = 0; i < CLAIMS; i++) {
+      fresh.commit("again " + i, SWAP.formatted(i, 1, 2));
+    }
+    assertThat(fresh.figure("present_loads")).isPositive();
+  }
+
+  @Test
   void aWriterSavesNothingThatHasNotCommitted() {
     Rig rig = new Rig(1, false, TransactorConfig.defaults().withDisk());
     rig.startIndexer();

@@ -99,6 +99,15 @@ class PresentFileTest {
   }
 
   @Test
+  void aChunkThatWasDeletedIsWrittenAgain() throws IOException {
+    settle();
+    chunks.clear();
+    save(0);
+    restore();
+    assertLevel();
+  }
+
+  @Test
   void aRestoredPresentIsSavedWithoutReadingWhatHasNotChanged() throws IOException {
     settle();
     restore();
@@ -214,6 +223,11 @@ class PresentFileTest {
             chunks.computeIfAbsent(name, _ -> new ByteWriter()).writeRaw(bytes.toArray());
             claims += changes / 10;
             change(changes);
+          }
+
+          @Override
+          public boolean has(String name) {
+            return chunks.containsKey(name);
           }
         });
   }

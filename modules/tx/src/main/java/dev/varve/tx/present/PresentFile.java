@@ -37,12 +37,16 @@ public final class PresentFile {
     void index(ByteWriter bytes) throws IOException;
 
     void chunk(String name, ByteWriter bytes) throws IOException;
+
+    /** Tells whether a chunk of an earlier save is still there. */
+    boolean has(String chunk);
   }
 
   /** Gives exactly the bytes that are asked for. */
   public interface Source {
     byte[] index(long position, int length) throws IOException;
 
+    /** Returns no bytes for a chunk that its owner has deleted since the index was read. */
     MemorySegment chunk(String name, int bytes) throws IOException;
 
     /** Tells whether the chunks are on this transactor's disk, so that they can stay there. */

@@ -58,7 +58,7 @@ public final class Save {
     this.random = random;
     this.sink = sink;
     this.index = new Blocks.Writer(random.nextLong(), sink);
-    this.staying = staying(cut.families().chunks);
+    this.staying = staying(cut.families().chunks, sink);
     this.filling = new Chunk(random.nextLong());
   }
 
@@ -94,12 +94,13 @@ public final class Save {
     return mentioned.keySet().stream().map(Chunk::name).toList();
   }
 
-  private static Set<Chunk> staying(List<Chunk> chunks) {
+  private static Set<Chunk> staying(List<Chunk> chunks, PresentFile.Sink sink) {
     Set<Chunk> staying = new HashSet<>();
     long movedBytes = 0;
     for (Chunk chunk : chunks.stream().sorted(EMPTIEST_FIRST).toList()) {
       movedBytes += chunk.usedBytes;
-      if (chunk.usedBytes >= chunk.bytes / 2 || movedBytes > MOST_MOVED_BYTES) {
+      if (sink.has(chunk.name())
+          && (chunk.usedBytes >= chunk.bytes / 2 || movedBytes > MOST_MOVED_BYTES)) {
         staying.add(chunk);
       }
     }
