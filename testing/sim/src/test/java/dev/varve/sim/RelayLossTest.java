@@ -62,16 +62,17 @@ class RelayLossTest {
   }
 
   @Test
-  void aReadWaitsForRelaysThatAreASecondBehind() {
+  void aReadWaitsForARelayThatIsASecondBehind() {
     Stage.play(stage -> {
       SimNetwork.Trap direct = settle(stage);
       SimNetwork.Trap feed =
-          stage.network.hold(message -> message.to().startsWith("r") && message.reply());
-      stage.world.schedule(Duration.ofMillis(1100), feed::close);
-      CompletableFuture<Boolean> written = stage.send("p3", stage.setReserve(5));
-      stage.world.runFor(Duration.ofMillis(100));
-      assertThat(stage.answers("p1", Basis.NEWEST.synced(), Question.claim(0))).isTrue();
-      assertThat(stage.world.await(written)).isTrue();
+          stage.network.hold(message -> message.to().equals("r2") && message.reply());
+      stage.trial.write("p1", Claims.setReserve(0, 5));
+      assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(0))).isTrue();
+      stage.rig.host("r1").kill();
+      stage.world.schedule(Duration.ofSeconds(1), feed::close);
+      assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(4))).isTrue();
+      stage.rig.start("r1");
       assertThat(direct.caught()).isZero();
       direct.close();
     });

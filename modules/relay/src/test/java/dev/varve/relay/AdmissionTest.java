@@ -1,0 +1,46 @@
+package dev.varve.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.feed.Timed;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import dev.varve.simhost.SimWorld;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdmissionTest {
+  private static final Timed<Unit> PATIENT = new Timed<>(Timed.NEVER, Unit.UNIT);
+
+  private final Host host = new SimWorld(1).host("relay", Role.RELAY);
+  private final Admission room = new Admission(host, "reads", 1000, new LongAdder());
+
+  @ParameterizedTest
+  @CsvSource({"10, 100", "200, 5", "1000000, 4"})
+  void largerWorkGetsFewerPlacesAndGivesThemBack(long bytes, int places) {
+    for (int round = 0; round < 2; round++) {
+      CompletableFuture<Unit> work = new CompletableFuture<>();
+      for (int i = 0; i < places; i++) {
+        assertThat(room.admit(PATIENT, bytes, () -> work)).isNotDone();
+      }
+      assertThat(failure(room.admit(PATIENT, bytes, () -> work))).isEqualTo(ErrorCode.OVERLOADED);
+      work.completeExceptionally(VarveException.invalid("it fails"));
+    }
+  }
+
+  @Test
+  void expiredWorkIsNotStarted() {
+    Timed<Unit> late = new Timed<>(host.nowNs() - 1, Unit.UNIT);
+    assertThat(failure(room.admit(late, 1, Unit::done))).isEqualTo(ErrorCode.TIMEOUT);
+  }
+
+  private static ErrorCode failure(CompletableFuture<?> refused) {
+    return VarveException.from(refused.exceptionNow()).code();
+  }
+}
