@@ -12,12 +12,13 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [Log replication](log-replication.md) | Why the writer appends straight to a quorum, not through Raft, and how that survives an old disk |
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
 | [The commit path](commit-path.md) | The collector's pauses, thread hops, and what a commit's tail is made of |
+| [Stops of commits](commit-stops.md) | One large array that stopped the whole writer, and log members that deleted together |
 | [Failover](failover.md) | A standby that rehearses, what it tells storage, and why overload keeps a short queue |
 | [What an import has saved](import-order.md) | Inserted transactions and renamed files |
 | [Bulk import](bulk-import.md) | Ordered batches and drafts, sharing the indexing, the collapse of a cold writer, and what limits it now |
 | [The writer's present](present.md) | Keeping current values in place of histories, so that the writer's memory does not follow the store |
 | [Making a refusal final](final-refusals.md) | Tickets, so that no attempt that was held up commits after its key was told of a conflict |
-| [A warm start from a file](warm-file.md) | Saving values that never stop changing, and retries that ate a cold writer |
+| [A warm start from a file](warm-file.md) | Saving values that never stop changing, reading them only when needed, and retries that ate a cold writer |
 | [Taking over only when needed](takeovers.md) | Three ways to replace a live writer, and the evidence that a standby now needs |
 | [Warming up](warm-up.md) | What a new transactor fetches, and what is left in a commit's tail |
 | [The feed](feed.md) | Why peers pull new transactions |
@@ -28,7 +29,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | --- | --- |
 | [The format of runs](run-format.md) | Block size, compression, sorting and filters for the four indexes |
 | [Tiering](tiering.md) | Which runs to merge, and why four at a time |
-| [Room to grow](growth.md) | Merging large runs and narrowing filters, at the shape of 50 billion facts |
+| [Room to grow](growth.md) | Merging large runs, and filters narrowed or in files, at the shape of 50 billion facts |
 | [Runs or one tree](one-tree.md) | Both built and given the standard load: what each writes, and what a read costs |
 | [The sealed log](sealed-log.md) | Keeping every transaction and its proof for ever, under a catalog of a few KB |
 | [Knowing that storage has recovered](recovery.md) | Why a count from the last repair pass lost data, what replaced it, and rebuilding from the log |

@@ -53,7 +53,25 @@ These were not built.
 | --- | --- |
 | Binary fuse filters | By arithmetic they let through a quarter as many at 7 bits a value, which is worth half as much memory again. They need a new section in each run, and far more memory to build |
 | One index of unique values, by hash | One request for each new value is about three a transaction, at every size |
-| Filters outside the heap | A replaced one is freed only after a collection, and gigabytes of them could overrun the machine |
+| Filters in memory outside the heap | A replaced one is freed only after a collection, and gigabytes of them could overrun the machine |
+
+## Filters in files
+
+The heap left two faults. A default heap missed the aim. And every new process fetched all its filters from storage, 1.7 GB at 5 billion facts, and asked every run meanwhile.
+
+A transactor with a data directory now copies each filter of over 1 MiB into a file, and maps it. The page cache outlives the process, and the system can reclaim a replaced file's pages.
+A false "absent" would let a unique value in twice, and a checksum of the whole file says nothing of a page that is read again later. So each group of eight words has a ninth that checks it,
+and a group that fails rules nothing out. That costs an eighth more bytes, and nothing has to be read before the first probe.
+
+[The experiment](experiments/filter-files/) ran again, with the limits of a 16 GiB heap. Each cell is requests a transaction, and µs.
+
+| Billions of facts | 4.5 | 5 | 5.5 | 20 | 44 | 45 | 50 | 55 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Narrowed in the heap | 0.11, 36 | 0.13, 37 | 0.15, 39 | 0.12, 35 | 1.38, 76 | 1.05, 57 | 1.60, 65 | 2.35, 75 |
+| In files (kept) | 0.11, 39 | 0.13, 55 | 0.15, 53 | 0.11, 35 | 0.14, 41 | 0.13, 36 | 0.12, 44 | 0.16, 42 |
+
+The machine was busy, so the times are rough. All files were in the page cache, which at 50 billion facts takes about 19 GB beside the heap. With less, a probe can cost a read
+of the local disk, and that was not measured. Narrowing stays for a transactor with no disk, or a full one.
 
 ## What large runs changed
 

@@ -28,7 +28,7 @@ answer goes to the database as before.
 - **Eviction by idle time**, weighted so that small families, such as parties, stay longer.
 - **A key without a hint** is looked for in the families that the transaction changes. By arithmetic a full import writes four times as many hints as fit,
   so an open claim outlives those of its older components. The gain was not timed.
-- **Large tables are made in the background.** Under ZGC a new gigabyte took 350 to 380 ms, three times in a loop outside Varve, and the serial thread used to wait for it.
+- **Large tables are made in the background.** Under ZGC a new gigabyte took 350 to 380 ms, three times in a loop outside Varve, and the serial thread used to wait for it. They are also [made in pages](commit-stops.md).
 
 ## Measured
 

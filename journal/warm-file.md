@@ -52,3 +52,35 @@ Four changes followed. A write is sent once for each epoch, unless its connectio
 And a writer that is reading its file holds requests, and fetches for only four at a time. 
 Their gain is **not measured**. The two runs that followed met a load average over 150, a writer took over 30 s to read its file, and neither run recovered. After them, a request that has waited 4 s
 is refused even while the file is read, since its sender is about to give up.
+
+## Reading only the index
+
+On separate machines, 2 of 20 kills still took 7 and 13 s to the full rate, and 8,218 commits were refused. The file there was 1.3 GB. Timing each step of a restore on one machine showed
+three costs: 3.4 ms for each MB read, 7 µs for each of up to 500,000 transactions replayed, and a second for the hints. A save of everything also takes so long that a process which
+lives for 25 s may never finish one, and then each restart replays more.
+
+| Option | |
+| --- | --- |
+| Read and replay on every core | Still grows with the bytes, and does not shorten a save. Not built |
+| Read the hottest first | The replay needs nearly all the hot families at once, and it is the larger cost. Not built |
+| Keep the present itself in a mapped file | A kill would tear it, and a writer's is ahead of the log. Not built |
+| An index, over chunks that are written once (kept) | A save writes the index and what has changed, so it can be much more frequent. A restore makes an empty shell for each family, which reads its record from the mapped chunk at first use |
+
+The index has each record's checksum, so a damaged record costs one family a fetch. It also has the hashes for the hints. These are with 500,000 open claims and about 800 MB of families, at
+3,000 tx/s, on a shared machine at a load average of 30 to 50. Each column is the restarts of one run with a kill every 14 s.
+
+| | The whole file | The index |
+| --- | --- | --- |
+| Reading, s | 1.4 to 1.7 | 0.8 to 0.9 |
+| Replaying, s | 0.3 to 2.7 | 0.7 to 0.9 |
+| Hints, s | 0.9 to 1.2 | 0.6 to 0.7 |
+| Until warm, s | 2.8 to 5.6 | 2.3 to 2.5 |
+| A save | 450 MB every 120 s or so | 100 to 230 MB every 17 s |
+
+What is left grows with the number of families, and not with their bytes. The price is two to three times the writes to the transactor's disk, and 72 more bytes of heap for each family.
+
+**The wrong guess** was that the successor had compiled too little. Whenever it was warm, even for only 3.4 s, the full rate was back as soon as commits were: 0.5 to 0.9 s after the kill.
+So a standby that also exercises the log and the network was not built.
+
+A queue that lasted a second used to count as overload, and the backlog after a failover lasts longer. Its requests were refused, and sent again. Now only a queue that is still growing counts.
+That made no clear difference when both transactors restarted (8,372 and 8,056 failed, one run each), since most of those were sent over 4 s before any writer was warm.
