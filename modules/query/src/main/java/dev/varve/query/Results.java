@@ -26,6 +26,8 @@ final class Results implements Rows.Sink {
   private @Nullable SeenIds witnessed;
 
   private int witness;
+  private final long recentBytes;
+  private @Nullable RecentTuples recent;
 
   /**
    * Starts empty.
@@ -47,6 +49,7 @@ final class Results implements Rows.Sink {
     this.variables = query.body().head();
     this.count = count;
     this.wanted = wanted;
+    this.recentBytes = budget.batchBytes();
     this.wantsAll = spills && wanted > Integer.MAX_VALUE;
     this.answer = new Sorter(budget, this::compare, Ordering::keepFinest, wanted, spills);
     this.groups = find.aggregates() ? new Groups(budget, find.columns(), count) : null;
@@ -56,10 +59,18 @@ final class Results implements Rows.Sink {
 
   @Override
   public void accept(List<@Nullable Object[]> rows) {
+    if (recent == null
+        && rows.size() >= RecentTuples.WORTH_IT
+        && (groups == null || distinct != null)) {
+      recent = new RecentTuples(recentBytes);
+    }
     for (@Nullable Object[] row : rows) {
       @Nullable Object[] tuple = new Object[variables.size()];
       for (int i = 0; i < tuple.length; i++) {
         tuple[i] = Given.plain(row[variables.get(i).slot()]);
+      }
+      if (recent != null && recent.repeats(tuple)) {
+        continue;
       }
       if (witnessed != null) {
         witnessed.add(tuple[witness]);

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -252,6 +253,17 @@ class ReportTest {
                 "[:find (sum ?r) ?n :with ?p :where [?c :claim/number ?n]" + PARTS + "]",
                 LITTLE_BYTES))
         .isEqualTo(rows.stream().map(List::reversed).toList());
+  }
+
+  @Test
+  void manyRowsGiveAFewValuesInTheirFinestSpelling() {
+    String rows =
+        " :where [?p :claim/days ?d] [(mod ?d 50) ?k] [(ground [1.5M 1.500M 1.50M]) [?x ...]]]";
+    assertThat(ask("[:find ?k ?x" + rows, 64 << 20))
+        .isEqualTo(
+            LongStream.range(0, 50).mapToObj(k -> List.of(k, new BigDecimal("1.500"))).toList());
+    assertThat(ask("[:find (count ?k) (sum ?x)" + rows, 64 << 20))
+        .containsExactly(List.of(50L, new BigDecimal("75.000")));
   }
 
   @Test
