@@ -309,6 +309,18 @@ paths:
             text/plain: { schema: { type: string } }
         default: { $ref: "#/components/responses/Error" }
 
+  /authority.crl:
+    get:
+      operationId: revocationList
+      summary: Give the revoked certificates, as the cluster's authority has signed them. Served by every node.
+      security: []
+      responses:
+        "200":
+          description: A certificate revocation list in PEM.
+          content:
+            application/x-pem-file: { schema: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+
 components:
   securitySchemes:
     token: { type: http, scheme: bearer }

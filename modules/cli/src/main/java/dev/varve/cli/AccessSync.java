@@ -37,11 +37,10 @@ final class AccessSync {
       RefReader.Ref ref = admin.await(refs.read(AccessList.REF));
       AccessList shared = AccessList.of(ref);
       AccessList merged = shared.merge(new AccessFiles(dir).extend(_ -> shared));
-      if (ref.version() > 0 && merged.equals(shared)) {
-        return ref.version();
-      }
-      if (admin.await(refs.compareAndSet(AccessList.REF, ref.version(), merged.encode()))) {
-        return ref.version() + 1;
+      boolean same = ref.version() > 0 && merged.equals(shared);
+      if (same || admin.await(refs.compareAndSet(AccessList.REF, ref.version(), merged.encode()))) {
+        new RevocationList(dir).publish(admin, refs);
+        return same ? ref.version() : ref.version() + 1;
       }
     }
   }

@@ -4,6 +4,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.server.Format;
 import dev.varve.server.Server;
@@ -15,9 +16,6 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,9 +31,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a cluster's nodes over HTTP, with its admin token or the one in {@code VARVE_TOKEN}. */
@@ -104,19 +99,18 @@ final class Client {
   private final ClusterDir dir;
   private final Cluster cluster;
   private final Set<Cluster.Node> seenUp = ConcurrentHashMap.newKeySet();
-  private final Supplier<Certificate> authority;
-  private @Nullable SSLSocketFactory sockets;
+  final Trust trust;
   private Cluster.@Nullable Node peer;
 
   Client(ClusterDir dir) {
-    this(dir, dir.cluster(), dir::authority);
+    this(
+        dir, dir.cluster(), new Trust(dir::authority, () -> Revocations.beside(dir.clusterFile())));
   }
 
-  /** The authority is asked for only if some node speaks HTTPS. */
-  Client(ClusterDir dir, Cluster cluster, Supplier<Certificate> authority) {
+  Client(ClusterDir dir, Cluster cluster, Trust trust) {
     this.dir = dir;
     this.cluster = cluster;
-    this.authority = authority;
+    this.trust = trust;
   }
 
   /** Returns a field of an object that was read from JSON or EDN. */
@@ -301,7 +295,7 @@ final class Client {
         (HttpURLConnection)
             URI.create(Server.url(node.http()) + path).toURL().openConnection(Proxy.NO_PROXY);
     if (http instanceof HttpsURLConnection https) {
-      https.setSSLSocketFactory(trustingTheAuthority());
+      https.setSSLSocketFactory(trust.sockets());
     }
     http.setInstanceFollowRedirects(false);
     http.setConnectTimeout((int) HEALTH_PATIENCE.toMillis());
@@ -348,25 +342,6 @@ final class Client {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** Connections are kept open only for the factory that made them. */
-  synchronized SSLSocketFactory trustingTheAuthority() {
-    if (sockets == null) {
-      try {
-        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-        trusted.load(null, null);
-        trusted.setCertificateEntry("authority", authority.get());
-        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(trusted);
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, trust.getTrustManagers(), null);
-        sockets = context.getSocketFactory();
-      } catch (IOException | GeneralSecurityException e) {
-        throw new IllegalStateException(e);
-      }
-    }
-    return sockets;
   }
 
   private static String silence(Cluster.Node node, Exception e) {

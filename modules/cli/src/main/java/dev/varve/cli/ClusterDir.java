@@ -233,6 +233,7 @@ record ClusterDir(Path root) {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
+    new RevocationList(this).refresh();
   }
 
   /** Writes the cluster file anew, with credentials for the nodes that it adds. */
@@ -252,13 +253,19 @@ record ClusterDir(Path root) {
 
   /** Starts a host that makes calls as the operator. */
   Host admin() {
+    return operator(Credentials.load(credentials(ADMIN)));
+  }
+
+  /** As {@link #admin}, and is heard by storage nodes that cannot yet tell who has been revoked. */
+  Host recoverer() {
+    return operator(
+        CertificateAuthority.load(credentials("authority"))
+            .issue(Revocations.RECOVERY, Role.ADMIN, List.of()));
+  }
+
+  private Host operator(Credentials credentials) {
     return SystemHost.start(
-        ADMIN,
-        cluster(),
-        null,
-        null,
-        Credentials.load(credentials(ADMIN)),
-        Revocations.beside(clusterFile()));
+        ADMIN, cluster(), null, null, credentials, Revocations.beside(clusterFile()));
   }
 
   @Nullable String setting(String name) {

@@ -54,7 +54,10 @@ final class Members {
   private record Admin(Host host, QuorumClient quorum, KeeperAdmin keepers)
       implements AutoCloseable {
     static Admin of(ClusterDir dir) {
-      Host host = dir.admin();
+      return of(dir, dir.admin());
+    }
+
+    static Admin of(ClusterDir dir, Host host) {
       QuorumClient quorum = new QuorumClient(host, dir.cluster(), LogConfig.defaults());
       return new Admin(host, quorum, new KeeperAdmin(host, dir.cluster(), quorum.refs()));
     }
@@ -279,8 +282,14 @@ final class Members {
     @Override
     public Integer call() {
       storageNode(option.get(), name);
-      try (Admin admin = Admin.of(option.get())) {
+      try (Admin admin = Admin.of(option.get(), option.get().recoverer())) {
         admin.host().await(admin.quorum().recoverWithout(name));
+        try {
+          // A member on an old disk may lack revocations that this directory has.
+          AccessSync.merge(option.get(), admin.host());
+        } catch (VarveException e) {
+          Console.note("Once writes resume, run \"varve token sync\": " + e.getMessage());
+        }
       }
       Console.print(
           """

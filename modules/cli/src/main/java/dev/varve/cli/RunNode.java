@@ -258,7 +258,7 @@ class RunNode implements Callable<Integer> {
     }
     Survey survey =
         new Survey(
-            new Client(beside, cluster, credentials::authority),
+            new Client(beside, cluster, new Trust(credentials::authority, () -> revoked)),
             () -> beside.unretired(ClusterFile.read(file)));
     if (role == Role.INDEXER) {
       Path key = pemFile.resolveSibling(KeyFiles.SECRET);
@@ -277,7 +277,13 @@ class RunNode implements Callable<Integer> {
     Server server =
         keep(
             Server.start(
-                new Server.Node(self, role, cluster.database(), host.metrics(), survey::take),
+                new Server.Node(
+                    self,
+                    role,
+                    cluster.database(),
+                    host.metrics(),
+                    survey::take,
+                    RevocationList.served(host, cluster)),
                 httpAddress,
                 () -> tls(credentials),
                 new AcceptedTokens(access, tokenFile, beside.revokedTokens()),

@@ -86,11 +86,20 @@ final class Secrets {
         throw VarveException.invalid("the commands need admin's credentials: use --replace");
       }
       new AccessFiles(dir).revoke(old);
+      RevocationList list = new RevocationList(dir);
+      list.refresh();
       if (replace) {
         authority.reissue(old, pem);
       }
       new AccessSync(dir).enforce(name);
       Console.print(replace ? pem.toString() : "Revoked " + name);
+      Console.note(
+          "HTTPS clients refuse the old certificate once they have %s, which nodes serve as /authority.crl.%s"
+              .formatted(
+                  list.file(),
+                  authority.maySignLists()
+                      ? ""
+                      : " They will not take it from this authority until you run \"varve credentials --reissue\"."));
       if (replace) {
         Console.note("Restart " + name + " with the new credentials.");
       }

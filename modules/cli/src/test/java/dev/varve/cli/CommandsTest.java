@@ -14,10 +14,13 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
+import dev.varve.server.Server;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -143,7 +146,7 @@ class CommandsTest {
     Files.copy(dir.clusterFile(), apart.clusterFile());
     Files.copy(dir.tokens().path(), apart.tokens().path());
     int port = new Ports(0, List.of()).take().port();
-    Process peer = startEdge(apart, port);
+    Process peer = startHttps("edge", apart, port);
     try {
       assertThat(https(port, "/v1/log?to=1", token)).isEqualTo(200);
       assertThat(https(port, "/metrics", "none")).isEqualTo(401);
@@ -163,13 +166,72 @@ class CommandsTest {
     Files.delete(dir.revokedTokens().path());
     assertThat(varve.ok("token list").out()).contains("later").doesNotContain("auditor");
     assertThat(Files.readString(dir.tokens().path())).doesNotContain(token);
-    peer = startEdge(apart, port);
+    peer = startHttps("edge", apart, port);
     try {
       assertThat(https(port, "/v1/log?to=1", token)).isEqualTo(401);
     } finally {
       peer.toHandle().destroy();
     }
     assertThat(peer.waitFor()).isZero();
+  }
+
+  @Test
+  @Order(4)
+  void httpsClientsRefuseARevokedCertificate() throws Exception {
+    varve.ok("credentials", "leaky", "--host", "127.0.0.1");
+    int port = new Ports(0, List.of()).take().port();
+    Path list = home.resolve("fetched.crl");
+    Process peer = startHttps("leaky", dir, port);
+    try {
+      fetchRevocationList(list);
+      assertThat(python(list, port)).isEmpty();
+      assertThat(https(port, "/health", "none")).isEqualTo(200);
+
+      varve.ok("credentials", "leaky", "--revoke");
+
+      fetchRevocationList(list);
+      assertThat(list).hasSameTextualContentAs(new RevocationList(dir).file());
+      assertThat(python(list, port)).contains("certificate revoked");
+      assertThatThrownBy(() -> https(port, "/health", "none")).hasMessageContaining("revoked");
+    } finally {
+      peer.destroyForcibly().waitFor();
+    }
+  }
+
+  private static void fetchRevocationList(Path to) throws IOException {
+    String url = Server.url(dir.cluster().node("peer-1").http()) + "/authority.crl";
+    try (InputStream in = URI.create(url).toURL().openStream()) {
+      Files.copy(in, to, StandardCopyOption.REPLACE_EXISTING);
+    }
+  }
+
+  /** Connects as the manual says, and returns what Python complains of. */
+  private static String python(Path list, int port) throws IOException {
+    String script =
+        """
+        import socket, ssl, sys
+        context = ssl.create_default_context(cafile=sys.argv[1])
+        context.load_verify_locations(sys.argv[2])
+        context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF | ssl.VERIFY_X509_STRICT
+        context.wrap_socket(socket.create_connection(("127.0.0.1", int(sys.argv[3]))), server_hostname="127.0.0.1")
+        """;
+    Process python =
+        new ProcessBuilder(
+                "python3", "-c", script, "" + dir.authorityCertificate(), "" + list, "" + port)
+            .redirectErrorStream(true)
+            .start();
+    return new String(python.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+  }
+
+  @Test
+  @Order(4)
+  void anOldExportIsNotPassedAsWhole() throws Exception {
+    Path fixture = Path.of("../node/src/test/fixtures/02").toAbsolutePath();
+    String key = fixture.resolve("database/checkpoint.pub").toString();
+    var checked = varve.run("check", fixture.resolve("export.json").toString(), "--key", key);
+    assertThat(checked.status()).isEqualTo(3);
+    assertThat(checked.out()).contains("\"partial\"", "C-1").doesNotContain("\"result\"");
+    assertThat(checked.err()).contains("NOT PROVED WHOLE").doesNotContain("Sound");
   }
 
   @Test
@@ -307,14 +369,15 @@ class CommandsTest {
     assertThat(varve.ok("pull", CLAIM, "--sync").at("result", "claim/reserve")).isEqualTo("1.10");
   }
 
-  private static Process startEdge(ClusterDir files, int port) throws IOException {
+  private static Process startHttps(String name, ClusterDir files, int port) throws IOException {
     String cluster = files.clusterFile().toString();
     Process peer =
         varve
-            .builder("peer", "--name", "edge", "--cluster", cluster, "--http", "0.0.0.0:" + port)
+            .builder("peer", "--name", name, "--cluster", cluster, "--http", "0.0.0.0:" + port)
             .redirectErrorStream(true)
             .start();
-    assertThat(peer.inputReader().lines().anyMatch(line -> line.contains("edge is up at https://")))
+    assertThat(
+            peer.inputReader().lines().anyMatch(line -> line.contains(name + " is up at https://")))
         .isTrue();
     return peer;
   }
@@ -323,7 +386,7 @@ class CommandsTest {
     HttpsURLConnection call =
         (HttpsURLConnection)
             URI.create("https://127.0.0.1:" + port + path).toURL().openConnection();
-    call.setSSLSocketFactory(new Client(dir).trustingTheAuthority());
+    call.setSSLSocketFactory(new Client(dir).trust.sockets());
     call.setRequestProperty("Authorization", "Bearer " + token);
     return call.getResponseCode();
   }

@@ -65,7 +65,7 @@ final class Shell {
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
     line.addAll(List.of(command.split(" ", -1)));
-    line.addAll(List.of("--dir", "db"));
+    line.addAll(command.equals("check") ? List.of() : List.of("--dir", "db"));
     line.addAll(List.of(args));
     ProcessBuilder builder =
         new ProcessBuilder(line).directory(dir.toFile()).redirectInput(new File("/dev/null"));

@@ -21,15 +21,19 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLNumber;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -49,6 +53,9 @@ public final class CertificateAuthority {
 
   /** RFC 5280's spelling of "no expiry". */
   private static final Date LAST = Date.from(Instant.parse("9999-12-31T23:59:59Z"));
+
+  /** The place of cRLSign among a certificate's key usages. */
+  private static final int CRL_SIGN = 6;
 
   private final Credentials own;
 
@@ -122,6 +129,36 @@ public final class CertificateAuthority {
     write(new Credentials(after, own.certificate(), old.key()), pem);
   }
 
+  /** Tells whether clients take its lists. Release 0.3.0 made authorities that lack that usage. */
+  public boolean maySignLists() {
+    boolean[] usage = own.certificate().getKeyUsage();
+    return usage == null || usage[CRL_SIGN];
+  }
+
+  /** Signs a certificate revocation list, in DER. Like a certificate, it is valid at any date. */
+  public byte[] revocationList(Set<BigInteger> serials) {
+    try {
+      X509v2CRLBuilder builder =
+          new X509v2CRLBuilder(subject(own.certificate()), FIRST)
+              .setNextUpdate(LAST)
+              .addExtension(
+                  Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(serials.size())))
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils()
+                      .createAuthorityKeyIdentifier(own.certificate().getPublicKey()));
+      serials.stream()
+          .sorted()
+          .forEach(one -> builder.addCRLEntry(one, FIRST, CRLReason.unspecified));
+      return builder
+          .build(new JcaContentSignerBuilder("SHA256withECDSA").build(own.key()))
+          .getEncoded();
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   private static X500Name subject(X509Certificate certificate) {
     return X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
   }
@@ -174,7 +211,10 @@ public final class CertificateAuthority {
               .addExtension(
                   Extension.keyUsage,
                   true,
-                  new KeyUsage(authority ? KeyUsage.keyCertSign : KeyUsage.digitalSignature))
+                  new KeyUsage(
+                      authority
+                          ? KeyUsage.keyCertSign | KeyUsage.cRLSign
+                          : KeyUsage.digitalSignature))
               .addExtension(
                   Extension.subjectKeyIdentifier,
                   false,

@@ -149,6 +149,9 @@ class TlsNetworkTest {
     Host thief = track(SystemHost.start("thief", cluster, null, null, leaked));
     assertFails(() -> call(thief, WHO, ""), ErrorCode.UNAVAILABLE, "has not yet heard");
     assertThat(call(client(Role.STORAGE), WHO, "")).isEqualTo(" client STORAGE");
+    Credentials fresh = authority.issue(Revocations.RECOVERY, Role.ADMIN, List.of());
+    assertThat(call(track(SystemHost.start("operator", cluster, null, null, fresh)), WHO, ""))
+        .isEqualTo(" (recovery) ADMIN");
 
     revoked.addAll(List.of(Revocations.entry(leaked)));
     revoked.complete();

@@ -51,8 +51,15 @@ public interface Connection extends AutoCloseable {
    *
    * @param onBehalfOf the client that this process authenticated, recorded as part of the author
    */
-  CompletableFuture<TxResult> transactAsync(
-      TxRequest request, @Nullable String onBehalfOf, Duration timeout);
+  default CompletableFuture<TxResult> transactAsync(
+      TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
+    return transactFor(new Sender(onBehalfOf, null, null, Duration.ZERO), request, timeout);
+  }
+
+  /**
+   * As {@link #transactAsync(TxRequest, String, Duration)}, with all that is known of its sender.
+   */
+  CompletableFuture<TxResult> transactFor(Sender sender, TxRequest request, Duration timeout);
 
   /**
    * As {@link #transactAsync(TxRequest, String, Duration)}, with the right to change existing
@@ -60,8 +67,10 @@ public interface Connection extends AutoCloseable {
    *
    * @param adminToken the secret of a token with the admin role, which the transactor checks
    */
-  CompletableFuture<TxResult> transactAsAdmin(
-      TxRequest request, @Nullable String onBehalfOf, String adminToken, Duration timeout);
+  default CompletableFuture<TxResult> transactAsAdmin(
+      TxRequest request, @Nullable String onBehalfOf, String adminToken, Duration timeout) {
+    return transactFor(new Sender(onBehalfOf, adminToken, null, Duration.ZERO), request, timeout);
+  }
 
   /** As {@link #transactAsync(TxRequest, String, Duration)}, with the default timeout. */
   default CompletableFuture<TxResult> transactAsync(TxRequest request) {

@@ -1,12 +1,16 @@
 package dev.varve.peer;
 
 import dev.varve.api.Bookmark;
+import dev.varve.api.Query;
 import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import java.util.Collection;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * After a restore, the numbers past the fork were given twice: by the parent, and by this database.
  */
 final class Numbering {
+  /** A number further than this past a fork is a value of the caller's, and no transaction. */
+  private static final long MOST_LOST = 1L << 34;
+
   private final DatabaseInfo database;
   private final LongSupplier fetchParentEnd;
   private volatile long parentEnd = ParentEnd.UNKNOWN;
@@ -58,6 +65,7 @@ final class Numbering {
 
   /** Checks the transactions that a write names, and returns it with bookmarks as numbers. */
   TxRequest checked(TxRequest request, @Nullable UUID from) {
+    checkEntities(request.data(), from);
     return request.withEachUnchangedSince(given ->
         switch (given) {
           case Bookmark bookmark -> checked(bookmark);
@@ -67,6 +75,34 @@ final class Numbering {
           }
           default -> given;
         });
+  }
+
+  /**
+   * Checks the transactions that a caller's data names by their entities. No other id needs that,
+   * since a restored database gives none that its parent gave.
+   */
+  void checkEntities(@Nullable Object given, @Nullable UUID from) {
+    if (database.forks().isEmpty() || database.id().equals(from)) {
+      return;
+    }
+    switch (given) {
+      case Long e -> {
+        if (Ids.isTransaction(e) && Ids.t(e) - database.forks().getFirst().t() < MOST_LOST) {
+          checked(e, from);
+        }
+      }
+      case Collection<?> items -> items.forEach(item -> checkEntities(item, from));
+      case Map<?, ?> map -> checkEntities(map.values(), from);
+      case null, default -> {}
+    }
+  }
+
+  /** As {@link #checkEntities}, for a query or its arguments, which may be text. */
+  void checkQuery(Query query, @Nullable UUID from) {
+    if (!database.forks().isEmpty()) {
+      checkEntities(query.query() instanceof String edn ? Edn.parseAll(edn) : query.query(), from);
+      checkEntities(query.args(), from);
+    }
   }
 
   /** Returns where this history left an ancestor's, and refuses any other database. */

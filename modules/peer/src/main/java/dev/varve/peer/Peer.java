@@ -8,6 +8,7 @@ import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.Import;
 import dev.varve.api.PeerStatus;
+import dev.varve.api.Sender;
 import dev.varve.api.Subscription;
 import dev.varve.api.Transaction;
 import dev.varve.db.Db;
@@ -158,18 +159,10 @@ public final class Peer implements Connection {
   }
 
   @Override
-  public CompletableFuture<TxResult> transactAsync(
-      TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
+  public CompletableFuture<TxResult> transactFor(
+      Sender sender, TxRequest request, Duration timeout) {
     requireOpen();
-    return writer.transact(bases.numbering.checked(request, null), onBehalfOf, timeout);
-  }
-
-  @Override
-  public CompletableFuture<TxResult> transactAsAdmin(
-      TxRequest request, @Nullable String onBehalfOf, String adminToken, Duration timeout) {
-    requireOpen();
-    return writer.transactAsAdmin(
-        bases.numbering.checked(request, null), onBehalfOf, adminToken, timeout);
+    return writer.transactFor(sender, bases.numbering.checked(request, sender.database()), timeout);
   }
 
   @Override
@@ -227,6 +220,7 @@ public final class Peer implements Connection {
 
   @Override
   public Export export(Basis basis, ExportRequest request) {
+    bases.numbering.checkEntities(request.entity(), basis.database());
     request.transactions().forEach(t -> bases.numbering.checked(t, basis.database()));
     long t = db(basis).t();
     return exports.export(follower.view().db().asOf(t), request);

@@ -30,6 +30,7 @@ import dev.varve.query.Source;
 import dev.varve.runtime.Host;
 import dev.varve.tx.TxRules;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
+    numbering().checkEntities(entity, shared.numbersFrom());
     PullPattern parsed = shared.patterns().parse(pattern);
     List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
     long e = cut.db(shared.host(), lookups).resolve(entity);
@@ -150,6 +152,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
+    numbering().checkEntities(entities, shared.numbersFrom());
     PullPattern parsed = shared.patterns().parse(pattern);
     boolean prefetches = entities.size() > 1 || !cut.isKnown();
     List<Scan> lookups = prefetches ? Lookups.scans(origin.db(), entities) : List.of();
@@ -166,6 +169,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Entity entity(Object entity) {
+    numbering().checkEntities(entity, shared.numbersFrom());
     Db db = present("read an entity");
     long e = db.resolve(entity);
     return e == Ids.NONE || db.facts(e).isEmpty() ? null : new PeerEntity(db, e);
@@ -173,6 +177,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public Iterable<Fact> datoms(Index index, Object... components) {
+    numbering().checkEntities(Arrays.asList(components), shared.numbersFrom());
     return facts(Scans.of(visible(), index, components));
   }
 
@@ -183,6 +188,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
+    numbering().checkEntities(request.entity(), shared.numbersFrom());
     numbering().checked(request.fromT() - 1, shared.numbersFrom());
     return Histories.page(
         db(),
@@ -193,17 +199,20 @@ final class PeerDatabase implements Database {
 
   @Override
   public List<Change> diff(Object entity, Database earlier) {
+    numbering().checkEntities(entity, shared.numbersFrom());
     return Histories.diff(
         earlier.t() > t() ? ((PeerDatabase) earlier).db() : db().asOf(earlier.t()), db(), entity);
   }
 
   @Override
   public QueryResult query(Query query) {
+    numbering().checkQuery(query, shared.numbersFrom());
     return Queries.run(shared.datalog(), this, query);
   }
 
   @Override
   public QueryResult stream(Query query) {
+    numbering().checkQuery(query, shared.numbersFrom());
     return Queries.stream(shared.datalog(), this, query);
   }
 

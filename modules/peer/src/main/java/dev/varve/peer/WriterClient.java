@@ -1,5 +1,6 @@
 package dev.varve.peer;
 
+import dev.varve.api.Sender;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
@@ -60,17 +61,16 @@ public final class WriterClient implements AutoCloseable {
   /** Commits a transaction, giving it a key if it has none. */
   public CompletableFuture<TxResult> transact(
       TxRequest request, @Nullable String onBehalfOf, Duration timeout) {
-    return start(write(request, onBehalfOf, null, timeout));
+    return transactFor(new Sender(onBehalfOf, null, null, Duration.ZERO), request, timeout);
   }
 
-  CompletableFuture<TxResult> transactAsAdmin(
-      TxRequest request, @Nullable String onBehalfOf, String adminToken, Duration timeout) {
-    return start(write(request, onBehalfOf, adminToken, timeout));
+  CompletableFuture<TxResult> transactFor(Sender sender, TxRequest request, Duration timeout) {
+    return start(write(sender, request, timeout));
   }
 
   /** Commits a transaction and waits for it. An interrupt ends the call, as its timeout would. */
   TxResult transactAndWait(TxRequest request, Duration timeout) {
-    Exchange<TxResult> write = write(request, null, null, timeout);
+    Exchange<TxResult> write = write(Sender.SELF, request, timeout);
     CompletableFuture<TxResult> answer = start(write);
     try {
       return host.await(answer);
@@ -104,13 +104,10 @@ public final class WriterClient implements AutoCloseable {
     left.forEach(exchange -> exchange.giveUp(CLOSED));
   }
 
-  private Exchange<TxResult> write(
-      TxRequest request,
-      @Nullable String onBehalfOf,
-      @Nullable String adminToken,
-      Duration timeout) {
+  private Exchange<TxResult> write(Sender sender, TxRequest request, Duration timeout) {
+    long ageNs = sender.age().toNanos();
     String key = request.key() == null ? freshKey() : request.key();
-    TxProtocol.Submit submit = new TxProtocol.Submit(request.withKey(key), onBehalfOf);
+    TxProtocol.Submit submit = new TxProtocol.Submit(request.withKey(key), sender.client());
     return new Exchange<>(
         host,
         search,
@@ -123,8 +120,8 @@ public final class WriterClient implements AutoCloseable {
                     new TxProtocol.Offer(
                         submit,
                         finding.ticket(),
-                        request.key() == null ? TxProtocol.Offer.ONLY_CALL : waitedNs),
-                    adminToken,
+                        request.key() == null ? TxProtocol.Offer.ONLY_CALL : ageNs + waitedNs),
+                    sender.adminToken(),
                     limit)
                 .thenApply(answer -> heard(finding, answer)));
   }

@@ -259,7 +259,9 @@ final class Acceptor {
         store.group(),
         store.chain().committed().t(),
         chosen.version() > asked.knownVersion() ? chosen.toRef() : null,
-        standing.isVoting() && gossip.isCurrent(asked.name()));
+        standing.isVoting()
+            && gossip.isCurrent(asked.name())
+            && (!asked.wantsRef() || gossip.hearsVoters()));
   }
 
   RefCopy copyRef(String name) {

@@ -84,6 +84,13 @@ final class Gossip {
             .noneMatch(last -> mine.lacks(last.report.refs().getOrDefault(ref, mine)));
   }
 
+  /** Tells whether a quorum of voters has lately answered. Any other may be on an old disk. */
+  boolean hearsVoters() {
+    Group group = store.group();
+    return group.isQuorum(
+        Stamp.votes(group, heard.values().stream().map(Heard::report).toList())::containsKey);
+  }
+
   /** Returns the highest t up to which another member has durably trimmed its log. */
   long trimmedElsewhereT() {
     return trimmedElsewhereT;

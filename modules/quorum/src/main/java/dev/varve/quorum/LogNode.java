@@ -122,7 +122,9 @@ public final class LogNode implements AutoCloseable {
             rpc,
             (caller, request) -> {
               if (request instanceof Protocol.RefCall call
-                  && (call.name().equals(Protocol.GROUP_REF) || call.name().equals(AccessList.REF))
+                  && (call.name().equals(Protocol.GROUP_REF)
+                      || call.name().equals(AccessList.REF)
+                      || call.name().equals(AccessList.CRL_REF))
                   && caller.role() != Role.ADMIN) {
                 throw new VarveException(
                     ErrorCode.FORBIDDEN,

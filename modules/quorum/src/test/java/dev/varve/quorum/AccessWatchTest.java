@@ -43,28 +43,59 @@ class AccessWatchTest {
     assertThat(watch.answered()).isNotDone();
 
     rig.host("s2").resume();
+    rig.host("s3").resume();
     rig.await(watch.answered());
     assertThat(watch.list()).isEqualTo(REVOKED);
   }
 
-  @Test
-  void aMajorityIsBelievedThoughNoMemberVotes() {
+  /** Whether or not the second has restarted, they make a majority that knows of no revocation. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldDiskAndAMemberThatMissedTheRevocationAreNotBelieved(boolean restarted) {
+    var old = rig.world.disk("s1").copy();
+    rig.run(1000);
+    rig.world.network().isolate("s2");
     revoke();
-    rig.host("s3").kill();
-    rig.start("s1");
-    rig.start("s2");
-    AccessWatch watch = watch(rig.world.host("peer", Role.PEER));
-    rig.await(watch.answered());
-    assertThat(rig.votes("s1") || rig.votes("s2")).isFalse();
-    assertThat(watch.list()).isEqualTo(REVOKED);
+    rig.host("s3").pause();
+    rig.startFrom("s1", old);
+    AccessWatch storage = watch(rig.host("s1"));
+    if (restarted) {
+      rig.start("s2");
+    }
+    rig.run(6000);
+    rig.world.network().heal();
+    AccessWatch peer = watch(rig.world.host("peer", Role.PEER));
+    rig.run(10_000);
+    assertThat(peer.answered()).isNotDone();
+    assertThat(storage.answered()).isNotDone();
+
+    rig.host("s3").resume();
+    rig.await(peer.answered());
+    rig.await(storage.answered());
+    assertThat(List.of(peer, storage)).extracting(AccessWatch::list).containsOnly(REVOKED);
   }
 
   @Test
-  void theLastMemberBelievesItselfSoThatItCanBeRecovered() {
+  void theLastMemberDoesNotBelieveItself() {
     revoke();
     rig.host("s2").kill();
     rig.host("s3").kill();
     AccessWatch watch = watch(rig.start("s1"));
+    rig.run(10_000);
+    assertThat(watch.answered()).isNotDone();
+  }
+
+  @Test
+  void membersThatHaveBeenRecoveredAreBelieved() {
+    revoke();
+    rig.host("s3").kill();
+    rig.host("s1").kill();
+    rig.run(3000);
+    AccessWatch watch = watch(rig.start("s1"));
+    rig.run(10_000);
+    assertThat(watch.answered()).isNotDone();
+
+    rig.await(rig.admin().recoverWithout("s3"));
     rig.await(watch.answered());
     assertThat(watch.list()).isEqualTo(REVOKED);
   }

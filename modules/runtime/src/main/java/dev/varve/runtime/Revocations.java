@@ -32,6 +32,12 @@ public final class Revocations {
   /** How often a node reads the file. */
   public static final Duration RELOAD = Duration.ofSeconds(1);
 
+  /**
+   * The name of the admin's credentials that a recovery makes for itself. They are never stored, so
+   * they cannot have leaked.
+   */
+  public static final String RECOVERY = "(recovery)";
+
   /** Refuses nobody. */
   public static final Revocations NONE = new Revocations(null);
 
@@ -85,16 +91,21 @@ public final class Revocations {
     awaited = false;
   }
 
-  /** Storage nodes are let through, since the log group must run before it can give the list. */
+  /** Storage and a recovery are let through, since the log group must run to give the list. */
   <Q, R> Network.Handler<Q, R> guard(Network.Handler<Q, R> handler) {
     return (caller, request) -> {
-      if (awaited && caller.role() != Role.STORAGE) {
+      if (awaited && caller.role() != Role.STORAGE && !caller.name().equals(RECOVERY)) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE,
             "it has just started, and has not yet heard from the log group who has been revoked");
       }
       return handler.handle(caller, request);
     };
+  }
+
+  /** Returns the serial numbers that are refused now. */
+  public Set<BigInteger> serials() {
+    return Set.copyOf(serials);
   }
 
   boolean contains(BigInteger serial) {

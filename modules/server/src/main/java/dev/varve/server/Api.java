@@ -1,6 +1,5 @@
 package dev.varve.server;
 
-import dev.varve.api.Bookmark;
 import dev.varve.api.Change;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
@@ -8,6 +7,7 @@ import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
+import dev.varve.api.Sender;
 import dev.varve.api.Transaction;
 import dev.varve.model.Attribute;
 import dev.varve.model.Bytes;
@@ -27,6 +27,7 @@ import dev.varve.runtime.Hurry;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -98,13 +99,7 @@ final class Api {
             .withKey(request.text("key"))
             .withUser(request.text("user"))
             .withReason(request.text("reason"));
-    UUID database = request.database();
-    checkIdentity(database, connection.info());
-    if (database != null) {
-      transaction =
-          transaction.withEachUnchangedSince(
-              given -> given instanceof Long t && t >= 0 ? new Bookmark(database, t) : given);
-    }
+    checkIdentity(request.database(), connection.info());
     TxResult saved;
     try {
       saved = commit(connection, transaction, request).join();
@@ -125,11 +120,16 @@ final class Api {
       Connection connection, TxRequest transaction, Request request) {
     String name = request.client().name();
     String secret = request.client().adminSecret();
+    UUID database = request.database();
     return connection
-        .transactAsync(transaction, name, request.timeout())
+        .transactFor(
+            new Sender(name, null, database, request.age()), transaction, request.timeout())
         .exceptionallyCompose(refusal ->
             secret != null && VarveException.from(refusal).code() == ErrorCode.FORBIDDEN
-                ? connection.transactAsAdmin(transaction, name, secret, request.timeLeft())
+                ? connection.transactFor(
+                    new Sender(name, secret, database, Duration.ZERO),
+                    transaction,
+                    request.timeLeft())
                 : CompletableFuture.failedFuture(refusal));
   }
 

@@ -29,6 +29,7 @@ final class Call {
   private final @Nullable Client client;
   private final BodyBudget budget;
   private final int maxBodyBytes;
+  private final long sentAfterNs;
   private byte[] body = new byte[0];
   private int bodyBytes;
   private int values;
@@ -42,7 +43,9 @@ final class Call {
       Format replyFormat,
       @Nullable Client client,
       BodyBudget budget,
-      int maxBodyBytes) {
+      int maxBodyBytes,
+      long sentAfterNs) {
+    this.sentAfterNs = sentAfterNs;
     this.route = route;
     this.uri = uri;
     this.bodyFormat = bodyFormat;
@@ -92,7 +95,7 @@ final class Call {
     } else if (route.kind() != Route.Kind.MONITOR) {
       fields = queryFields();
     }
-    Request parsed = new Request(route, fields, client, startNs);
+    Request parsed = new Request(route, fields, client, startNs, sentAfterNs);
     request = parsed;
     return parsed;
   }

@@ -83,7 +83,14 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private boolean moreToCome;
   private boolean inputEnded;
 
-  Exchange(Map<String, Route> routes, Gate gate, Calls calls) {
+  /** A request that arrives now was sent after this: the connection's start, or its last reply. */
+  private long quietSinceNs;
+
+  /** That time for each request in the backlog. */
+  private final Queue<Long> sentAfterNs = new ArrayDeque<>();
+
+  Exchange(Map<String, Route> routes, Gate gate, Calls calls, long connectedAfterNs) {
+    this.quietSinceNs = connectedAfterNs;
     this.routes = routes;
     this.gate = gate.visitor();
     this.calls = calls;
@@ -91,6 +98,9 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof HttpRequest) {
+      sentAfterNs.add(quietSinceNs);
+    }
     backlog.add((HttpObject) message);
     advance(context);
   }
@@ -215,6 +225,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
     HttpHeaders headers = head.headers();
+    long afterNs = sentAfterNs.remove();
     boolean waiting = HttpUtil.is100ContinueExpected(head);
     replyFormat = Format.named(headers.get(HttpHeaderNames.ACCEPT));
     version = head.protocolVersion();
@@ -243,7 +254,8 @@ final class Exchange extends ChannelInboundHandlerAdapter {
             client,
             calls.bodyBudget,
             // Whoever has no token gets no share of the memory.
-            client == null ? 0 : calls.config.maxBodyBytes());
+            client == null ? 0 : calls.config.maxBodyBytes(),
+            afterNs);
     call.checkSize(HttpUtil.getContentLength(head, 0L));
     receiving = call;
     if (waiting) {
@@ -363,6 +375,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     }
     streaming = false;
     sending = true;
+    quietSinceNs = System.nanoTime();
     context
         .writeAndFlush(message)
         .addListener(sent -> {

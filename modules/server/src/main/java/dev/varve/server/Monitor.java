@@ -15,7 +15,11 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
   List<Route> routes(boolean loopback) {
     return List.of(
         Route.plain("/health", null, this::health),
-        Route.plain("/metrics", loopback ? null : Access.READ, this::metrics));
+        Route.plain("/metrics", loopback ? null : Access.READ, this::metrics),
+        Route.plain(
+            "/authority.crl",
+            null,
+            () -> new Route.Document("application/x-pem-file", node.revocationList().get())));
   }
 
   /** Returns the call that reports on every listed node. */

@@ -29,9 +29,10 @@ final class Request {
   private final Route route;
   private final @Nullable Client client;
   private final long startNs;
+  private final long sentAfterNs;
   private final Duration timeout;
 
-  Request(Route route, Map<?, ?> given, @Nullable Client client, long startNs) {
+  Request(Route route, Map<?, ?> given, @Nullable Client client, long startNs, long sentAfterNs) {
     given.forEach((key, value) -> {
       String name = name(key);
       if (!route.fields().contains(name)) {
@@ -48,6 +49,7 @@ final class Request {
     this.route = route;
     this.client = client;
     this.startNs = startNs;
+    this.sentAfterNs = sentAfterNs;
     this.timeout =
         Duration.ofMillis(number("timeoutMs", 0, MAX_TIMEOUT_MS, Basis.DEFAULT_TIMEOUT.toMillis()));
     flag("longsAsStrings");
@@ -59,7 +61,7 @@ final class Request {
 
   /** Reads an object inside this request whose fields are among this call's. */
   Request part(Map<?, ?> given) {
-    return new Request(route, given, client, startNs);
+    return new Request(route, given, client, startNs, sentAfterNs);
   }
 
   /** Applies the transaction in {@code with}, if there is one, without saving it. */
@@ -79,6 +81,13 @@ final class Request {
 
   Duration timeout() {
     return timeout;
+  }
+
+  /**
+   * Returns how long ago its client may have sent it, since it may have been held up on its way.
+   */
+  Duration age() {
+    return Duration.ofNanos(System.nanoTime() - sentAfterNs);
   }
 
   Duration timeLeft() {

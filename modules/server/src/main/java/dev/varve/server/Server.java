@@ -46,9 +46,15 @@ public final class Server implements AutoCloseable {
    * The node that a server speaks for.
    *
    * @param survey asks after the cluster's nodes, and may block
+   * @param revocationList gives the authority's CRL in PEM, and may block
    */
   public record Node(
-      String name, Role role, UUID database, Metrics metrics, Supplier<List<Sighting>> survey) {}
+      String name,
+      Role role,
+      UUID database,
+      Metrics metrics,
+      Supplier<List<Sighting>> survey,
+      Supplier<byte[]> revocationList) {}
 
   /**
    * What a node of the cluster answered to {@code /health}.
@@ -63,6 +69,7 @@ public final class Server implements AutoCloseable {
   private final EventLoopGroup threads;
   private final Channel listener;
   private final Startup startup;
+  private final Wakefulness awake = new Wakefulness(System::nanoTime);
 
   /**
    * Starts listening. A peer's calls wait until it is given a connection.
@@ -143,6 +150,8 @@ public final class Server implements AutoCloseable {
           bound.cause());
     }
     this.listener = bound.channel();
+    long paceNs = Wakefulness.PACE.toNanos();
+    listener.eventLoop().scheduleWithFixedDelay(awake::tick, 0, paceNs, TimeUnit.NANOSECONDS);
   }
 
   /** Starts answering the database's calls. The connection stays the caller's to close. */
@@ -193,6 +202,6 @@ public final class Server implements AutoCloseable {
                     .setMaxChunkSize(CHUNK_BYTES),
                 // The exchange stops reading while requests wait, which bounds them by their bytes.
                 Integer.MAX_VALUE),
-            new Exchange(routes, gate, calls));
+            new Exchange(routes, gate, calls, awake.connectedAfterNs()));
   }
 }

@@ -52,7 +52,7 @@ class OpenApiTest {
           assertThat(answer.text().lines())
               .hasSize(3)
               .allSatisfy(text -> check(route.path(), JSON.readTree(text), line));
-        } else if (!route.path().equals("/metrics")) {
+        } else if (!List.of("/metrics", "/authority.crl").contains(route.path())) {
           check(
               route.path(),
               JSON.readTree(answer.text()),

@@ -86,6 +86,25 @@ class RestoredNumbersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pull 'entity': E, 'pattern': ['*']",
+        "query 'query': '[:find ?a :where [E :db/txAuthor ?a]]'",
+        "query 'query': '[:find ?a :in $ [?t ...] :where [?t :db/txAuthor ?a]]', 'args': [[E]]",
+        "datoms 'index': 'eavt', 'components': [E]",
+        "history 'entity': E",
+        "diff 'entity': E, 'from': 1",
+        "export 'entity': E",
+        "transact 'data': [{'db/id': E, 'db/doc': 'reviewed'}]"
+      })
+  void soDoesATransactionsEntity(String call) {
+    String path = call.substring(0, call.indexOf(' '));
+    String body = "{" + call.substring(path.length()).replace("E", "" + Ids.transaction(t));
+    assertThat(http.post(path, body + "}").outcome()).isEqualTo("410 lost-history");
+    http.ok(path, body + ", 'db': '" + varve.info().id() + "'}");
+  }
+
   @Test
   void theLogNeedsItToGoOnAfterSuchANumber() {
     assertThat(http.get("/v1/log?from=" + t).outcome()).isEqualTo("410 lost-history");

@@ -72,7 +72,12 @@ final class TestServer implements AutoCloseable {
     server =
         Server.start(
             new Server.Node(
-                "peer-1", Role.PEER, UUID.randomUUID(), new Metrics(), TestServer::survey),
+                "peer-1",
+                Role.PEER,
+                UUID.randomUUID(),
+                new Metrics(),
+                TestServer::survey,
+                () -> new byte[0]),
             new Address("127.0.0.1", 0),
             () -> null,
             () -> tokens,

@@ -26,6 +26,10 @@ import java.util.stream.Stream;
 public record AccessList(
     List<String> tokens, List<String> revokedTokens, List<String> revokedCertificates) {
   public static final String REF = "access";
+
+  /** The ref that holds the revoked certificates again, as the authority has signed them. */
+  public static final String CRL_REF = "access-crl";
+
   public static final AccessList EMPTY = new AccessList(List.of(), List.of(), List.of());
 
   private static final int FORMAT = 1;

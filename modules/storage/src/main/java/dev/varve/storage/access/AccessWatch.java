@@ -4,7 +4,6 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
-import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.tail.TailClient;
@@ -27,7 +26,6 @@ public final class AccessWatch {
   private final Host host;
   private final TailClient tail;
   private final Revocations revoked;
-  private final boolean isStorage;
   private final CompletableFuture<Unit> answered = new CompletableFuture<>();
   private volatile @Nullable AccessList list;
   private volatile long version;
@@ -36,8 +34,6 @@ public final class AccessWatch {
     this.host = host;
     this.tail = new TailClient(host, cluster);
     this.revoked = revoked;
-    this.isStorage =
-        cluster.nodes(Role.STORAGE).stream().anyMatch(node -> node.name().equals(host.name()));
   }
 
   /** Starts following, and adds each revoked certificate to those that the host refuses. */
@@ -90,13 +86,11 @@ public final class AccessWatch {
   }
 
   /**
-   * A member that is alone may be on an old or empty disk, and so lack a revocation. Only storage
-   * takes its word, since an operator must be able to recover the last member.
+   * A member that does not vote may be on an old disk, and the rest of a majority may have missed a
+   * revocation. So this takes a majority that votes, or else every member.
    */
-  private boolean isReliable(List<Glanced> answers) {
-    return isStorage
-        || answers.stream().anyMatch(Glanced::suffices)
-        || answers.stream()
-            .allMatch(answer -> 2 * answers.size() > answer.group().everyone().size());
+  private static boolean isReliable(List<Glanced> answers) {
+    return answers.stream().anyMatch(Glanced::suffices)
+        || answers.stream().allMatch(answer -> answers.size() >= answer.group().everyone().size());
   }
 }

@@ -42,13 +42,18 @@ public final class TailProtocol {
   }
 
   /** Asks how far the log has got, and for a ref if it has passed the version that is known. */
-  public record Glance(String name, long knownVersion) {}
+  public record Glance(String name, long knownVersion) {
+    public boolean wantsRef() {
+      return knownVersion != Long.MAX_VALUE;
+    }
+  }
 
   /**
    * What a member knows to be committed.
    *
    * @param newer null if the member has no later version of the ref
-   * @param suffices whether the member votes, is in touch with a quorum and knows of nothing newer
+   * @param suffices whether the member votes, is in touch with a quorum and knows of nothing newer.
+   *     If the ref is wanted, that quorum must vote too
    */
   public record Glanced(
       Group group, long committedT, RefReader.@Nullable Ref newer, boolean suffices)

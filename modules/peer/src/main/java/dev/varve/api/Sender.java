@@ -1,0 +1,25 @@
+package dev.varve.api;
+
+import java.time.Duration;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a transaction comes from, for a process that passes on the requests of others.
+ *
+ * @param client whom this process authenticated, recorded as part of the author
+ * @param adminToken the secret of a token with the admin role, to change existing attributes
+ * @param database the one that the request's transaction numbers come from, if that is known
+ * @param age how long ago the client may have sent it. If its key was refused since, it fails as
+ *     {@code UNAVAILABLE}
+ */
+public record Sender(
+    @Nullable String client, @Nullable String adminToken, @Nullable UUID database, Duration age) {
+  /** This process itself. */
+  public static final Sender SELF = new Sender(null, null, null, Duration.ZERO);
+
+  @Override
+  public String toString() {
+    return client == null ? "this process" : client;
+  }
+}

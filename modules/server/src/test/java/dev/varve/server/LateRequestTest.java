@@ -1,0 +1,68 @@
+package dev.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Connection;
+import dev.varve.node.Embedded;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A request that is held up before it reaches its peer is no newer than its connection. */
+class LateRequestTest {
+  private static final String SWAP =
+      "{'key': 'k', 'data': [['db/cas', ':x/y', 'db/doc', 'a', 'b']]}";
+  private static final long MS = 1_000_000;
+
+  @Test
+  void oneWhoseKeyWasRefusedMeanwhileSavesNothingUntilItIsSentAgain(@TempDir Path dir)
+      throws IOException {
+    try (Connection varve = Embedded.open(dir.resolve("db"));
+        TestServer http = new TestServer(dir, varve, ServerConfig.defaults());
+        Socket held = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
+      assertThat(send(held, http, "{'data': [{'db/ident': 'x/y'}]}")).contains(" 200 ");
+      assertThat(http.post("transact", SWAP).outcome()).isEqualTo("409 conflict");
+      long t = varve.transact("[[:db/add :x/y :db/doc \"a\"]]").t();
+
+      assertThat(send(held, http, SWAP)).contains(" 503 ", "may have begun before");
+      assertThat(varve.db().t()).isEqualTo(t);
+      assertThat(send(held, http, SWAP)).contains(" 200 ");
+    }
+  }
+
+  @Test
+  void aConnectionThatIsAcceptedAfterAPauseIsAsOldAsThePause() {
+    AtomicLong now = new AtomicLong();
+    Wakefulness awake = new Wakefulness(now::get);
+    now.set(50 * MS);
+    assertThat(awake.connectedAfterNs()).isEqualTo(50 * MS);
+
+    now.set(9000 * MS);
+    assertThat(awake.connectedAfterNs()).isEqualTo(50 * MS);
+    now.set(9200 * MS);
+    assertThat(awake.connectedAfterNs()).isEqualTo(50 * MS);
+    now.set(9400 * MS);
+    assertThat(awake.connectedAfterNs()).isEqualTo(9400 * MS);
+  }
+
+  /** Returns the reply, whose JSON has no brace in a string. */
+  private static String send(Socket socket, TestServer http, String body) throws IOException {
+    socket.getOutputStream().write(http.request("transact", body).getBytes(StandardCharsets.UTF_8));
+    InputStream in = socket.getInputStream();
+    StringBuilder reply = new StringBuilder();
+    for (int depth = 0, c; (c = in.read()) >= 0; ) {
+      reply.append((char) c);
+      depth += c == '{' ? 1 : c == '}' ? -1 : 0;
+      if (c == '}' && depth == 0) {
+        break;
+      }
+    }
+    return reply.toString();
+  }
+}
