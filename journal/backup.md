@@ -74,8 +74,27 @@ the fork. A peer fetches it only when a number is in doubt. A backup does not ca
 Numbers hid in more places than the basis: `since`, a history's `from`, cursors, exports, `db/unchangedSince` and the console's links.
 One class, `Numbering`, checks them all. A `from` of the fork plus one is allowed, since that reader has seen nothing that was lost.
 
-Entity ids past the fork have the same flaw, and are refused only when the parent's `db` comes with them. Refusing bare ones too would
-stop every program that uses an id it has just read.
+## An entity id past the fork
+
+Ids had the same flaw, and 0.3.0 left it: a kept id of a lost claim read, or changed, another claim. Refusing bare ids would stop every program
+that uses an id it has just read. So a restored database does not give those ids again. The options were compared by reasoning:
+
+| For | Option | |
+| --- | --- | --- |
+| New families | A fixed range for each generation | Two restores of one backup would share it, and that is what an operator does after a failed first try |
+| | A range by the time of the restore | 32 bits allow about one family a second |
+| | **Skip 1/64 of what is left, and up to as much again at random** | Never runs out. The first skip is five times the families of 5 billion facts |
+| New members of an old family | Skip members | The writer's present is an array by member, so it would give up on every claim that was open |
+| | Start a family for each | A claim would scatter without bound |
+| | **One annex for each old family, found by arithmetic** | A claim is then two ranges, and nothing is stored for it |
+
+Two restores of one backup are kept apart only by chance: an id of one names something in the other with a probability of about the number of families that the other has made, over 67 million.
+For idents it is their number over 32,000.
+
+The writer's next family had to start at the new range, and not only its allocator. A draft is moved by the difference between the next family that it saw and the true one, so each
+draft in flight would have made the jump again. The relay's table of spans was sized by the last family, and is now sized by their count.
+
+A transaction's entity is its number, so it is refused as a number is.
 
 ## Figures
 

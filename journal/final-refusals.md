@@ -35,11 +35,35 @@ queue, and on a new epoch puts every unanswered request back in it, oldest first
 `invalid` and `too-large` from the rules are made final in the same way, since the schema can change. `unavailable` and `overloaded` speak only
 of their own call, as before. An import's session counts as one ticket.
 
-## What is left
+## Three gaps, and how they were closed
 
-- A request that has not reached a peer is new when it does, such as one in the socket of a paused peer. Only its client could date it.
-- A call that is still waiting goes on to the next writer, which knows nothing of its predecessor's refusals. That call reports what happened.
-- A peer of 0.2 shows no ticket.
+Release 0.3.0 covered only calls that had ended. Its manual said so, which did not make it safe.
+
+**A call that waits across a failover** went on to a writer that knew nothing of its predecessor's refusals. These were compared by reasoning:
+
+| Option | |
+| --- | --- |
+| Fail every call that is older than the epoch | Right, but every failover would fail every write in flight |
+| Tell the standbys, or the log members' memory | Lost with them, and the members' table would need its own rules for a change of the group |
+| A record in the log | A new kind of frame, in the tree for ever |
+| **Two refs, written before the refusal is told** | Refs already survive all that the log does. A refusal costs a compare-and-set, which those who wait share, and a takeover reads two refs and sets one |
+
+One ref would be rewritten whole, 200 KB, for each conflict. So one has the newest 128, and the other takes the rest in bulk. A key that the peer made up has no other call, and
+is not stored. Clocks are not compared between machines: a successor's moments go on from the last one stored, which only makes old refusals look newer.
+
+An attempt used to be dated by its arrival less its wait, which is too late if it was held up itself. It now has a lower bound too, its ticket less its wait, and commits only if that
+is after the refusal.
+
+**A request that reaches its peer late** has the same bytes as one sent anew. Asking for a token from the conflict's reply would tell them apart, and break every program that sends a key
+anew. Probing the socket shows only that the client has gone, and only if that news is not held up too. But a request cannot be older than the last reply on its connection, or than the
+connection, so the peer dates it by that. A paused process finds connections that the kernel took meanwhile, so one that is accepted just after a silence of over 250 ms is dated
+before it. The price is one `unavailable` for a key that is sent anew on a connection that was idle since before its refusal.
+
+**A peer of 0.2** shows nothing that dates an attempt. Answering `unavailable` once does not help, since it may have several on their way. So it cannot repeat the very request that was
+refused. It can send a mended one under the same key.
+
+What no server can see is a sender that sends again: a proxy that holds a request, and later opens a connection for it, has sent it anew. The writer also remembers only 8,192 refusals,
+which fails older calls that can be dated, and says nothing about a 0.2 peer's.
 
 ## How it is checked
 

@@ -22,8 +22,15 @@ after the last digest, and a restored database.
 
 A renamed file is refused, not passed over, because an equal file may be meant: the same payments, a month later.
 
+## After a restore
+
+The digests are a ref, which no backup held, so a renamed file was saved twice. Copying the ref would change the backup's format, help no backup that exists, and be
+a little ahead of the backup's log or behind it. But the log has what is needed: each transaction keeps its request's digest, under the key `NAME/n`. So a restore reads the
+head of each import from there, in the pass that finds the last entity id. That is one more reading of the whole log.
+
+A copy that was edited or cut short further on was saved twice too. Its first 256 transactions are now enough to refuse it.
+
 ## Still open
 
 - An insertion of over 65,536 transactions or 16 MiB is found only by the digest.
-- A backup does not carry the digests, so a renamed file is not recognised after a restore.
 - A copy that was also edited or cut short is another file.

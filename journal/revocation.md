@@ -34,8 +34,21 @@ under 0.2.0 and never copied.
 ## Restarts
 
 A node keeps nothing, so after a start it knows no revocations. Writing them beside the cluster file needs a writable folder, and does not help a new
-disk. Instead it refuses callers until a member has answered. Storage nodes are let through, or the group could never form. One member's answer is
-enough, since reads must work with one member. So a node whose only member is itself cut off can have an old list. Its health then fails.
+disk. Instead it refuses callers until a member has answered. Storage nodes are let through, or the group could never form. 
+
+Whose answer is enough took three tries. Any member's was wrong, since it may be on an old disk. Any majority's was wrong too: an old disk and a member that missed the revocation make one. It
+now takes a majority that votes, or every member. The price is that a node which starts while the group waits for an operator serves nobody.
+
+Storage nodes used to believe themselves, so that an operator could recover the last one, and a revoked admin could do the same. `varve recover` now signs credentials for that one run, with
+the authority's key. They are never stored, so they cannot be the ones that leaked.
+
+## HTTPS clients
+
+A revoked certificate could still pose as its hosts to curl or Python, and to the commands, which then sent it their token. OCSP needs a signing key on a node, and certificates that expire
+need clocks. So the operator's directory signs a CRL, and the cluster keeps a copy that every node serves. It never expires, for the same reason, so a client that does not fetch it again misses later
+revocations. Older authorities lack the usage `cRLSign`, which `--reissue` adds under the same key.
+
+Varve's own clients check the serial numbers that they already have. A kept connection or a resumed session would skip that check, so they make a new socket factory whenever the list changes.
 
 ## How a peer knows that it is current
 

@@ -46,12 +46,21 @@ further calls. The old export was not timed on this store.
 | In twenty transactions of 20,000 claims | 0 | 20 | 184, 78 | 2.9 kB |
 | Revised 1,000 times | 990 | 10 | 222, 146 | 628 kB |
 
-No code on a commit's path changed.
+## What it adds to a commit
+
+Nothing, so there is no difference to time. The two commits that built it, 40c73010 and b2eadb64, changed the notary, the exporter, the export's classes in the peer, the signing key, the reader of
+proofs and the checkers. They changed nothing in `transactor`, `tx`, `quorum` or `feed`, nor the frame, nor what the indexer writes. The notary runs in an indexer, and only when it is
+asked. While an export is being made, it reads storage as any reader does.
 
 ## What is weak
 
 A run that hides a fact would make the signer leave it out. That is for `verify` to catch.
 
+## Old exports
+
 Old exports must still check, and their checkpoints look like new ones. So someone with a read token can put together a file in the old
-format, less a transaction. The checker then prints `"complete": false` and says why. A mark in new checkpoints would close that, but would change the bytes
-of checkpoints that auditors have kept, and an extra signature line can simply be removed.
+format, less a transaction. A mark in new checkpoints would change the bytes of checkpoints that auditors have kept, and an extra signature line can simply be removed.
+
+Release 0.3.0 printed `"complete": false` and exited with 0, which a script takes for a pass. Refusing the file would throw away what it does prove. So the checker verifies and prints
+its transactions, under another name and with another status, and a new export of the same entity can prove it whole. That compares transactions and not rows, since 0.2.0 chose the rows of
+a moved component by another rule.
