@@ -40,6 +40,16 @@ public interface Backend {
    */
   CompletableFuture<Long> tAt(long instantMicros, long t, Collection<Key> alongside);
 
+  /**
+   * Returns a datom by which some entity holds a value at t, if that is known without the value's
+   * history, and otherwise null. Does not block.
+   *
+   * @param schema the schema as of t
+   */
+  default @Nullable Datom knownHolding(Key value, long t, Schema schema) {
+    return null;
+  }
+
   /** Tells whether a family is listed so often that it is better loaded than read by value. */
   boolean prefersWhole(long family);
 

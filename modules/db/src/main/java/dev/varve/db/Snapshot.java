@@ -196,6 +196,10 @@ public final class Snapshot implements Db {
     if (spansAttributes(scan)) {
       return Datoms.concat(byAttribute(scan), this::scan);
     }
+    Datom sole = soleHolding(scan);
+    if (sole != null) {
+      return List.of(sole).iterator();
+    }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
       return scanner()
@@ -344,7 +348,18 @@ public final class Snapshot implements Db {
 
   /** Tells whether there is nothing to prefetch for a scan. */
   boolean isInMemory(Scan scan) {
-    return historyOf(scan, false) != null;
+    return historyOf(scan, false) != null || soleHolding(scan) != null;
+  }
+
+  /** Returns all that holds for a scan of a unique value, if the backend knows a holder of it. */
+  private @Nullable Datom soleHolding(Scan scan) {
+    Attribute attribute = scan.index() == Index.AVET ? schema.attribute(scan.a()) : null;
+    Object value = attribute != null && attribute.isUnique() ? scan.soleValue() : null;
+    Datom holding =
+        value == null || t != baseT
+            ? null
+            : source.knownHolding(Key.value(scan.a(), value), t, schema);
+    return holding != null && scan.contains(holding) ? holding : null;
   }
 
   /** Returns the history that holds an entity, which may be giant. */

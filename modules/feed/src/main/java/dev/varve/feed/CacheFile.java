@@ -3,6 +3,7 @@ package dev.varve.feed;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.SharedMemory;
 import dev.varve.runtime.Unit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,21 +19,37 @@ import org.jspecify.annotations.Nullable;
  * range   = first block:i64 end block:i64
  * dates   = block:i64 instant:i64*
  * bucket  = epoch:i32 record*
- * record  = hash:i64 length:i16 paged:i8 key (history | layers:varint layer* run*)
+ * record  = hash:i64 length:i16 kind:i8 (key history | key layers:varint layer* run* | e:varint)
  * layer   = end:varint lastT:varint checksum:i32
  * run     = (first page - end of the previous run):signed pages:varint
  * </pre>
  *
- * <p>The relay writes the header last and a peer reads it first, so every record that the peer then
- * finds, in a bucket of that epoch or a later one, is complete up to the header's t. Nobody takes a
- * lock. Each cell and each layer has a checksum, so bytes that are half written or have been reused
- * are a miss.
+ * <p>The relay writes the header last and a peer reads it first, so every history that the peer
+ * then finds, in a bucket of that epoch or a later one, is complete up to the header's t. Nobody
+ * takes a lock. Each cell and each layer has a checksum, so bytes that are half written or have
+ * been reused are a miss.
  *
  * @param bytes the size of the whole file, from which the size of each part follows
  */
 public record CacheFile(long bytes) {
   /** Changes with the layout, and with the encoding of keys or histories. */
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
+
+  /** What a record holds. */
+  public enum Kind {
+    /** A small family's whole history. */
+    HISTORY,
+    /** Where a family's layers lie. */
+    PAGES,
+    /** The entity that was last seen with a unique value. It may be wrong. */
+    HINT;
+
+    private static final List<Kind> ALL = List.of(values());
+
+    public byte code() {
+      return (byte) ALL.indexOf(this);
+    }
+  }
 
   /** A relay's file, if it has one. */
   public record Offer(SharedMemory.@Nullable Handle handle, long bytes) {}
@@ -55,8 +72,8 @@ public record CacheFile(long bytes) {
   /** Where a bucket's first record starts. */
   public static final int RECORDS = Cell.START + Integer.BYTES;
 
-  /** Where a record's key starts. */
-  public static final int RECORD_KEY = Long.BYTES + Short.BYTES + 1;
+  /** What a record's hash, length and kind take. */
+  public static final int RECORD_HEAD = Long.BYTES + Short.BYTES + 1;
 
   /** Where a block's first instant starts. */
   public static final int INSTANTS = Cell.START + Long.BYTES;
@@ -124,8 +141,7 @@ public record CacheFile(long bytes) {
     return bucket.fields.getShort(record + Long.BYTES);
   }
 
-  /** Tells whether a record leads to pages, or else holds its history itself. */
-  public static boolean isPaged(Cell bucket, int record) {
-    return bucket.fields.get(record + RECORD_KEY - 1) != 0;
+  public static Kind kind(Cell bucket, int record) {
+    return Kind.ALL.get(bucket.bytes[record + RECORD_HEAD - 1]);
   }
 }

@@ -48,6 +48,11 @@ final class FamilyLoader implements AutoCloseable {
   /** Families from {@code first} to {@code last}, which are fetched as one range of EAVT. */
   private record Range(long first, long last) {}
 
+  /** Takes a family's history up to {@code coversT}. */
+  interface Taker {
+    void take(long family, History history, long coversT);
+  }
+
   private final Host host;
   private final RelayDb db;
   private final BooleanSupplier isLive;
@@ -66,7 +71,8 @@ final class FamilyLoader implements AutoCloseable {
     this.isLive = isLive;
     this.maxDatoms = maxDatoms;
     this.loop = host.newLoop("relay-loader");
-    this.sharer = file == null ? null : new Sharer(host, db, file, this::isLoaded);
+    this.sharer =
+        file == null || db.shared == null ? null : new Sharer(host, db, db.shared, file, this);
     this.loaded =
         host.metrics().counter("relay_loaded_families", "Families loaded in the background");
     host.metrics()
@@ -75,6 +81,9 @@ final class FamilyLoader implements AutoCloseable {
             "1 once the recently written families are loaded and shared",
             () -> isWarm() ? 1 : 0);
     loop.execute(this::step);
+    if (sharer != null) {
+      sharer.start();
+    }
   }
 
   /** Tells whether the recently written families are loaded, and shared if there is a file. */
@@ -82,8 +91,13 @@ final class FamilyLoader implements AutoCloseable {
     return isLoaded() && (sharer == null || sharer.isWarm());
   }
 
-  private boolean isLoaded() {
+  boolean isLoaded() {
     return warmAfterJumps == db.jumps();
+  }
+
+  /** Fetches those of some families that are not held, on this thread, for another use. */
+  void load(RoaringBitmap families, Taker taker) {
+    new Load(families, true, taker).run();
   }
 
   @Override
@@ -138,9 +152,15 @@ final class FamilyLoader implements AutoCloseable {
     private final RoaringBitmap wanted;
     private final IntIterator left;
     private final boolean written;
+    private final Taker taker;
     private final int jumps = db.jumps();
 
     Load(RoaringBitmap wanted, boolean written) {
+      this(wanted, written, (family, history, t) -> db.offer(family, history, t, written));
+    }
+
+    Load(RoaringBitmap wanted, boolean written, Taker taker) {
+      this.taker = taker;
       this.wanted = wanted;
       this.left = wanted.getReverseIntIterator();
       this.written = written;
@@ -204,7 +224,7 @@ final class FamilyLoader implements AutoCloseable {
         end = datoms.endOfFamily(first);
         long family = Ids.family(datoms.e(first));
         if (wanted.contains((int) family)) {
-          db.offer(family, History.of(List.of(Layer.of(datoms, first, end))), t, written);
+          taker.take(family, History.of(List.of(Layer.of(datoms, first, end))), t);
           loaded.increment();
         }
       }

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,17 +166,12 @@ final class FamilyStore {
     return runs;
   }
 
-  /** Shows a visitor the families that are held. */
-  void forEach(LongConsumer visitor) {
-    byLastWrite.forEach(visitor::accept);
-  }
-
   /** Tells peers where a family lies, and returns whether it is held. */
   boolean share(long family) {
     Placement placement = placements.get(family);
     if (placement != null && table != null) {
       Key key = Key.family(family);
-      table.put(key.hash(), true, record(key, placement));
+      table.put(key.hash(), CacheFile.Kind.PAGES, record(key, placement));
     }
     return placement != null;
   }

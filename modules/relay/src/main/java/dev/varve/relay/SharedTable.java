@@ -2,9 +2,10 @@ package dev.varve.relay;
 
 import static dev.varve.feed.CacheFile.BLOCK_BYTES;
 import static dev.varve.feed.CacheFile.RECORDS;
-import static dev.varve.feed.CacheFile.RECORD_KEY;
+import static dev.varve.feed.CacheFile.RECORD_HEAD;
 
 import dev.varve.feed.CacheFile;
+import dev.varve.feed.CacheFile.Kind;
 import dev.varve.feed.Cell;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Metrics;
@@ -15,8 +16,8 @@ import java.util.concurrent.atomic.LongAdder;
  * The buckets of a {@link CacheFile}. Thread-safe.
  *
  * <p>A bucket holds its records themselves, oldest first, so a peer finds one with a single read
- * and there is nothing to allocate. A full bucket drops its oldest history, or else its oldest
- * record.
+ * and there is nothing to allocate. A full bucket drops its oldest history or hint, or else its
+ * oldest record.
  */
 final class SharedTable {
   private static final int MOST_RECORD_BYTES = BLOCK_BYTES / 2;
@@ -52,8 +53,8 @@ final class SharedTable {
   }
 
   /** Replaces the record of a hash. If there is no room for the new one, it is left with none. */
-  synchronized void put(long hash, boolean paged, ByteWriter contents) {
-    int length = RECORD_KEY + contents.size();
+  synchronized void put(long hash, Kind kind, ByteWriter contents) {
+    int length = RECORD_HEAD + contents.size();
     if (length > MOST_RECORD_BYTES) {
       remove(hash);
       return;
@@ -70,7 +71,7 @@ final class SharedTable {
       cut(victim());
       evictions.increment();
     }
-    bucket.fields.position(end).putLong(hash).putShort((short) length).put((byte) (paged ? 1 : 0));
+    bucket.fields.position(end).putLong(hash).putShort((short) length).put(kind.code());
     bucket.fields.put(contents.buffer(), 0, contents.size());
     end += length;
     store();
@@ -84,10 +85,10 @@ final class SharedTable {
     }
   }
 
-  /** Removes the record of a hash if it holds its history itself. */
+  /** Removes the record of a hash unless it leads to pages. */
   synchronized void removeUnpaged(long hash) {
     int record = load(hash);
-    if (record >= 0 && !CacheFile.isPaged(bucket, record)) {
+    if (record >= 0 && CacheFile.kind(bucket, record) != Kind.PAGES) {
       cut(record);
       store();
     }
@@ -115,7 +116,7 @@ final class SharedTable {
 
   private int victim() {
     for (int at = RECORDS; at < end; at += CacheFile.length(bucket, at)) {
-      if (!CacheFile.isPaged(bucket, at)) {
+      if (CacheFile.kind(bucket, at) != Kind.PAGES) {
         return at;
       }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
+import dev.varve.feed.CacheFile;
 import dev.varve.index.run.PackedDatoms;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
@@ -95,10 +96,10 @@ class PagesTest {
     SharedTable table = new SharedCache(new Cramped(8 << 20), new Metrics()).table;
     ByteWriter contents = new ByteWriter().writeRaw(new byte[200]);
     long family = Key.family(1).hash();
-    table.put(family, true, contents);
+    table.put(family, CacheFile.Kind.PAGES, contents);
 
     for (long other = 2; other <= 20_000; other++) {
-      table.put(Key.family(other).hash(), false, contents);
+      table.put(Key.family(other).hash(), CacheFile.Kind.HISTORY, contents);
     }
 
     assertThat(table.has(family)).isTrue();

@@ -96,7 +96,7 @@ public enum Plant {
       case SHARING_A_CHANGED_HISTORY ->
           List.of(
               new Patch(
-                  "dev.varve.relay.RelayDb",
+                  "dev.varve.relay.SharedHistories",
                   "SharedTable.removeUnpaged",
                   (code, _) -> code.pop2().pop()));
       case NO_WATERMARK ->

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A peer, p1, reads the file of the relay on its machine, r1. */
@@ -20,10 +21,16 @@ class SharedFileTest {
   @Test
   void aNewPeerReadsClaimsAndAnotherPeersWritesWithOnePollASecond() {
     Stage.playSharing(stage -> {
+      // Every claim must exist, since only a call can prove that nobody holds a number.
+      stage.trial.write("p3", Claims.file(IntStream.range(0, Claims.CLAIMS), 1, "open"));
+      stage.rig.start("r1");
+      stage.until(() -> stage.rig.figure("r1", "relay_warm") == 1);
       stage.restart("p1");
       awaitFile(stage);
+      double opening = stage.rig.figure("p1", "peer_relay_calls");
       askEveryClaim(stage);
-      assertThat(stage.rig.figure("p1", "peer_shared_hits")).isGreaterThan(Claims.CLAIMS);
+      assertThat(stage.rig.figure("p1", "peer_shared_hits")).isGreaterThanOrEqualTo(Claims.CLAIMS);
+      assertThat(stage.rig.figure("p1", "peer_relay_calls")).isEqualTo(opening);
       stage.changeClaims(2);
 
       AtomicInteger calls = new AtomicInteger();
@@ -122,6 +129,27 @@ class SharedFileTest {
           "p3", List.of(List.of("db/add", ":party/id", "db/unique", ":db.unique/identity")));
 
       assertThat(nameOf77(stage)).isEqualTo("New");
+    });
+  }
+
+  @Test
+  void aHintIsOfNoAccountAtATimeWhenAnotherHeldTheValue() {
+    Stage.playSharing(stage -> {
+      stage.trial.write(
+          "p3", List.of(Map.of("db/id", "old", "party/id", 77L, "party/name", "Old")));
+      long oldT = stage.rig.ledger.shownT();
+      stage.trial.write(
+          "p3", List.of(List.of("db/retract", List.of("party/id", 77L), "party/id", 77L)));
+      long noneT = stage.rig.ledger.shownT();
+      stage.trial.write(
+          "p3", List.of(Map.of("db/id", "new", "party/id", 77L, "party/name", "New")));
+      stage.restart("p1");
+      awaitFile(stage);
+
+      List<Object> party = List.of("party/id", 77L);
+      assertThat(nameOf77(stage)).isEqualTo("New");
+      assertThat(newest(stage).asOf(noneT).pull("[:party/name]", party)).isNull();
+      assertThat(newest(stage).asOf(oldT).pull("[:party/name]", party)).containsValue("Old");
     });
   }
 

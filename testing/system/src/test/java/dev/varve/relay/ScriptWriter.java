@@ -63,7 +63,7 @@ final class ScriptWriter {
         if (random.nextInt(4) == 0) {
           db.offer(family, history, t, true);
         } else {
-          db.share(Key.family(family), history, db.latest());
+          db.share(family, history, t);
         }
       }
       if (random.nextBoolean()) {

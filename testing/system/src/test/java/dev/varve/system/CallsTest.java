@@ -48,7 +48,7 @@ class CallsTest {
             "relay.clock",
             "relay.estimate",
             "relay.estimateBy",
-            "relay.file1",
+            "relay.file2",
             "relay.holders",
             "relay.holdersBy",
             "relay.open",

@@ -12,6 +12,7 @@ import dev.varve.feed.FileHeader;
 import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Heard;
 import dev.varve.feed.RelayProtocol.News;
+import dev.varve.model.Ids;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.SharedMemory;
@@ -57,12 +58,19 @@ public final class FileReader implements AutoCloseable {
     return known == null ? -1 : known.t();
   }
 
-  /** Returns what follows {@code heldT} in a key's history, up to t at least, or null. */
+  /** Returns what follows {@code heldT} in a family's history, up to t at least, or null. */
   public @Nullable Found read(Key key, long heldT, long t) {
     FileHeader known = header(t);
     Found found = known == null || known.t() < t ? null : find(key, heldT, known);
     (found == null ? misses : hits).increment();
     return found;
+  }
+
+  /** Returns the entity that was last seen with a unique value, or {@link Ids#NONE}. */
+  public long likelyHolder(Key value) {
+    Cell bucket = bucket(value);
+    int record = bucket == null ? -1 : CacheFile.find(bucket, value.hash());
+    return bucket == null || record < 0 ? Ids.NONE : contents(bucket, record).readVarLong();
   }
 
   /**
@@ -116,7 +124,7 @@ public final class FileReader implements AutoCloseable {
   }
 
   private @Nullable Found find(Key key, long heldT, FileHeader known) {
-    Cell bucket = cell(layout.bucket(layout.bucketOf(key.hash())), BLOCK_BYTES);
+    Cell bucket = bucket(key);
     if (bucket == null || bucket.fields.getInt(Cell.START) < known.epoch()) {
       return null;
     }
@@ -124,17 +132,24 @@ public final class FileReader implements AutoCloseable {
     if (record < 0) {
       return null;
     }
-    ByteReader in =
-        new ByteReader(
-            bucket.bytes, record + CacheFile.RECORD_KEY, record + CacheFile.length(bucket, record));
+    ByteReader in = contents(bucket, record);
     if (!Key.read(in).equals(key)) {
       return null;
     }
-    if (CacheFile.isPaged(bucket, record)) {
+    if (CacheFile.kind(bucket, record) == CacheFile.Kind.PAGES) {
       return fromPages(key, heldT, known.t(), in);
     }
     History history = History.read(in);
     return new Found(key, -1, Math.max(known.t(), history.lastT()), history);
+  }
+
+  private @Nullable Cell bucket(Key key) {
+    return cell(layout.bucket(layout.bucketOf(key.hash())), BLOCK_BYTES);
+  }
+
+  private static ByteReader contents(Cell bucket, int record) {
+    return new ByteReader(
+        bucket.bytes, record + CacheFile.RECORD_HEAD, record + CacheFile.length(bucket, record));
   }
 
   /** Leaves out the layers that the peer holds. */

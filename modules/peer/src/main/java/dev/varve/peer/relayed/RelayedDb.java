@@ -20,7 +20,6 @@ import dev.varve.feed.RelayProtocol.Values;
 import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.feed.Timed;
-import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
@@ -229,6 +228,24 @@ final class RelayedDb implements Backend {
             () -> await(direct.reaching(t).tAt(instantMicros, t, alongside))));
   }
 
+  /**
+   * Follows the file's hint, and checks it against the family, which is about to be read anyway.
+   */
+  @Override
+  public @Nullable Datom knownHolding(Key value, long t, Schema schema) {
+    FileReader shared = file.reader();
+    long e = shared == null ? Ids.NONE : shared.likelyHolder(value);
+    History family = e == Ids.NONE ? null : withoutCall(Key.holding(e), t);
+    if (family != null && !family.isGiant()) {
+      for (Datom fact : family.facts(e, (int) value.id(), t, schema)) {
+        if (Key.value(fact.a(), fact.v()).equals(value)) {
+          return fact;
+        }
+      }
+    }
+    return null;
+  }
+
   @Override
   public boolean prefersWhole(long family) {
     return false;
@@ -293,10 +310,15 @@ final class RelayedDb implements Backend {
     return readMemory;
   }
 
+  private @Nullable History withoutCall(Key key, long t) {
+    Held held = cache.get(key);
+    return held.coversT() >= t ? held.history() : copy(key, held, t);
+  }
+
   /** Extends a held history from the relay's file and caches it, or returns null. */
   private @Nullable History copy(Key key, Held held, long t) {
     FileReader shared = file.reader();
-    if (shared == null || !mayBeShared(key)) {
+    if (shared == null || key.kind() != Key.Kind.FAMILY) {
       return null;
     }
     // An entry that covers the newest t stays current.
@@ -307,11 +329,6 @@ final class RelayedDb implements Backend {
     }
     cache.follow(key);
     return keep(found, held);
-  }
-
-  private boolean mayBeShared(Key key) {
-    Attribute attribute = key.kind() == Key.Kind.VALUE ? schema().attribute(key.id()) : null;
-    return key.kind() == Key.Kind.FAMILY || (attribute != null && attribute.isUnique());
   }
 
   /** Joins what was found to what was held, and caches it. */
