@@ -3,6 +3,7 @@ package dev.varve.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Ident;
@@ -184,6 +185,9 @@ class RecordsTest {
     connection.transact(List.of(Map.of("claim/number", "C-2", "claim/closedAt", NOON)));
     assertThat(connection.db().pull(Closing.class, List.of("claim/number", "C-2")))
         .isEqualTo(new Closing("C-2", Optional.of(NOON)));
+    assertThat(
+            connection.db(Basis.NEWEST.asOf(2)).pull(Closing.class, List.of("claim/number", "C-2")))
+        .isEqualTo(new Closing("C-2", Optional.empty()));
   }
 
   @Test

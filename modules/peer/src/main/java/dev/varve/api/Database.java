@@ -60,10 +60,7 @@ public interface Database {
    *
    * @return null if the entity has no facts
    */
-  default <R extends Record> @Nullable R pull(Class<R> type, Object entity) {
-    Map<Keyword, Object> pulled = pull(Records.pattern(type, schema()), entity);
-    return pulled == null ? null : Records.read(type, pulled);
-  }
+  <R extends Record> @Nullable R pull(Class<R> type, Object entity);
 
   /** Pulls several entities, fetching them together. */
   List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities);

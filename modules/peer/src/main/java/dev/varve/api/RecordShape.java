@@ -36,10 +36,12 @@ final class RecordShape {
    * @param columns the names that a query may give its column
    */
   private record Component(List<Keyword> spellings, List<String> columns, ComponentReader reader) {
-    Keyword attribute(Schema schema) {
-      for (Keyword spelling : spellings) {
-        if (schema.attribute(spelling) != null) {
-          return spelling;
+    Keyword attribute(Schema schema, Schema newest) {
+      for (Schema known : List.of(schema, newest)) {
+        for (Keyword spelling : spellings) {
+          if (known.attribute(spelling) != null) {
+            return spelling;
+          }
         }
       }
       return spellings.getFirst();
@@ -75,13 +77,13 @@ final class RecordShape {
     return SHAPES.get(type);
   }
 
-  String pattern(Schema schema) {
+  String pattern(Schema schema, Schema newest) {
     StringBuilder edn = new StringBuilder(256);
-    pattern(schema, new ArrayDeque<>(), edn);
+    pattern(schema, newest, new ArrayDeque<>(), edn);
     return edn.toString();
   }
 
-  private void pattern(Schema schema, Deque<Class<?>> outer, StringBuilder edn) {
+  private void pattern(Schema schema, Schema newest, Deque<Class<?>> outer, StringBuilder edn) {
     if (outer.contains(type)) {
       throw VarveException.invalid(
           "%s and %s hold each other, which no pattern can read: give one of them an id instead"
@@ -91,7 +93,7 @@ final class RecordShape {
     edn.append('[');
     for (Component component : components) {
       Class<?> target = component.reader().target();
-      Keyword name = component.attribute(schema);
+      Keyword name = component.attribute(schema, newest);
       Attribute attribute = schema.attribute(name);
       // A reverse name is not in the schema, nor is an attribute that was created after the basis.
       boolean ref =
@@ -106,7 +108,7 @@ final class RecordShape {
       } else if (target == type) {
         edn.append("...");
       } else {
-        of(target).pattern(schema, outer, edn);
+        of(target).pattern(schema, newest, outer, edn);
       }
       edn.append("} ");
     }

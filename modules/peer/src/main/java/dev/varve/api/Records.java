@@ -26,7 +26,12 @@ public final class Records {
    * are refs.
    */
   public static String pattern(Class<? extends Record> type, Schema schema) {
-    return RecordShape.of(type).pattern(schema);
+    return pattern(type, schema, schema);
+  }
+
+  /** As above, for a past schema. The newest spells the attributes that were created since. */
+  public static String pattern(Class<? extends Record> type, Schema schema, Schema newest) {
+    return RecordShape.of(type).pattern(schema, newest);
   }
 
   /** Reads a pulled entity, or a row of a query, as a record. */

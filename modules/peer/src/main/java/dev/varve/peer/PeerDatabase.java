@@ -9,6 +9,7 @@ import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Query;
 import dev.varve.api.QueryResult;
+import dev.varve.api.Records;
 import dev.varve.db.Db;
 import dev.varve.db.Lookups;
 import dev.varve.db.pull.Pull;
@@ -148,6 +149,13 @@ final class PeerDatabase implements Database {
     List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
     long e = cut.db(shared.host(), lookups).resolve(entity);
     return Pull.pull(present("pull"), parsed, e);
+  }
+
+  @Override
+  public <R extends Record> @Nullable R pull(Class<R> type, Object entity) {
+    Map<Keyword, Object> pulled =
+        pull(Records.pattern(type, schema(), origin.db().schema()), entity);
+    return pulled == null ? null : Records.read(type, pulled);
   }
 
   @Override
