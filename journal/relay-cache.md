@@ -54,7 +54,7 @@ All runs were on the same machines, in this order. A and B are the two machines 
 | 4 | Most of the remedies below, after 240 s. B had `9a3851a`'s three compiler flags | 10.4, 745, 7.8 | 0.93, 9.9, 5.0 |
 | 5 | All of them. A had those flags, and the host took 0.6 of a core from it. Its relay needed 367 s to load | 10.6, 20,300, 6.7 | 0.99, 17.4, 5.2 |
 | 6 | `873a1d4` | 1.8, 11,200, 6.2 | 0.94, 12.0, 4.9 |
-| 7 | The same, with [shared files](experiments/shared-files/) | 0.54, 260, 5.2 | 0.37, 5.7, 4.1 |
+| 7 | The same, with [shared files](shared-files.md) | 0.54, 260, 5.2 | 0.37, 5.7, 4.1 |
 | 8 | `9a3851a`, with the new writer | 1.3, 1,140, 5.8 | 7.9, 3,980, 7.2 |
 | 9 | `1c4f477` | 3.6, 369, 6.5 | 0.94, 12.9, 5.1 |
 
@@ -63,9 +63,9 @@ A run between 3 and 4 is left out, because a fault had put all its calls on the 
 **The targets are missed.** A machine that is slow is full while its JVMs compile, falls behind, and needs minutes to recover. One that is not has a p99 of 9 to 13 ms.
 There, own writes are the slowest class, since they are 12% of the claims and carry a round trip of the driver's own.
 
-**Shared files won, and are not shipped.** In run 7 the peers copied open claims, numbers, parties and dates out of their relay's file, and made a tenth to a
-quarter as many requests for claims. Its relay also held more closed claims, which flatters it. The plan was to ship the better design. This one lacks rules of access and tests of torn
-reads, so it is the next step and not this one. A peer with next to no cache was timed only on one noisy machine, where it cost about a tenth more.
+**Shared files won, and were shipped in the next release.** In run 7 the peers copied open claims, numbers, parties and dates out of their relay's file, and made a tenth to a
+quarter as many requests for claims. Its relay also held more closed claims, which flatters it. The plan was to ship the better design. This one lacked rules of access and tests of torn
+reads, so it became [the next step](shared-files.md). A peer with next to no cache was timed only on one noisy machine, where it cost about a tenth more.
 
 ## What was found on the way
 

@@ -72,7 +72,9 @@ final class FamilyLoader implements AutoCloseable {
     this.maxDatoms = maxDatoms;
     this.loop = host.newLoop("relay-loader");
     this.sharer =
-        file == null || db.shared == null ? null : new Sharer(host, db, db.shared, file, this);
+        file == null || db.shared == null
+            ? null
+            : new Sharer(host, db, db.shared, file, this, isLive);
     this.loaded =
         host.metrics().counter("relay_loaded_families", "Families loaded in the background");
     host.metrics()

@@ -5,6 +5,7 @@ import dev.varve.relay.SharedHistories.Answered;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,15 +21,23 @@ final class Sharer implements AutoCloseable {
   private final SharedHistories shared;
   private final SharedDates dates;
   private final FamilyLoader loader;
+  private final BooleanSupplier isLive;
   private final Loop loop;
   private volatile int warmAfterJumps = -1;
   private volatile boolean closed;
 
-  Sharer(Host host, RelayDb db, SharedHistories shared, SharedCache file, FamilyLoader loader) {
+  Sharer(
+      Host host,
+      RelayDb db,
+      SharedHistories shared,
+      SharedCache file,
+      FamilyLoader loader,
+      BooleanSupplier isLive) {
     this.db = db;
     this.shared = shared;
     this.dates = new SharedDates(file);
     this.loader = loader;
+    this.isLive = isLive;
     loop = host.newLoop("relay-sharer");
   }
 
@@ -58,7 +67,10 @@ final class Sharer implements AutoCloseable {
           db.share(next.family(), next.small(), next.t());
         }
       }
-      loader.load(shared.referred.take(loaded), db::share);
+      // During an import, each jump would have it load the same families again.
+      if (isLive.getAsBoolean()) {
+        loader.load(shared.referred.take(loaded), db::share);
+      }
       if (loaded) {
         dates.catchUp(db.tiered);
         if (warmAfterJumps != jumps) {

@@ -109,6 +109,36 @@ class SharedFileTest {
   }
 
   @Test
+  void aRelayThatIsFullOfClaimsSharesTheOlderPartiesThatTheyName() {
+    Stage.playSharing(stage -> {
+      for (long party = 100; party < 140; party++) {
+        stage.trial.write(
+            "p3", List.of(Map.of("db/id", "party", "party/id", party, "party/name", "P" + party)));
+      }
+      for (long claim = 100; claim < 300; claim++) {
+        stage.trial.write(
+            "p3",
+            List.of(
+                Map.of("db/id", "claim", "claim/number", "C-" + claim),
+                List.of("db/add", "claim", "claim/party", List.of("party/id", 100 + claim % 40)),
+                List.of("db/add", "claim", "note/body", "x".repeat(8000))));
+      }
+      stage.until(() -> stage.indexedT() == stage.rig.ledger.shownT());
+      stage.rig.start("r1");
+      stage.until(() -> stage.rig.figure("r1", "relay_warm") == 1);
+      assertThat(stage.rig.figure("r1", "relay_families")).isLessThan(200);
+      stage.restart("p1");
+      awaitFile(stage);
+
+      double calls = stage.rig.figure("p1", "peer_relay_calls");
+      for (int claim = 260; claim < 300; claim++) {
+        assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(claim))).isTrue();
+      }
+      assertThat(stage.rig.figure("p1", "peer_relay_calls")).isEqualTo(calls);
+    });
+  }
+
+  @Test
   void aUniqueValueMovesWhileItsAttributeHasNoIndex() {
     Stage.playSharing(stage -> {
       stage.trial.write(
