@@ -122,7 +122,7 @@ public final class TieredDb implements LiveDb, Backend {
     sieves = new Sieves(this, config, metrics);
     fields = new Fields(this::tiers, runs, config, metrics);
 
-    heap = HeapBudget.of(host);
+    heap = host.heap();
     heap.cache(CACHES, config.cacheBytes() + config.viewBytes(), this::resize);
     reportHeld();
 

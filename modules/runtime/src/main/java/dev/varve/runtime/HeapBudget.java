@@ -53,11 +53,6 @@ public final class HeapBudget {
     this.limitBytes = heapBytes / 4 * 3;
   }
 
-  /** As {@link Host#heap}. */
-  public static Account of(Host host) {
-    return host.heap();
-  }
-
   /** Returns what an array of so many bytes takes. G1 gives a large one whole regions. */
   public static long footprint(long bytes) {
     return bytes < SMALLEST_LARGE_ARRAY || Regions.BYTES == 0 || bytes < Regions.BYTES / 2

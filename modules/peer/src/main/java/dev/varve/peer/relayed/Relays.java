@@ -289,7 +289,9 @@ final class Relays {
         int probed = place;
         isFit(place)
             .thenAccept(fit -> {
-              if (fit) {
+              // A late answer, as after a pause, says only that the relay had what was new then.
+              long waitedNs = host.nowNs() - nowNs;
+              if (fit && (current == size() || waitedNs < 2 * watchdog.patience().toNanos())) {
                 returnTo(probed);
               }
             });

@@ -149,7 +149,7 @@ public final class Present implements LiveDb {
                   task.run();
                   return Unit.UNIT;
                 });
-    this.heap = HeapBudget.of(host);
+    this.heap = host.heap();
     this.summary = start();
     Metrics metrics = host.metrics();
     loads = metrics.counter("present_loads", "Families whose current values had to be read");

@@ -1,0 +1,107 @@
+package dev.varve.peer.relayed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.feed.RelayProtocol;
+import dev.varve.feed.RelayProtocol.Heard;
+import dev.varve.feed.RelayProtocol.News;
+import dev.varve.feed.RelayProtocol.Read;
+import dev.varve.feed.RelayProtocol.Reply;
+import dev.varve.feed.RelayProtocol.Status;
+import dev.varve.feed.RelayProtocol.Wait;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import dev.varve.simhost.SimHost;
+import dev.varve.simhost.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The 25 peers of one machine, among 20 relays that only answer polls. */
+class RelaysTest {
+  private static final int PEERS = 25;
+  private static final Position NOW = new Position(1, 1, true);
+  private static final Read POLL =
+      new Read(new Heard(1, 0, new BitSet()), new Wait(NOW, 0, false), List.of(), null);
+  private static final Reply REPLY =
+      new Reply(
+          new News(new Status(NOW, 0, 0, 0, null, true), List.of(), null, new long[0]),
+          List.of(),
+          -1);
+
+  private final SimWorld world = new SimWorld(1);
+
+  @Test
+  void aLostRelaysPeersSpreadOverTheOthersAndReturnGradually() {
+    List<Cluster.Node> nodes =
+        IntStream.range(0, 20)
+            .mapToObj(i -> "relay-" + (char) ('a' + i))
+            .map(name ->
+                new Cluster.Node(
+                    name, Role.RELAY, new Address(name, 1), new Address(name, 2), false, false))
+            .toList();
+    List<SimHost> relays = nodes.stream().map(world::host).toList();
+    relays.forEach(relay ->
+        relay
+            .network()
+            .serve(RelayProtocol.READ, (_, _) -> CompletableFuture.completedFuture(REPLY)));
+    Cluster cluster = new Cluster(new UUID(0, 0), nodes);
+    List<Relays> peers = new ArrayList<>();
+    for (int i = 0; i < PEERS; i++) {
+      peers.add(start(world.host("peer-" + i + "a", Role.PEER), cluster));
+    }
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(shares(peers)).containsOnlyKeys("relay-a");
+
+    relays.getFirst().pause();
+    world.runFor(Duration.ofMillis(200));
+    assertThat(shares(peers)).doesNotContainKey("relay-a").hasSizeGreaterThan(10);
+    assertThat(shares(peers).values()).allMatch(count -> count <= 5);
+
+    world.runFor(Duration.ofSeconds(20));
+    relays.getFirst().resume();
+    long back = 0;
+    for (int second = 0; second < 12; second++) {
+      world.runFor(Duration.ofSeconds(1));
+      long now = shares(peers).getOrDefault("relay-a", 0L);
+      assertThat(now - back).isLessThanOrEqualTo(PEERS / 3);
+      back = now;
+    }
+    assertThat(back).isEqualTo(PEERS);
+  }
+
+  private static Relays start(SimHost host, Cluster cluster) {
+    Relays relays = new Relays(host, cluster, () -> POLL);
+    relays.watchdog().start();
+    host.<Unit>spawn(() -> {
+      while (true) {
+        relays.probe();
+        try {
+          relays.poll(relays.current(), POLL, Duration.ofSeconds(2));
+        } catch (VarveException e) {
+          assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN_OUTCOME);
+        }
+        host.await(host.delay(Duration.ofMillis(30)));
+      }
+    });
+    return relays;
+  }
+
+  private static Map<String, Long> shares(List<Relays> peers) {
+    return peers.stream()
+        .collect(
+            Collectors.groupingBy(peer -> peer.at(peer.current()).host(), Collectors.counting()));
+  }
+}
