@@ -1,5 +1,6 @@
 package dev.varve.db.lists;
 
+import com.carrotsearch.hppc.LongHashSet;
 import dev.varve.db.Backend;
 import dev.varve.db.DbConfig;
 import dev.varve.db.NewestRuns;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fields {
   private static final int MANY_FAMILIES = 4;
+  private static final int MOST_SHARED_FAMILIES = 16;
 
   /** The tables take about a sixteenth as much as the cache. */
   private static final int SHARE_OF_CACHE = 16;
@@ -65,16 +67,24 @@ public final class Fields {
         metrics.counter("db_searched_entities", "Entities of which only some values were fetched");
   }
 
-  /** Tells whether scans pass from one family to another often enough to be a list's. */
+  /**
+   * Tells whether scans pass through enough families to be a list's. A few that they keep coming
+   * back to are shared, as the payees of a claim's payments are, and are better cached whole.
+   */
   public static boolean spanManyFamilies(List<Scan> scans) {
-    int families = 0;
+    LongHashSet families = new LongHashSet();
+    int visits = 0;
     long last = -1;
-    for (int i = 0; i < scans.size() && families < MANY_FAMILIES; i++) {
+    for (int i = 0; i < scans.size() && families.size() <= MOST_SHARED_FAMILIES; i++) {
       long family = Ids.family(scans.get(i).firstE());
-      families += family == last ? 0 : 1;
+      if (family != last) {
+        families.add(family);
+        visits++;
+      }
       last = family;
     }
-    return families >= MANY_FAMILIES;
+    return families.size() > MOST_SHARED_FAMILIES
+        || (families.size() >= MANY_FAMILIES && visits < 2 * families.size());
   }
 
   /** A family is read by value if all that is asked of it is single values of one entity. */

@@ -2,6 +2,7 @@ package dev.varve.db.pull;
 
 import static dev.varve.db.Ledger.BODY;
 import static dev.varve.db.Ledger.NAME;
+import static dev.varve.db.Ledger.NOTES;
 import static dev.varve.db.Ledger.PARTY;
 import static dev.varve.db.Ledger.TAGS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shortcuts that a pull takes through lists of thousands. */
@@ -74,6 +76,28 @@ class LongListsTest {
             .containsValue(values.subList(offset, offset + limit));
       });
     }
+  }
+
+  /** Takes how many parties 100 payments name between them, and how many are read by value. */
+  @ParameterizedTest
+  @CsvSource({"5, 0", "100, 100"})
+  void onlyEntitiesThatAreNotSharedAreReadByValue(int parties, double searched) {
+    for (int i = 0; i < 100; i++) {
+      long payment = Ids.of(1, 1 + i);
+      long party = Ids.of(2 + i % parties, 0);
+      ledger.set(CLAIM, NOTES, payment).set(payment, PARTY, party);
+      if (i < parties) {
+        ledger.set(party, NAME, "party " + i);
+      }
+    }
+    long t = ledger.commit().t();
+    RealStorage storage = new RealStorage(host, RunConfig.defaults());
+    storage.flush(ledger.frames, ledger.schema(t));
+    Db db = ledger.feed(storage.open(DbConfig.defaults()));
+    PullPattern pattern = PullPattern.parse("[{:claim/notes [{:claim/party [:party/name]}]}]");
+
+    assertThat(Pull.pull(db, pattern, CLAIM).toString()).contains("party " + (parties - 1));
+    assertThat(host.metrics().values().get("db_searched_entities")).isEqualTo(searched);
   }
 
   @Test
