@@ -247,6 +247,8 @@ final class TlsNetwork implements SystemHost.Link {
   private static SslContext tls(SslContextBuilder builder, Credentials credentials) {
     try {
       return builder
+          // The key is only ever in memory, and the default type would stretch its password twice.
+          .keyStoreType("JKS")
           .trustManager(credentials.authority())
           .protocols("TLSv1.3")
           .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
