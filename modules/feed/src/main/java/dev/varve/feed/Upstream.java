@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +44,15 @@ public final class Upstream {
   private static final Duration LATEST_REPLY = Duration.ofSeconds(3);
   private static final Duration IDLE = Duration.ofMillis(30);
 
+  private record Request(Position after, long sentNs, CompletableFuture<FeedProtocol.News> reply) {}
+
   private final Host host;
   private final FeedConfig config;
   private final StoredDatabase stored;
   private final List<Address> servers;
   private final LongAdder logReads;
   private final LongAdder gaps;
-  private final Map<Integer, CompletableFuture<FeedProtocol.News>> unanswered = new TreeMap<>();
+  private final Map<Integer, Request> unanswered = new TreeMap<>();
   private int current;
   private int failuresInARow;
 
@@ -161,14 +164,16 @@ public final class Upstream {
   private @Nullable Batch poll(Position after, CompletableFuture<Unit> interruption) {
     considerReturning(after);
     int asked = current;
-    CompletableFuture<FeedProtocol.News> call =
-        unanswered.computeIfAbsent(
-            asked,
-            _ -> host.network().call(servers.get(asked), FeedProtocol.POLL, after, LATEST_REPLY));
+    CompletableFuture<@Nullable Request> sequel =
+        sequel(asked, unanswered.computeIfAbsent(asked, _ -> send(asked, after)));
     CompletableFuture<Unit> woken = interruption.copy();
 
-    unanswered.values().forEach(each -> each.thenRun(() -> woken.complete(Unit.UNIT)));
-    call.whenComplete((_, _) -> woken.complete(Unit.UNIT));
+    unanswered.forEach((server, request) -> {
+      if (server != asked) {
+        request.reply.thenRun(() -> woken.complete(Unit.UNIT));
+      }
+    });
+    sequel.whenComplete((_, _) -> woken.complete(Unit.UNIT));
     host.awaitAtMost(config.patience(), woken);
 
     Batch best = null;
@@ -181,6 +186,10 @@ public final class Upstream {
     }
     if (best != null) {
       failuresInARow = 0;
+      Request next = sequel.state() == Future.State.SUCCESS ? sequel.resultNow() : null;
+      if (next != null && next.after.equals(best.end())) {
+        unanswered.put(asked, next);
+      }
     } else if (!interruption.isDone()) {
       failuresInARow++;
       turnToNext();
@@ -188,9 +197,35 @@ public final class Upstream {
     return best;
   }
 
+  private Request send(int server, Position after) {
+    return new Request(
+        after,
+        host.nowNs(),
+        host.network().call(servers.get(server), FeedProtocol.POLL, after, LATEST_REPLY));
+  }
+
+  /**
+   * Has the thread that receives a reply send the next request, if the pace allows it by then. That
+   * request is under way while the follower wakes and applies the reply. A follower that was too
+   * busy to wait for the reply asks when it is ready, and so gets newer news.
+   */
+  private CompletableFuture<@Nullable Request> sequel(int server, Request request) {
+    if (request.reply.isDone()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return request.reply.thenApply(news -> {
+      Batch batch = news.batch();
+      boolean due = host.nowNs() - request.sentNs >= config.pace().toNanos();
+      return due && batch.end().live() && follows(request.after, batch)
+          ? send(server, batch.end())
+          : null;
+    });
+  }
+
   /** Takes a server's reply if it has come, less whatever has arrived by another way meanwhile. */
   private @Nullable Batch take(int server, Position after) {
-    CompletableFuture<FeedProtocol.News> call = Objects.requireNonNull(unanswered.get(server));
+    CompletableFuture<FeedProtocol.News> call =
+        Objects.requireNonNull(unanswered.get(server)).reply;
     if (!call.isDone()) {
       return null;
     }

@@ -14,6 +14,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,22 +28,20 @@ class UpstreamTest {
   private final SimWorld world = new SimWorld(1);
   private final List<Address> relays = List.of(new Address("a", 1), new Address("b", 1));
   private Batch logged = Batch.watermark(START);
-  private final Upstream upstream =
-      new Upstream(
-          world.host("peer", Role.PEER, new Address("peer", 1)),
-          FeedConfig.defaults(),
-          new StoredDatabase() {
-            @Override
-            public CompletableFuture<Opened> newest() {
-              return new CompletableFuture<>();
-            }
+  private final Host follower = world.host("peer", Role.PEER, new Address("peer", 1));
+  private final StoredDatabase stored =
+      new StoredDatabase() {
+        @Override
+        public CompletableFuture<Opened> newest() {
+          return new CompletableFuture<>();
+        }
 
-            @Override
-            public CompletableFuture<Batch> log(long afterT, int maxBytes) {
-              return CompletableFuture.completedFuture(logged);
-            }
-          },
-          relays);
+        @Override
+        public CompletableFuture<Batch> log(long afterT, int maxBytes) {
+          return CompletableFuture.completedFuture(logged);
+        }
+      };
+  private final Upstream upstream = new Upstream(follower, FeedConfig.defaults(), stored, relays);
 
   @Test
   void turnsFromAFrozenRelayToTheNext() {
@@ -94,6 +93,45 @@ class UpstreamTest {
   void aWatermarkBeyondAGapCountsForNothing() {
     answer(0, Duration.ZERO, Batch.watermark(new Position(5, 99, true)));
     assertThat(firstNews()).isEqualTo(Batch.watermark(START));
+  }
+
+  @Test
+  void asksAgainAsAReplyComesIfItWasWaitingForIt() {
+    List<Long> asked = answerWithTheNext(FeedConfig.defaults().pace());
+
+    assertThat(firstNews()).isEqualTo(FIRST);
+    world.run(() -> follower.await(follower.delay(Duration.ofMillis(200))));
+    assertThat(asked).containsExactly(0L, 1L);
+
+    Batch second = world.run(() -> upstream.next(FIRST.end(), new CompletableFuture<>()));
+    world.run(() -> follower.await(follower.delay(Duration.ofMillis(200))));
+    assertThat(second.frames()).extracting(Frame::t).containsExactly(2L);
+    assertThat(asked).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void doesNotAskAgainSoonerThanItsPace() {
+    List<Long> asked = answerWithTheNext(Duration.ZERO);
+    assertThat(firstNews()).isEqualTo(FIRST);
+    world.run(() -> follower.await(follower.delay(Duration.ofMillis(200))));
+    assertThat(asked).containsExactly(0L);
+  }
+
+  /** Has the first server give one more transaction each time, and returns what it is asked. */
+  private List<Long> answerWithTheNext(Duration delay) {
+    List<Long> asked = new ArrayList<>();
+    Host host = world.host("a", Role.RELAY, relays.getFirst());
+    host.network()
+        .serve(
+            FeedProtocol.POLL,
+            (_, after) -> {
+              asked.add(after.t());
+              long t = after.t() + 1;
+              Frame frame = Frame.of(t, 10 * t, List.of(), Map.of(), 0);
+              Batch batch = new Batch(List.of(frame), new Position(t, 10 * t, true));
+              return host.delay(delay).thenApply(_ -> new FeedProtocol.News(batch, null));
+            });
+    return asked;
   }
 
   private Batch firstNews() {
