@@ -53,6 +53,11 @@ public final class RelayFollower implements Following {
    */
   private static final long IDLE_GLANCE_NS = Duration.ofMillis(50).toNanos();
 
+  /** A commit reaches the relay's file within about two round trips to the writer. */
+  private static final long WATCH_NS = Duration.ofMillis(6).toNanos();
+
+  private static final Duration WATCH_PACE = Duration.ofNanos(200_000);
+
   private static final long POLL_WITH_FILE_NS = Duration.ofSeconds(1).toNanos();
 
   private final Host host;
@@ -158,7 +163,9 @@ public final class RelayFollower implements Following {
         && goal.isAfter(position())
         && db.askingForNews.tryAcquire()) {
       try {
-        poll(place, goal, true, limit);
+        if (!watchFile(goal, startNs)) {
+          poll(place, goal, true, limit);
+        }
       } catch (VarveException e) {
         LOG.debug("No news from {}: {}", relays.at(place).node(), e.getMessage());
       } finally {
@@ -250,6 +257,21 @@ public final class RelayFollower implements Following {
     }
     checkProgress(place);
     direct.closeIfIdle();
+  }
+
+  /**
+   * Looks at the relay's file again and again for a moment, and tells whether it has reached a
+   * position. A few short sleeps cost less than a call, which wakes three threads.
+   */
+  private boolean watchFile(Position goal, long startNs) {
+    while (db.file.reader() != null && host.nowNs() - startNs < WATCH_NS) {
+      host.awaitAtMost(WATCH_PACE, new CompletableFuture<>());
+      glance();
+      if (!goal.isAfter(db.state().view().position())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Takes the news from the relay's file, and tells whether the position has moved. */
