@@ -23,6 +23,8 @@ public enum Plant {
   NO_WATERMARK,
   /** The writer lets an attempt commit after its key has been told of a conflict. */
   FORGETTING_CONFLICTS,
+  /** A keeper counts no missing copy, and waits for its next pass to repair one. */
+  RECOVERED_TOO_SOON,
   /** A peer keeps a cached history current although its relay says that the key has changed. */
   IGNORING_CHANGED_KEYS,
   /** A relay stores a family as it was fetched, without the transactions that came since. */
@@ -81,6 +83,17 @@ public enum Plant {
           List.of(
               new Patch(
                   "dev.varve.transactor.Applier", "Tickets.refused", (code, _) -> code.pop2()));
+      case RECOVERED_TOO_SOON ->
+          List.of(
+              new Patch(
+                  "dev.varve.segments.Balancer",
+                  "Neighbours.lacking",
+                  (code, _) -> code.pop2().iconst_0()),
+              new Patch(
+                  "dev.varve.segments.Balancer",
+                  "Shortfall.size",
+                  (code, _) -> code.pop().iconst_0()),
+              new Patch("dev.varve.segments.Balancer", "Shortfall.doubt", (code, _) -> code.pop()));
       case IGNORING_CHANGED_KEYS ->
           List.of(
               new Patch(

@@ -3,6 +3,7 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +29,17 @@ class PlantTest {
             LongStream.rangeClosed(1, 100)
                 .mapToObj(seed -> lab.run(seed, fault).broken())
                 .anyMatch(broken -> broken != null && invariants.contains(broken.name())))
+        .isTrue();
+  }
+
+  /** Disks are wiped in turn only in seeds that have every fault. */
+  @Test
+  void aFalseWordOfRecoveryIsCaught() {
+    Lab lab = new Lab(Plant.RECOVERED_TOO_SOON);
+
+    assertThat(
+            LongStream.rangeClosed(1, 300)
+                .anyMatch(seed -> lab.run(seed).broken() == Invariant.RECOVERED_MEANS_COPIED))
         .isTrue();
   }
 }
