@@ -15,7 +15,6 @@ import java.lang.invoke.MethodHandle;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,19 +41,14 @@ final class NativeFile implements Disk.LookupFile {
 
   private final Path path;
   private final long size;
-  private final int descriptor;
+  private final Descriptor descriptor;
   private final Consumer<NativeFile> onClose;
-
-  /** Closing waits for the calls under way, or they could read the next file to get this number. */
-  private final StampedLock lock = new StampedLock();
-
-  private boolean closed;
 
   NativeFile(Path path, Consumer<NativeFile> onClose) throws IOException {
     this.path = path;
     this.onClose = onClose;
     size = Files.size(path);
-    descriptor = Libc.open(path, Libc.O_RDONLY);
+    descriptor = new Descriptor(path);
     advise(0, 0, FADV_RANDOM);
   }
 
@@ -85,24 +79,16 @@ final class NativeFile implements Disk.LookupFile {
 
   @Override
   public void close() {
-    long stamp = lock.writeLock();
-    try {
-      if (!closed) {
-        closed = true;
-        Libc.close(descriptor);
-      }
-    } finally {
-      lock.unlockWrite(stamp);
-    }
+    descriptor.close();
     onClose.accept(this);
   }
 
   /** Returns how many bytes came. A read that may not wait leaves failures to one that may. */
   private int transfer(long position, byte[] bytes, int offset, int flags) throws IOException {
     int length = bytes.length - offset;
-    long stamp = lock.readLock();
+    long stamp = descriptor.hold();
     try (Arena arena = Arena.ofConfined()) {
-      if (closed) {
+      if (!descriptor.isOpen()) {
         throw new ClosedChannelException();
       }
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
@@ -121,28 +107,28 @@ final class NativeFile implements Disk.LookupFile {
           ? Libc.failure(path, "read", errno)
           : new EOFException("the file ends before byte " + (position + length));
     } finally {
-      lock.unlockRead(stamp);
+      descriptor.release(stamp);
     }
   }
 
   private long preadv2(MemorySegment errno, MemorySegment vector, long position, int flags) {
     try {
-      return (long) PREADV2.invokeExact(errno, descriptor, vector, 1, position, flags);
+      return (long) PREADV2.invokeExact(errno, descriptor.number, vector, 1, position, flags);
     } catch (Throwable e) {
       throw Libc.unexpected(e);
     }
   }
 
   private void advise(long position, long length, int advice) {
-    long stamp = lock.readLock();
+    long stamp = descriptor.hold();
     try {
-      if (!closed) {
-        int _ = (int) FADVISE.invokeExact(descriptor, position, length, advice);
+      if (descriptor.isOpen()) {
+        int _ = (int) FADVISE.invokeExact(descriptor.number, position, length, advice);
       }
     } catch (Throwable e) {
       throw Libc.unexpected(e);
     } finally {
-      lock.unlockRead(stamp);
+      descriptor.release(stamp);
     }
   }
 }

@@ -24,7 +24,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,7 +111,7 @@ public final class SystemSharedMemory implements SharedMemory {
     }
     requireOwned(folderOf(path), FOLDER, handle.owner());
     requireOwned(path, FILE, handle.owner());
-    return new Opened(Libc.open(path, Libc.O_RDONLY));
+    return new Opened(new Descriptor(path));
   }
 
   @Override
@@ -259,44 +258,31 @@ public final class SystemSharedMemory implements SharedMemory {
    * would count towards each reader's resident memory.
    */
   private static final class Opened implements Reader {
-    private final int descriptor;
+    private final Descriptor descriptor;
 
-    /** Closing waits for the reads under way, or they could read the next file of this number. */
-    private final StampedLock lock = new StampedLock();
-
-    private boolean closed;
-
-    Opened(int descriptor) {
+    Opened(Descriptor descriptor) {
       this.descriptor = descriptor;
     }
 
     @Override
     public boolean read(long offset, byte[] into, int start, int length) {
       MemorySegment target = MemorySegment.ofArray(into).asSlice(start, length);
-      long stamp = lock.readLock();
+      long stamp = descriptor.hold();
       try {
-        return !closed
-            && (long) PREAD.invokeExact(descriptor, target, (long) length, offset) == length;
+        return descriptor.isOpen()
+            && (long) PREAD.invokeExact(descriptor.number, target, (long) length, offset) == length;
       } catch (Throwable e) {
         throw Libc.unexpected(e);
       } finally {
         // What is read next must be at least as new.
         VarHandle.acquireFence();
-        lock.unlockRead(stamp);
+        descriptor.release(stamp);
       }
     }
 
     @Override
     public void close() {
-      long stamp = lock.writeLock();
-      try {
-        if (!closed) {
-          closed = true;
-          Libc.close(descriptor);
-        }
-      } finally {
-        lock.unlockWrite(stamp);
-      }
+      descriptor.close();
     }
   }
 }
