@@ -16,8 +16,13 @@ Repeated rows, groups, medians, the answer's order and the joins that need it al
 avoid comparing, but every answer is sorted anyway, and rows mostly arrive nearly in order. Such rows make one run, with no merge, and a
 slot that repeats the row before takes a byte.
 
-Finding repeats that way is about a quarter of a loss run. The alternative was to assume that there are none, watch the ids, and start again on seeing
+Finding repeats that way was about a quarter of a loss run. The first alternative was to assume that there are none, watch the ids, and start again on seeing
 one out of order. One moved component would then double the time, so it was not built.
+
+What is built keeps the ids exactly, as words of 64 bits that go through the same sorter: about one small row for each claim, in place of a wide one for each payment. A moved
+component now costs nothing, and only one that really has two parents makes the query start again. It is used only where a query is split, so a small one does not pay to look for
+such a variable. Groups that are already in the answer's order are also read straight from their sorter, and a scan passes through fewer calls. Run alternately with
+release 0.3.0, at a very high load, the three together took the loss run's processor time from 3.3 s to 2.6 s, and the triangle's from 2.6 s to 2.0 s.
 
 ## Joins
 
@@ -31,6 +36,9 @@ Wrong guesses on the way:
 - **The smallest scan goes first.** That is the adjusters or the payees, from which claims come back in no order. Pricing the seeks mended
   it at 10 million facts. At 100 million the same 4,000 seeks looked cheap again, and the loss run took 33 s. With the sort that
   follows them priced too, it took 11 s.
+- **That pricing worked everywhere.** It did not through a relay, which is how a real peer reads. To learn how many claims refer to a usual adjuster, the planner asked about an
+  id that nobody has. Storage guesses from its statistics, but a peer with a relay counts the refs exactly, and found none. At 100 million facts the loss run then started from the adjusters, on one thread, and took 22 s
+  against 7.6. The planner's tests have no relay, and at 10 million facts the other costs hid it.
 - **Once a join had to sort, it always would.** A few scattered batches early on made every later step sort 15 million rows that were in order.
 - **Sorting both sides suits any join by value.** It needs the end of the rows, which a step inside `not` never sees. A B-tree in a scratch file serves both
   cases. But it costs 12 to 20 scans: 47,000 rows against 15 million amounts took 35 s with it, and 14 s with a few scans.
@@ -44,13 +52,30 @@ sorts its own, and they make groups side by side only if their ranges of tuples 
 Four parts first used twice the processor time of one. They are virtual threads, and gave way every 1,024 steps with a deep stack. At 16,384 steps
 the loss run's processor time fell from 2.8 s to 2.3 s, against 1.6 s on one thread.
 
+These were tried on 100 million facts at a load average of about 50, alternately with the same build without them, and dropped:
+
+| Change | Seconds with it, and without |
+| --- | --- |
+| Batches of 1,024 rows, to stay in the processor's cache | Triangle: 7.0, 7.0 |
+| Giving way every 262,144 steps | Triangle: 6.9, 7.0 |
+| Eight parts, each with half the memory | Triangle: 6.5, 7.0, with a tenth more processor time. The best runs were 4.0 and 5.1, so it may pay on an idle machine |
+| An eighth of the buffer for the words of ids | Triangle: 3.8, 3.9. The mean pause fell from 6.2 to 4.9 ms |
+| A CSV buffer of one byte for each character | Loss run: 5.0, 4.9 |
+
+What is left is flat. Of the triangle, 37% is the scans, of which 15% is decoding blocks, and 10% is the collector. A third of the loss run's time is one thread that merges the
+parts and writes CSV.
+
 Each part makes its own hash tables and temporary indexes, and scans a dimension for itself. Sharing those was not tried.
 
 ## Beside other reads
 
 A loss run allocates 1.6 GB, and each young collection stops the peer for 5 to 8 ms. The existing [rule for resting](datalog.md) holds claim reads' p99 to 1.3 to 1.6 times its
 value alone, and the report then takes 6 to 16 s in place of 1. [Spilling ordered rows early](experiments/early-spill), to leave the collector less to copy, gave
-mean pauses of 6.7 and 7.9 ms against 8.5 and 5.2 ms, and was dropped. What would help is rows as columns of primitives, from the block decoder up.
+mean pauses of 6.7 and 7.9 ms against 8.5 and 5.2 ms, and was dropped.
+
+Over HTTP, where a cached claim's p99 alone is 1 to 5 ms, ten turns beside a loss run gave 0.9 to 3.3 times that, with a median of 1.85. Pauses take 0.5% of the time by design, and with the first
+50 ms they come close to the 1% that the percentile leaves out. Halving that share gave 2.1, 1.3, 1.1 and 1.2 times, where a second peer had 2.4, 1.5, 1.2 and 1.8 in the same seconds. But it would also
+double the longest rest of any long query, so it was not taken. What would help is rows as columns of primitives, from the block decoder up.
 
 ## Rules
 
@@ -68,8 +93,9 @@ every time. With those gone, and no pricing of whole scans beside a read of a kn
 ## Whole scans beside Datomic
 
 On 300,000 entities, embedded, against Datomic in memory, as the best of 15 runs at a load average of about 200: a count took 36 ms against 137, a sum 31 against 212, and
-all pairs 132 against 174. Two are still slower. The 1,000 distinct values of an attribute take 94 ms against 41, as repeats are found by sorting, and a value
-with no index takes 38 against 13. Neither has an aggregate, so both run on one thread.
+all pairs 132 against 174. The 1,000 distinct values of an attribute took 94 ms against 41, as repeats were found by sorting. With a small table of
+recent rows before the sort they take 37 ms against 29, and their count 16 against 28, at a load of about 30. A value with no index still takes 27 ms against 10, which is the cost of decoding every
+block. Neither query has an aggregate, so both run on one thread.
 
 ## Retracting what is not there
 
