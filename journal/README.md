@@ -54,6 +54,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [The history of a whole claim](whole-history.md) | Who changed what when components move, and answers that came back empty |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |
 | [Reports](reports.md) | One sorter that spills, joins that follow families, four threads, and rules without tables |
+| [Slow is not dead](slow-relays.md) | When a peer leaves its relay, deadlines without a common clock, and a backlog of news that every read paid for |
 | [Lists](lists.md) | Worklists at full size: bitmaps and spans of common values, single values, stopping at a full page, and lists made by the relay |
 
 ## Auditing and operating
