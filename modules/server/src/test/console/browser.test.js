@@ -476,6 +476,12 @@ test("an admin sees who read a claim, on every peer", async () => {
   await page.locator("tr", { hasText: "claim/status" }).filter({ hasText: "peer-2" }).waitFor();
   assert.ok((await texts("tbody td:nth-child(2)")).includes("demo-console"));
   await shoot("reads");
+
+  const ids = Array.from({ length: 2000 }, (_, i) => i);
+  varve("query", "[:find (count ?n) . :in [?n ...]]", JSON.stringify(ids));
+  await follow("Reads");
+  const long = await page.locator("tr", { hasText: "1998,1999" }).first().boundingBox();
+  assert.ok(long && long.height < 150, "one long request fills the page");
   await page.goto(start.href);
   await see("Latest transactions");
   await follow("Query");
