@@ -20,8 +20,13 @@ final class Pace {
   @Option(names = "--swaps", description = "Swaps a second on five registers. Default: 100.")
   int swaps = 100;
 
-  /** Enough that one claim's writes, which go one after another, do not queue. */
+  @Option(
+      names = "--open-claims",
+      description = "Claims that are open at a time. Default, and the fewest: 7 times --writes.")
+  int claims;
+
+  /** At least enough that one claim's writes, which go one after another, do not queue. */
   int openClaims() {
-    return Math.max(100, writes * 7);
+    return Math.max(claims, Math.max(100, writes * 7));
   }
 }
