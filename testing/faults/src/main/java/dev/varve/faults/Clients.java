@@ -119,7 +119,7 @@ final class Clients {
 
   /** Says whether a peer takes a write and answers a sync read. */
   boolean works(Target target) {
-    String register = Subjects.REGISTERS.getFirst();
+    String register = Subjects.PROBED_REGISTER;
     return read(target, register, Subjects.PULL, new Moment.Synced()).answer()
             instanceof Answer.Found found
         && recorder.write(

@@ -36,6 +36,9 @@ record Subjects(StandardLoad load) {
   /** The only subject whose numbers come back. */
   static final String RETURNING_REGISTER = "R5";
 
+  /** Only the test that a peer works swaps this one, so that a slow peer has no race to lose. */
+  static final String PROBED_REGISTER = "R6";
+
   private static final String USER = "user";
   private static final String NAME = "register/name";
   private static final String VALUE = "register/value";
@@ -49,7 +52,9 @@ record Subjects(StandardLoad load) {
   }
 
   static boolean isRegister(String subject) {
-    return REGISTERS.contains(subject) || subject.equals(RETURNING_REGISTER);
+    return REGISTERS.contains(subject)
+        || subject.equals(RETURNING_REGISTER)
+        || subject.equals(PROBED_REGISTER);
   }
 
   /** Returns the transactions that come before the first write, to be committed in order. */
@@ -77,7 +82,7 @@ record Subjects(StandardLoad load) {
             .withKey("setup-register-schema"));
     requests.add(
         TxRequest.of(
-                Stream.concat(REGISTERS.stream(), Stream.of(RETURNING_REGISTER))
+                Stream.concat(REGISTERS.stream(), Stream.of(RETURNING_REGISTER, PROBED_REGISTER))
                     .map(name -> Map.of(NAME, name))
                     .toList())
             .withKey("setup-registers"));
