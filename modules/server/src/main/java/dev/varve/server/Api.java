@@ -27,7 +27,6 @@ import dev.varve.runtime.Hurry;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -127,7 +126,7 @@ final class Api {
         .exceptionallyCompose(refusal ->
             secret != null && VarveException.from(refusal).code() == ErrorCode.FORBIDDEN
                 ? connection.transactFor(
-                    new Sender(name, secret, database, Duration.ZERO),
+                    new Sender(name, secret, database, request.age()),
                     transaction,
                     request.timeLeft())
                 : CompletableFuture.failedFuture(refusal));

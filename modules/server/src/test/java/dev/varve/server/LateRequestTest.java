@@ -3,13 +3,19 @@ package dev.varve.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
+import dev.varve.api.Sender;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +43,26 @@ class LateRequestTest {
   }
 
   @Test
+  void oneThatHearsLateThatItNeedsTheAdminRoleIsNoNewerForThat(@TempDir Path dir) {
+    try (Connection varve = Embedded.open(dir.resolve("db"));
+        TestServer other = new TestServer(dir.resolve("other"), varve, ServerConfig.defaults())) {
+      varve.transact("[{:db/ident :x/y}]");
+      Connection slow =
+          forbiddingAfter(
+              varve,
+              () -> {
+                assertThat(other.post("transact", SWAP).outcome()).isEqualTo("409 conflict");
+                varve.transact("[[:db/add :x/y :db/doc \"a\"]]");
+              });
+      try (TestServer http = new TestServer(dir, slow, ServerConfig.defaults())) {
+        http.token = http.addToken("operator", Access.ADMIN);
+        assertThat(http.post("transact", SWAP).text()).contains("may have begun before");
+        assertThat(varve.db().pull("[:db/doc]", ":x/y")).containsValue("a");
+      }
+    }
+  }
+
+  @Test
   void aConnectionThatIsAcceptedAfterAPauseIsAsOldAsThePause() {
     AtomicLong now = new AtomicLong();
     Wakefulness awake = new Wakefulness(now::get);
@@ -49,6 +75,22 @@ class LateRequestTest {
     assertThat(awake.connectedAfterNs()).isEqualTo(50 * MS);
     now.set(9400 * MS);
     assertThat(awake.connectedAfterNs()).isEqualTo(9400 * MS);
+  }
+
+  /** Forbids every write without an admin's token, and says so only once something has happened. */
+  private static Connection forbiddingAfter(Connection varve, Runnable meanwhile) {
+    InvocationHandler handler =
+        (_, method, args) -> {
+          if (args != null && args[0] instanceof Sender sender && sender.adminToken() == null) {
+            meanwhile.run();
+            return CompletableFuture.failedFuture(
+                new VarveException(ErrorCode.FORBIDDEN, "it needs the admin role"));
+          }
+          return method.invoke(varve, args);
+        };
+    return (Connection)
+        Proxy.newProxyInstance(
+            Connection.class.getClassLoader(), new Class<?>[] {Connection.class}, handler);
   }
 
   /** Returns the reply, whose JSON has no brace in a string. */

@@ -284,12 +284,11 @@ final class Applier implements AutoCloseable {
       outcome = applyRules(db, attempt, after);
     } catch (VarveException e) {
       if (e.code() == ErrorCode.FORBIDDEN && attempt.origin.by() != Long.MAX_VALUE) {
-        // An HTTP peer answers this with a new call, as an admin, which would pass for a new
-        // request.
+        // An HTTP peer of release 0.3.0 answers this with an admin's call that passes for new.
         tickets.requireNoRefusalSince(attempt);
       }
       if (isVerdict(e)) {
-        tickets.refused(attempt);
+        tickets.refused(attempt, e.code());
       }
       throw e;
     }

@@ -9,6 +9,7 @@ import dev.varve.tx.TxProtocol.Ticket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a refusal final: once the rules have refused a key, no call that began before may commit,
@@ -72,11 +73,12 @@ final class Tickets {
     return new Origin(nextMoment(), Long.MAX_VALUE, true);
   }
 
-  void refused(Attempt attempt) {
+  void refused(Attempt attempt, ErrorCode why) {
     String key = attempt.request.key();
     if (key != null) {
+      long name = why == ErrorCode.FORBIDDEN ? forbidden(hash(key)) : hash(key);
       refusals.add(
-          new Refusals.Entry(hash(key), attempt.digest(), nextMoment()), attempt.origin.shared());
+          new Refusals.Entry(name, attempt.digest(), nextMoment()), attempt.origin.shared());
     }
   }
 
@@ -88,7 +90,13 @@ final class Tickets {
   /** Throws unless an attempt may commit, and says in it whether its sender should try again. */
   void requireNoRefusalSince(Attempt attempt) {
     String key = attempt.request.key();
-    Refusals.Entry last = key == null ? null : refusals.of(hash(key));
+    requireNoRefusalSince(attempt, key == null ? null : refusals.of(hash(key)));
+    if (key != null && !attempt.author.admin()) {
+      requireNoRefusalSince(attempt, refusals.of(forbidden(hash(key))));
+    }
+  }
+
+  private void requireNoRefusalSince(Attempt attempt, Refusals.@Nullable Entry last) {
     if (last != null && attempt.origin.equals(Origin.UNKNOWN) && last.covers(attempt.digest())) {
       throw VarveException.invalid(
           "this request was refused before, and a peer of release 0.2.0 cannot show that it has been sent anew: give it a new key, or upgrade the peer");
@@ -108,6 +116,11 @@ final class Tickets {
 
   private static long hash(String key) {
     return Hashing.xxh3_64().hashCharsToLong(key);
+  }
+
+  /** A refusal for want of the admin role is kept apart, since its call may go on as an admin's. */
+  private static long forbidden(long hash) {
+    return ~hash;
   }
 
   private long nextMoment() {

@@ -65,6 +65,15 @@ class FinalRefusalTest {
     assertThat(rig.outcome(rig.b.send("k", SWAP.replace("2]", "3]")))).isEqualTo("t=4");
   }
 
+  @Test
+  void aCallThatIsForbiddenMayGoOnAsAnAdminsUnlessItsKeyHasHadAConflict() {
+    String index = "[:db/add :claim/count :db/index true]";
+    assertThat(rig.outcome(rig.a.offer("index", index, waited()))).isEqualTo("forbidden");
+    assertThat(rig.outcome(rig.a.offer("index", UNDO, waited()))).isEqualTo("unavailable");
+    assertThat(rig.outcome(rig.a.offer(rig.admin, "k", index, waited()))).isEqualTo("unavailable");
+    assertThat(rig.outcome(rig.a.offer(rig.admin, "index", index, waited()))).isEqualTo("t=3");
+  }
+
   private Duration waited() {
     return Duration.ofNanos(rig.peer.nowNs() - begunNs);
   }

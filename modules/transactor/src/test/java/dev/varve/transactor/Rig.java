@@ -69,24 +69,30 @@ final class Rig {
 
     /** Makes a call that began so long ago, and sends it again while it is handed back. */
     CompletableFuture<TxResult> offer(String key, String operations, Duration age) {
+      return offer(peer, key, operations, age);
+    }
+
+    CompletableFuture<TxResult> offer(Host sender, String key, String operations, Duration age) {
       TxRequest request = TxRequest.of(Edn.parseAll(operations)).withKey(key);
       return offer(
+          sender,
           new TxProtocol.Submit(request, null),
           TxProtocol.Ticket.NONE,
           peer.nowNs() - age.toNanos());
     }
 
     private CompletableFuture<TxResult> offer(
-        TxProtocol.Submit submit, TxProtocol.Ticket ticket, long startNs) {
+        Host sender, TxProtocol.Submit submit, TxProtocol.Ticket ticket, long startNs) {
       TxProtocol.Offer offer = new TxProtocol.Offer(submit, ticket, peer.nowNs() - startNs);
-      return peer.network()
+      return sender
+          .network()
           .call(address, TxProtocol.OFFER, offer, Duration.ofSeconds(20))
           .thenCompose(answer -> {
             if (answer.refusal() != null) {
               throw answer.refusal().toException("");
             }
             return answer.result() == null
-                ? offer(submit, answer.ticket(), startNs)
+                ? offer(sender, submit, answer.ticket(), startNs)
                 : CompletableFuture.completedFuture(answer.result());
           });
     }

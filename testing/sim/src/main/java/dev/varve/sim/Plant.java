@@ -82,7 +82,9 @@ public enum Plant {
       case FORGETTING_CONFLICTS ->
           List.of(
               new Patch(
-                  "dev.varve.transactor.Applier", "Tickets.refused", (code, _) -> code.pop2()));
+                  "dev.varve.transactor.Applier",
+                  "Tickets.refused",
+                  (code, _) -> code.pop2().pop()));
       case RECOVERED_TOO_SOON ->
           List.of(
               new Patch(
