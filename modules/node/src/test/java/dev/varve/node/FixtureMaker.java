@@ -1,6 +1,7 @@
 package dev.varve.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
@@ -97,6 +98,9 @@ class FixtureMaker {
         Files.createDirectories(Fixture.ALL).resolve("%02d".formatted(Fixture.all().size() + 1));
     try (Connection varve = open(database, Long.MAX_VALUE)) {
       varve.transact("[[:db/add :note/body :db/ident :note/text]]");
+      // The writer stores the refusal of a key.
+      TxRequest refused = TxRequest.of(List.of(Map.of("no/such", 1))).withKey("refused");
+      assertThatThrownBy(() -> varve.transact(refused)).hasMessageContaining("no/such");
       varve.transact("[{:claim/number \"C-1\" " + values(0) + "}]");
       Export export = varve.export(Basis.NEWEST, new ExportRequest(Fixture.CLAIM, List.of(), 3L));
       Files.createDirectory(fixture);
