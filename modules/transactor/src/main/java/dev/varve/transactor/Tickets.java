@@ -1,11 +1,13 @@
 package dev.varve.transactor;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxProtocol.Ticket;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -98,8 +100,9 @@ final class Tickets {
 
   private void requireNoRefusalSince(Attempt attempt, Refusals.@Nullable Entry last) {
     if (last != null && attempt.origin.equals(Origin.UNKNOWN) && last.covers(attempt.digest())) {
-      throw VarveException.invalid(
-          "this request was refused before, and a peer of release 0.2.0 cannot show that it has been sent anew: give it a new key, or upgrade the peer");
+      throw new ConflictException(
+          "this request was refused before, and a peer of release 0.2.0 cannot show that it has been sent anew: give it a new key, or upgrade the peer",
+          new ConflictException.Detail(ConflictException.Reason.CHECK, List.of("key"), null, null));
     }
     long refused = last == null ? refusals.forgotten() : last.moment();
     if (attempt.origin.by() < refused) {

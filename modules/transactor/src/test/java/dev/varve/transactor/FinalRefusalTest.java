@@ -58,10 +58,10 @@ class FinalRefusalTest {
   @Test
   void aPeerThatShowsNoTicketCannotRepeatARefusedRequestButMayMendIt() {
     rig.a.commit("undo", UNDO);
-    assertThat(rig.outcome(rig.a.send("k", SWAP))).isEqualTo("invalid");
+    assertThat(rig.outcome(rig.a.send("k", SWAP))).isEqualTo("check");
     rig.a.host.kill();
     rig.failOver();
-    assertThat(rig.outcome(rig.b.send("k", SWAP))).isEqualTo("invalid");
+    assertThat(rig.outcome(rig.b.send("k", SWAP))).isEqualTo("check");
     assertThat(rig.outcome(rig.b.send("k", SWAP.replace("2]", "3]")))).isEqualTo("t=4");
   }
 
