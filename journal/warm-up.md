@@ -48,3 +48,16 @@ These are by reading and arithmetic. None of them holds up another write, since 
 
 So a commit's p99 follows the slower reads of storage. The second row could be removed by adding all 800 million old values to the writer's own filter.
 That would read every unique attribute once more, and the first row would still set the p99, so it was not built.
+
+## A writer with no file, under the full load
+
+Each run is the first 65 s of 3,000 tx/s, with 500,000 open claims in 146 million facts, on a shared machine at a load average of 40 to 80. Its senders retry whatever is refused.
+
+| Of 180,000 timed commits, those refused | As it is | [Playing the first 1,024 side by side](experiments/concurrent-plays/), and no more later |
+| --- | --- | --- |
+| Straight after an import, while its runs are being merged | 164,764 | 162,319 |
+| After that merge | 11,427, and warm in 55 s | 10,787, and warm in 50 s |
+
+In the first row the writer committed 100 to 300 tx/s and refused about 9,000 requests a second. Refusals were not what held it back: it used 1.9 cores in all, and its slowest requests
+waited 700 ms to be prepared. A profile showed the warm-up still at its first step, waiting for storage, which prompted the second column. That made no clear difference, and was taken out again.
+Why fetches were so slow there was not found. So after an import, wait for `transactor_warm` before sending the load.

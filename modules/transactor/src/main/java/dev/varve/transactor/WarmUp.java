@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Play the last few transactions, which shows what attributes the rules read.
  *   <li>Walk the log backwards, and load each family that it changed and those that they refer to.
+ *       The newest stretches are also played, so that the JVM compiles the rules.
  * </ol>
  *
  * <p>Last, it hints every value of the smaller unique attributes that name whole families, such as
@@ -52,11 +53,8 @@ final class WarmUp implements AutoCloseable {
   private static final long WALKED_TRANSACTIONS = 3 << 19;
 
   private static final int SAMPLED_TRANSACTIONS = 1 << 10;
-
-  /** Each play waits for storage, behind all the requests of a writer that is cold. */
-  private static final int PLAYED_AT_ONCE = 64;
-
   private static final int STRETCH_TRANSACTIONS = 1 << 13;
+  private static final int PLAYED_STRETCHES = 4;
 
   /** Larger transactions are a bulk load, which says little about what comes next. */
   private static final int MOST_STRETCH_BYTES = 16 << 20;
@@ -237,7 +235,8 @@ final class WarmUp implements AutoCloseable {
   /** Takes stretches of the log in turn with the other lanes, newest first. */
   private void walk(long lastT, AtomicLong taken, BooleanSupplier needed) {
     while (present.hasRoom() && needed.getAsBoolean()) {
-      long back = taken.getAndIncrement() * STRETCH_TRANSACTIONS;
+      long stretch = taken.getAndIncrement();
+      long back = stretch * STRETCH_TRANSACTIONS;
       if (back >= Math.min(lastT, WALKED_TRANSACTIONS)) {
         return;
       }
@@ -251,6 +250,9 @@ final class WarmUp implements AutoCloseable {
       LongHashSet referred = new LongHashSet();
       load(changed, e -> note(referred, e));
       load(referred, _ -> {});
+      if (stretch < PLAYED_STRETCHES) {
+        play(frames);
+      }
     }
   }
 
@@ -299,26 +301,16 @@ final class WarmUp implements AutoCloseable {
   /** Takes a family to be new if it is above all that were changed before it in this list. */
   private void play(List<Frame> frames) {
     long lastFamily = Ids.SCHEMA_FAMILY;
-    List<CompletableFuture<?>> lanes = new ArrayList<>();
-    for (Frame frame : frames) {
-      long firstNew = Ids.of(lastFamily + 1, 0);
-      if (lanes.size() == PLAYED_AT_ONCE) {
-        host.await(lanes.removeFirst());
+    for (Iterator<Frame> left = frames.iterator(); left.hasNext() && mayGoOn(); ) {
+      Frame frame = left.next();
+      try {
+        understudy.play(frame, Ids.of(lastFamily + 1, 0));
+      } catch (VarveException e) {
+        LOG.trace("Transaction {} cannot be played any more: {}", frame.t(), e.getMessage());
       }
-      lanes.add(host.spawn(() -> mayGoOn() && play(frame, firstNew)));
       for (Frame.Cursor at = frame.cursor(); at.next() && !Ids.isTransaction(at.e()); ) {
         lastFamily = Math.max(lastFamily, Ids.family(at.e()));
       }
-    }
-    host.await(Unit.all(lanes));
-  }
-
-  private boolean play(Frame frame, long firstNew) {
-    try {
-      return understudy.play(frame, firstNew);
-    } catch (VarveException e) {
-      LOG.trace("Transaction {} cannot be played any more: {}", frame.t(), e.getMessage());
-      return false;
     }
   }
 
