@@ -84,3 +84,6 @@ So a standby that also exercises the log and the network was not built.
 
 A queue that lasted a second used to count as overload, and the backlog after a failover lasts longer. Its requests were refused, and sent again. Now only a queue that is still growing counts.
 That made no clear difference when both transactors restarted (8,372 and 8,056 failed, one run each), since most of those were sent over 4 s before any writer was warm.
+
+On one machine, 20 kills then had 20 takeovers and no failed commit, and the worst was back at the full rate in 0.55 s. With both restarted it took 3.9 s in that run, and 8.7 and 9.9 s in the two above.
+[Performance](../docs/performance.md#failover) has the trials on separate machines.
