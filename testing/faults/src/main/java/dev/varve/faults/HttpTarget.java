@@ -29,7 +29,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,11 +61,12 @@ final class HttpTarget implements Target {
     name = peer.name();
     url = URI.create(Server.url(peer.http()));
     this.token = token;
+    // It keeps its own platform threads. Virtual ones would queue behind the load's errands, and on
+    // a starved machine a call would time out before it had been sent.
     client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .sslContext(trusting(clusterDir.resolve("credentials/authority.crt")))
-            .executor(Executors.newVirtualThreadPerTaskExecutor())
             .build();
   }
 
