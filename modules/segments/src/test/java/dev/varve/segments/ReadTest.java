@@ -64,7 +64,7 @@ class ReadTest {
     assertThat(metric(w.indexer, "segment_client_joined")).isEqualTo(9);
   }
 
-  /** It outlasts the call timeout. Small reads are refused after six seconds, and tried again. */
+  /** It outlasts the call timeout. Only small reads are refused, after six seconds. */
   @ParameterizedTest
   @EnumSource
   void aBacklogWaitsInTheClientAndIsFetchedOnce(SegmentReader.Priority priority) {
@@ -72,7 +72,7 @@ class ReadTest {
     SegmentWorld w = new SegmentWorld(9, 1);
     SegmentId id = w.put(1, 0);
     w.world.network().delay(Duration.ofMillis(40), Duration.ofMillis(40));
-    SegmentReader reader = Backoff.around(w.indexer, w.client);
+    SegmentReader reader = priority == SCAN ? w.client : Backoff.around(w.indexer, w.client);
     List<CompletableFuture<List<BlockRequest.Reply>>> reads =
         IntStream.range(0, count)
             .mapToObj(i -> reader.read(List.of(range(id, 0, i)), priority))

@@ -2,6 +2,7 @@ package dev.varve.system;
 
 import dev.varve.api.Connection;
 import dev.varve.db.DbConfig;
+import dev.varve.feed.CacheFile;
 import dev.varve.feed.FeedConfig;
 import dev.varve.index.log.StretchWriter;
 import dev.varve.index.run.RunConfig;
@@ -81,11 +82,13 @@ final class ShrunkCluster {
                 .withSizes(size(2048, 1 << 20), size(128, 1 << 16), size(512, 1 << 20)),
             SegmentConfig.defaults()
                 .withReads(size(1024, 1 << 20), size(1, 8), 2048, size(256, 1 << 20)),
-            TransactorConfig.defaults().withParts(db(), feed()),
+            transactor(),
             indexer(),
-            dice.percent(70) ? transactorRuns.withPreloadedFilters() : transactorRuns,
+            dice.percent(70)
+                ? transactorRuns.withPreloadedFilters().withFilterFiles(size(1, 1024) - 1)
+                : transactorRuns,
             feed(),
-            new RelayConfig(size(512, 1 << 20), size(256, 1 << 16), 16 << 20, db(), runs())));
+            relay()));
   }
 
   private Connection startPeer(int index) {
@@ -93,6 +96,32 @@ final class ShrunkCluster {
         world.host("peer-" + index, Role.ADMIN),
         cluster,
         new PeerConfig(db(), runs(), feed(), Duration.ofSeconds(60)));
+  }
+
+  /** It saves its current values every few transactions, and warms up from that file. */
+  private TransactorConfig transactor() {
+    TransactorConfig usual = TransactorConfig.defaults();
+    return new TransactorConfig(
+        usual.queuedBytes(),
+        usual.noveltyBytes(),
+        usual.importNoveltyBytes(),
+        usual.presentBytes(),
+        size(1, 16) - 1,
+        usual.groupBytes(),
+        usual.appendsInFlight(),
+        usual.watermarkEvery(),
+        usual.acquireEvery(),
+        usual.rootEvery(),
+        usual.stallLimit(),
+        db(),
+        feed());
+  }
+
+  /** Half of them have a cache that is large enough to share. */
+  private RelayConfig relay() {
+    int shared = (int) CacheFile.LEAST_BYTES;
+    int cacheBytes = dice.percent(50) ? size(512, shared) : size(shared, 1 << 20);
+    return new RelayConfig(cacheBytes, size(256, 1 << 16), 16 << 20, db(), runs());
   }
 
   private IndexerConfig indexer() {
