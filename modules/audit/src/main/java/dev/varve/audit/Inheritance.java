@@ -2,10 +2,13 @@ package dev.varve.audit;
 
 import dev.varve.api.Import;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -24,11 +27,18 @@ final class Inheritance {
   private static final String IMPORTER = "admin";
 
   private final LinkedHashMap<String, ImportMarks.Entry> imports = new LinkedHashMap<>();
+  private final Deque<DatabaseInfo.Fork> forks;
   private long lastFamily;
   private long lastNamed;
 
+  /** Takes the identity of the database that was backed up. */
+  Inheritance(DatabaseInfo parent) {
+    forks = new ArrayDeque<>(parent.forks());
+  }
+
   /** Takes each transaction in order. */
   void see(Frame frame) {
+    passForksBefore(frame.t());
     Object author = "";
     String key = "";
     for (Datom datom : frame.datoms()) {
@@ -49,11 +59,22 @@ final class Inheritance {
   }
 
   IdRanges ranges(RandomGenerator random) {
+    passForksBefore(Long.MAX_VALUE);
     return IdRanges.after(lastFamily, lastNamed, random);
   }
 
   List<ImportMarks.Entry> imports() {
     return List.copyOf(imports.values());
+  }
+
+  /** An earlier restore has drawn ranges too, which the log shows only once they are used. */
+  private void passForksBefore(long t) {
+    while (!forks.isEmpty() && forks.getFirst().t() < t) {
+      forks.removeFirst();
+      IdRanges highest = IdRanges.highestAfter(lastFamily, lastNamed);
+      lastFamily = highest.firstFamily() - 1;
+      lastNamed = highest.firstNamed() - 1;
+    }
   }
 
   private void extend(String name, long digest) {

@@ -111,7 +111,7 @@ public final class Restore {
 
   private void inherit(
       Host admin, Cluster cluster, QuorumClient quorum, Consumer<String> progress) {
-    Inheritance found = new Inheritance();
+    Inheritance found = new Inheritance(catalog.root().database());
     LongConsumer done =
         new Findings(admin, progress).stage("Reading", backup.lastT(), "transactions");
     backup.stored.replay(

@@ -1,6 +1,7 @@
 package dev.varve.model;
 
 import dev.varve.model.codec.Codec;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,14 +35,23 @@ public record IdRanges(long firstFamily, long annexes, long firstNamed) {
 
   /** Draws the ranges that follow a backup with this last family and last member of family 0. */
   public static IdRanges after(long lastFamily, long lastNamed, RandomGenerator random) {
+    return drawn(lastFamily, lastNamed, random::nextLong);
+  }
+
+  /** Returns the highest ranges that {@link #after} can draw. */
+  public static IdRanges highestAfter(long lastFamily, long lastNamed) {
+    return drawn(lastFamily, lastNamed, bound -> bound - 1);
+  }
+
+  private static IdRanges drawn(long lastFamily, long lastNamed, LongUnaryOperator below) {
     long families = (Ids.family(Ids.FIRST_TRANSACTION) - lastFamily) / FAMILY_PARTS + 1;
     long annexes = families / 4 + 1;
     long firstFree = Math.max(lastNamed + 1, Ids.FIRST_USER_MEMBER);
     long named = (Ids.MEMBERS_PER_FAMILY - firstFree) / NAMED_PARTS;
     return new IdRanges(
-        lastFamily + 1 + families + random.nextLong(families) + annexes,
+        lastFamily + 1 + families + below.applyAsLong(families) + annexes,
         annexes,
-        firstFree + named + random.nextLong(Math.max(1, named)));
+        firstFree + named + below.applyAsLong(Math.max(1, named)));
   }
 
   /** Reads the ref. A database that was restored by release 0.3.0 or earlier has none. */

@@ -67,6 +67,35 @@ class RestoredIdsTest {
     }
   }
 
+  /** The backup then shows nothing of where the parent's own ids start. */
+  @Test
+  void aParentThatWasBackedUpStraightAfterItsOwnRestoreIsSkippedToo() throws IOException {
+    Path parent = dir.resolve("0");
+    try (Connection varve = Embedded.open(parent)) {
+      varve.transact(SCHEMA);
+    }
+    List<Long> families = new ArrayList<>();
+    List<Long> named = new ArrayList<>();
+    for (int generation = 1; generation <= 5; generation++) {
+      Path backup = dir.resolve("backup-" + generation);
+      Fixture.backUp(parent, backup);
+      try (Connection varve = Embedded.open(parent)) {
+        Map<String, Long> lost =
+            varve
+                .transact("[{:db/id \"c\" :claim/number \"C\"} {:db/id \"i\" :db/ident :x/y}]")
+                .tempids();
+        families.add(lost.get("c"));
+        named.add(lost.get("i"));
+      }
+      parent = dir.resolve(Integer.toString(generation));
+      Embedded.restore(backup, parent);
+    }
+    for (int i = 1; i < named.size(); i++) {
+      assertThat(named.get(i) - named.get(i - 1)).isGreaterThan(25_000);
+      assertThat(Ids.family(families.get(i) - families.get(i - 1))).isGreaterThan(60_000_000);
+    }
+  }
+
   private static void check(Connection varve, List<Long> kept, List<Long> lost) {
     assertThat(kept).doesNotHaveDuplicates().doesNotContainAnyElementsOf(lost);
     assertThat(varve.db().pullMany("[*]", kept)).doesNotContainNull();
