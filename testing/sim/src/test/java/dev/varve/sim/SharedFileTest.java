@@ -7,6 +7,7 @@ import dev.varve.api.Database;
 import dev.varve.api.Transaction;
 import dev.varve.feed.CacheFile;
 import dev.varve.model.Keyword;
+import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -82,6 +83,26 @@ class SharedFileTest {
       stage.changeClaims(Claims.CLAIMS);
       askEveryClaim(stage);
       assertThat(stage.rig.figure("p1", "peer_shared_hits")).isGreaterThan(hits);
+    });
+  }
+
+  @Test
+  void aPeerThatComesBackAfterAShortStallHasTheFileAtOnce() {
+    Stage.playSharing(stage -> {
+      awaitFile(stage);
+      Host peer = stage.rig.host("p1");
+      stage.rig.host("r1").pause();
+      stage.until(() -> stage.rig.figure("p1", "peer_relays_passed") > 0);
+      long leftNs = peer.nowNs();
+      stage.until(() -> peer.nowNs() - leftNs > Duration.ofMillis(1200).toNanos());
+      assertThat(stage.rig.figure("p1", "peer_shared")).isZero();
+
+      AtomicInteger asked = new AtomicInteger();
+      stage.network.watch(CacheFile.OFFER.name(), (_, _, _) -> asked.incrementAndGet());
+      stage.rig.host("r1").resume();
+      stage.until(() -> stage.rig.figure("p1", "peer_shared") == 1);
+      assertThat(asked).hasValue(0);
+      askEveryClaim(stage);
     });
   }
 

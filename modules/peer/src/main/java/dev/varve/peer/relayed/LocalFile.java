@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the current relay's file open, if that relay is on this machine. The relay names its file
- * over a call, and the file is not used after a failed poll, and is closed when the relay is left.
- * So a peer reads it only for as long as its credentials are accepted. Thread-safe.
+ * over a call, and the file is not used after a failed poll, or while another relay is current. So
+ * a peer reads it only for as long as its credentials are accepted. Thread-safe.
  */
 final class LocalFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFile.class);
@@ -28,6 +28,9 @@ final class LocalFile implements AutoCloseable {
 
   /** A dying process may hold its file for some seconds after its relay has been left. */
   private static final int SWEEPS = 30;
+
+  /** A relay that was left for a short stall is soon back, and its file is then used at once. */
+  private static final int STEPS_KEPT_WHILE_AWAY = 3;
 
   private record Opened(int place, FileReader reader) {}
 
@@ -45,6 +48,7 @@ final class LocalFile implements AutoCloseable {
   private boolean local;
   private long nextAskNs;
   private int sweepsLeft;
+  private int stepsAway;
 
   /** Takes the source of the peer's newest t, which the file of a running relay has too. */
   LocalFile(Host host, Relays relays, LongSupplier newestT) {
@@ -78,7 +82,11 @@ final class LocalFile implements AutoCloseable {
   /** Follows the choice of relay, and that relay's restarts. */
   private void step() {
     try {
-      if (place != relays.current()) {
+      stepsAway = place == relays.current() ? 0 : stepsAway + 1;
+      if (opened != null && stepsAway > 0 && stepsAway <= STEPS_KEPT_WHILE_AWAY) {
+        return;
+      }
+      if (stepsAway > 0) {
         place = relays.current();
         local = place < relays.size() && host.network().isLocal(relays.at(place));
         nextAskNs = host.nowNs();
