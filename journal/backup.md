@@ -91,6 +91,9 @@ that uses an id it has just read. So a restored database does not give those ids
 Two restores of one backup are kept apart only by chance: an id of one names something in the other with a probability of about the number of families that the other has made, over 67 million.
 For idents it is their number over 32,000.
 
+A restore of a restored database first had the same odds against its own parent, since the log shows a range only once it is used, and most databases make no ident for months. A backup
+does not hold the parent's draw, so a restore now counts from the highest that each earlier one could have drawn.
+
 The writer's next family had to start at the new range, and not only its allocator. A draft is moved by the difference between the next family that it saw and the true one, so each
 draft in flight would have made the jump again. The relay's table of spans was sized by the last family, and is now sized by their count.
 

@@ -60,7 +60,11 @@ connection, so the peer dates it by that. A paused process finds connections tha
 before it. The price is one `unavailable` for a key that is sent anew on a connection that was idle since before its refusal.
 
 **A peer of 0.2** shows nothing that dates an attempt. Answering `unavailable` once does not help, since it may have several on their way. So it cannot repeat the very request that was
-refused. It can send a mended one under the same key.
+refused. It can send a mended one under the same key. The answer to such a repeat is itself recorded as a refusal. At first it was not, and a call through a newer peer
+that had begun between the two could still commit.
+
+**A write that needs the admin role** goes in two calls, and only the second has the token. The second used to count as new, since the first had been refused. A peer that heard
+of that refusal late could thus commit a key that had been told `conflict` meanwhile. Now `forbidden` is recorded apart and binds no admin, and both calls have the request's age.
 
 What no server can see is a sender that sends again: a proxy that holds a request, and later opens a connection for it, has sent it anew. The writer also remembers only 8,192 refusals,
 which fails older calls that can be dated, and says nothing about a 0.2 peer's.

@@ -100,6 +100,7 @@ final class Tickets {
 
   private void requireNoRefusalSince(Attempt attempt, Refusals.@Nullable Entry last) {
     if (last != null && attempt.origin.equals(Origin.UNKNOWN) && last.covers(attempt.digest())) {
+      refused(attempt, ErrorCode.CONFLICT);
       throw new ConflictException(
           "this request was refused before, and a peer of release 0.2.0 cannot show that it has been sent anew: give it a new key, or upgrade the peer",
           new ConflictException.Detail(ConflictException.Reason.CHECK, List.of("key"), null, null));

@@ -66,6 +66,17 @@ class FinalRefusalTest {
   }
 
   @Test
+  void theConflictOfARepeatedRequestIsAsFinalAsAnyOther() {
+    rig.a.commit("undo", UNDO);
+    long sentAnewNs = rig.peer.nowNs();
+    rig.run(50);
+    assertThat(rig.outcome(rig.a.send("k", SWAP))).isEqualTo("check");
+
+    Duration heldUp = Duration.ofNanos(rig.peer.nowNs() - sentAnewNs);
+    assertThat(rig.outcome(rig.a.offer("k", SWAP, heldUp))).isEqualTo("unavailable");
+  }
+
+  @Test
   void aCallThatIsForbiddenMayGoOnAsAnAdminsUnlessItsKeyHasHadAConflict() {
     String index = "[:db/add :claim/count :db/index true]";
     assertThat(rig.outcome(rig.a.offer("index", index, waited()))).isEqualTo("forbidden");
