@@ -210,8 +210,8 @@ final class Applier implements AutoCloseable {
       return;
     } catch (RuntimeException | StackOverflowError e) {
       VarveException refusal = refusal(attempt, e);
-      CompletableFuture<Unit> binding = binding(attempt, refusal);
-      group.onConfirm.add(_ -> once(binding, () -> reply.completeExceptionally(refusal), reply));
+      group.onConfirm.add(
+          _ -> once(binding(attempt, refusal), () -> reply.completeExceptionally(refusal), reply));
       return;
     } finally {
       attempt.plan = null;
@@ -236,7 +236,7 @@ final class Applier implements AutoCloseable {
       } catch (RuntimeException | StackOverflowError e) {
         // A key that was saved just now is compared in the next session.
         VarveException refusal = e instanceof KeyIsSaved ? Load.startAgain() : refusal(attempt, e);
-        slice.call.binding = binding(attempt, refusal);
+        slice.call.binding = () -> binding(attempt, refusal);
         slice.refuse(refusal);
         break;
       }
@@ -246,10 +246,14 @@ final class Applier implements AutoCloseable {
     slice.attempts.clear();
     if (slice.endsCall) {
       Load.Call call = slice.call;
-      group.onConfirm.add(_ -> once(call.binding, call::answer, call.reply));
+      group.onConfirm.add(_ -> once(call.binding.get(), call::answer, call.reply));
     }
   }
 
+  /**
+   * Stores a refusal, once the log has confirmed the state that it rests on. A deposed writer would
+   * otherwise hand its successor verdicts on a state that had passed.
+   */
   private CompletableFuture<Unit> binding(Attempt attempt, VarveException refusal) {
     return isVerdict(refusal) ? tickets.binding(attempt) : Unit.done();
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class Load {
     final CompletableFuture<TxProtocol.Loaded> reply;
 
     /** Completes once its refusal, if it has one, binds later writers. */
-    CompletableFuture<Unit> binding = Unit.done();
+    Supplier<CompletableFuture<Unit>> binding = Unit::done;
 
     private int saved;
     private int repeated;
