@@ -94,6 +94,9 @@ For idents it is their number over 32,000.
 A restore of a restored database first had the same odds against its own parent, since the log shows a range only once it is used, and most databases make no ident for months. A backup
 does not hold the parent's draw, so a restore now counts from the highest that each earlier one could have drawn.
 
+A parent that makes more than the skip after its backup still overlaps. A restore cannot see that, since the parent may be gone, and no skip is enough, since the parent may use every id.
+To refuse it, the writer would have to know of its last backup and stop creating entities, which was not built.
+
 The writer's next family had to start at the new range, and not only its allocator. A draft is moved by the difference between the next family that it saw and the true one, so each
 draft in flight would have made the jump again. The relay's table of spans was sized by the last family, and is now sized by their count.
 

@@ -30,7 +30,21 @@ head of each import from there, in the pass that finds the last entity id. That 
 
 A copy that was edited or cut short further on was saved twice too. Its first 256 transactions are now enough to refuse it.
 
+## More imports than the list holds
+
+The list kept 10,000 imports and dropped the oldest without a word. That looked remote until restores filled it from the log, where a key such as `claim-7/1` that an admin chose
+cannot be told from an import's. One file with 10,001 such keys pushed every real import out, and a key under a real import's name spoiled its head.
+
+| Option | Why, or why not |
+| --- | --- |
+| Guess which keys are real, such as those that start at 1 | `claim-7/1` is just what a file of one transaction leaves |
+| Keep every name | A store with such a key on each claim has millions, and the ref is rewritten every 2 s of an import |
+| A Bloom filter of dropped heads | A file has 512 heads to try, so the filter needs about 30 bits for each entry, and gives refusals that nobody can explain |
+| **Keep dropped heads in a second ref, and ask for `--key` once that is full** | Built. It is 16 bytes for each import, and is written only when one is dropped |
+
+A restore also keeps a name's head as it was before the key `NAME/1`, and before the first gap in its numbers, since the file may have begun or ended there.
+
 ## Still open
 
 - An insertion of over 65,536 transactions or 16 MiB is found only by the digest.
-- A copy that was also edited or cut short is another file.
+- A copy that was also edited or cut short within its first 256 transactions is another file.

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far each import of a file has got. It is a ref of the database, so every machine sees it and
- * none can lose it.
+ * none can lose it. Those that no longer fit become {@link OlderImports}.
  */
 public final class ImportMarks {
   /**
@@ -60,6 +60,11 @@ public final class ImportMarks {
     return decode(patiently(() -> host.await(refs.read(REF))));
   }
 
+  /** Blocks. */
+  public OlderImports older() {
+    return OlderImports.decode(patiently(() -> host.await(refs.read(OlderImports.REF))).bytes());
+  }
+
   /**
    * Replaces the entry of the same name. One with no head and nothing saved is left out. Blocks.
    */
@@ -74,6 +79,20 @@ public final class ImportMarks {
     }
   }
 
+  void addOlder(OlderImports given) {
+    boolean done = given.isEmpty();
+    while (!done) {
+      done = patiently(() -> tryAddOlder(given));
+    }
+  }
+
+  private boolean tryAddOlder(OlderImports given) {
+    RefReader.Ref ref = host.await(refs.read(OlderImports.REF));
+    OlderImports older = OlderImports.decode(ref.bytes());
+    older.addAll(given);
+    return host.await(refs.compareAndSet(OlderImports.REF, ref.version(), older.encode()));
+  }
+
   private boolean tryPut(List<Entry> given) {
     RefReader.Ref ref = host.await(refs.read(REF));
     List<Entry> entries = new ArrayList<>(decode(ref));
@@ -83,8 +102,11 @@ public final class ImportMarks {
         entries.add(entry);
       }
     }
-    Stored next =
-        new Stored(FORMAT, entries.subList(Math.max(0, entries.size() - MOST), entries.size()));
+    int excess = Math.max(0, entries.size() - MOST);
+    OlderImports dropped = new OlderImports();
+    entries.subList(0, excess).forEach(dropped::add);
+    addOlder(dropped);
+    Stored next = new Stored(FORMAT, entries.subList(excess, entries.size()));
     return host.await(refs.compareAndSet(REF, ref.version(), CODEC.encode(next)));
   }
 

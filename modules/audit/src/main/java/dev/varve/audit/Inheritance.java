@@ -18,15 +18,27 @@ import java.util.regex.Pattern;
 /**
  * What a restored database must know of its backup's log: which ids are used, and which files were
  * imported. Read from the log, it agrees with the backup exactly, whichever release made that.
+ *
+ * <p>The log does not say whether a key such as {@code X/12} was given by an import or chosen by an
+ * admin. So each counts as an import's, and no head is dropped for the sake of another.
  */
 final class Inheritance {
   /** The key that an import gives to a transaction without one. */
-  private static final Pattern IMPORTED = Pattern.compile("(.+)/[1-9][0-9]*", Pattern.DOTALL);
+  private static final Pattern IMPORTED =
+      Pattern.compile("(.+)/([1-9][0-9]{0,17})", Pattern.DOTALL);
 
   /** The author of what the commands import. */
   private static final String IMPORTER = "admin";
 
-  private final LinkedHashMap<String, ImportMarks.Entry> imports = new LinkedHashMap<>();
+  /**
+   * What has been read of one name.
+   *
+   * @param unbroken whether its keys so far are numbered from 1 with no gap
+   */
+  private record Seen(ImportMarks.Entry entry, boolean unbroken) {}
+
+  private final LinkedHashMap<String, Seen> imports = new LinkedHashMap<>();
+  private final OlderImports older = new OlderImports();
   private final Deque<DatabaseInfo.Fork> forks;
   private long lastFamily;
   private long lastNamed;
@@ -54,7 +66,7 @@ final class Inheritance {
     }
     Matcher imported = IMPORTED.matcher(key);
     if (author.equals(IMPORTER) && imported.matches()) {
-      extend(imported.group(1), frame.requestDigest());
+      extend(imported.group(1), Long.parseLong(imported.group(2)), frame.requestDigest());
     }
   }
 
@@ -64,7 +76,11 @@ final class Inheritance {
   }
 
   List<ImportMarks.Entry> imports() {
-    return List.copyOf(imports.values());
+    return imports.values().stream().map(Seen::entry).toList();
+  }
+
+  OlderImports olderImports() {
+    return older;
   }
 
   /** An earlier restore has drawn ranges too, which the log shows only once they are used. */
@@ -77,15 +93,27 @@ final class Inheritance {
     }
   }
 
-  private void extend(String name, long digest) {
-    ImportMarks.Entry before = imports.get(name);
-    int length = before == null ? 0 : before.headLength();
+  private void extend(String name, long number, long digest) {
+    Seen start = new Seen(new ImportMarks.Entry(name, Import.Mark.START, 0, 0), true);
+    Seen before = imports.getOrDefault(name, start);
+    if (number == 1) {
+      // Whatever came earlier under this name was no part of this import.
+      older.add(before.entry);
+      before = start;
+    }
+    int length = before.entry.headLength();
     if (length < ImportMarks.HEAD_LENGTH) {
-      long head = ImportMarks.extended(before == null ? 0 : before.head(), null, digest);
-      imports.put(name, new ImportMarks.Entry(name, Import.Mark.START, length + 1, head));
+      boolean follows = number == length + 1;
+      if (before.unbroken && !follows) {
+        // The file may have ended here.
+        older.add(before.entry);
+      }
+      long head = ImportMarks.extended(before.entry.head(), null, digest);
+      ImportMarks.Entry entry = new ImportMarks.Entry(name, Import.Mark.START, length + 1, head);
+      imports.put(name, new Seen(entry, before.unbroken && follows));
     }
     if (imports.size() > ImportMarks.MOST) {
-      imports.pollFirstEntry();
+      older.add(imports.pollFirstEntry().getValue().entry);
     }
   }
 }

@@ -121,7 +121,9 @@ public final class Restore {
           found.see(frame);
           done.accept(1);
         });
-    new ImportMarks(admin, cluster).putAll(found.imports());
+    ImportMarks marks = new ImportMarks(admin, cluster);
+    marks.addOlder(found.olderImports());
+    marks.putAll(found.imports());
     byte[] ranges = found.ranges(admin.random()).encode();
     Refs refs = quorum.refs();
     patiently(

@@ -3,6 +3,7 @@ package dev.varve.cli;
 import dev.varve.api.Import;
 import dev.varve.api.Import.Mark;
 import dev.varve.audit.ImportMarks;
+import dev.varve.audit.OlderImports;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
@@ -98,24 +99,54 @@ final class FileImport {
   private Mark begin() throws IOException {
     readHeads(heads, _ -> true);
     List<ImportMarks.Entry> all = marks.all();
-    for (ImportMarks.Entry entry : all) {
-      if (entry.name().equals(options.name)) {
-        resumed = true;
-        return entry.saved();
-      }
+    ImportMarks.Entry own =
+        all.stream().filter(entry -> entry.name().equals(options.name)).findAny().orElse(null);
+    // An entry that a restore made may stand for keys that only look like this import's.
+    boolean known = own != null && (own.saved().transactions() > 0 || hasEitherHead(own));
+    if (!known && !options.named) {
+      refuseCopy(all);
     }
-    for (ImportMarks.Entry other : all) {
-      if (!options.named && wouldRepeat(other)) {
-        throw new ConflictException(
-            ("%1$s starts like what was imported as %2$s, and nothing was saved. To go on with that"
-                    + " import, give --key %2$s. To save it all a second time, give --key %3$s")
-                .formatted(file.name(), other.name(), options.name),
-            new ConflictException.Detail(
-                ConflictException.Reason.KEY_REUSED, List.of(), null, null));
-      }
+    if (own != null) {
+      resumed = true;
+      return own.saved();
     }
     marks.put(new ImportMarks.Entry(options.name, Mark.START, heads.size() - 1, heads.getLast()));
     return Mark.START;
+  }
+
+  private void refuseCopy(List<ImportMarks.Entry> all) throws IOException {
+    for (ImportMarks.Entry other : all) {
+      if (wouldRepeat(other)) {
+        throw refusal(
+            ("%1$s starts like what was imported as %2$s, and nothing was saved. To go on with that"
+                    + " import, give --key %2$s. To save it all a second time, give --key %3$s")
+                .formatted(file.name(), other.name(), options.name));
+      }
+    }
+    OlderImports older = marks.older();
+    if (older.isEmpty() || keylessHeads().size() == 1) {
+      return;
+    }
+    if (older.overflowed()) {
+      throw refusal(
+          ("%s may be a copy, and nothing was saved: the database has had too many imports to tell."
+                  + " Give --key with the name that it was imported under, or --key %s if it is new")
+              .formatted(file.name(), options.name));
+    }
+    List<Long> either = new ArrayList<>(heads);
+    either.addAll(keylessHeads());
+    if (older.hasRenamed(options.name, either)) {
+      throw refusal(
+          ("%s starts like what was imported under another name, and nothing was saved. To go on with"
+                  + " that import, give --key with its name. To save it all, give --key %s")
+              .formatted(file.name(), options.name));
+    }
+  }
+
+  private static ConflictException refusal(String message) {
+    return new ConflictException(
+        message,
+        new ConflictException.Detail(ConflictException.Reason.KEY_REUSED, List.of(), null, null));
   }
 
   /** A pipe cannot be read twice, so it has no head. */
@@ -140,12 +171,16 @@ final class FileImport {
   /** Transactions with keys of their own are the same under any name, and are never repeated. */
   private boolean wouldRepeat(ImportMarks.Entry other) throws IOException {
     if (other.saved().transactions() == 0) {
-      return hasHead(heads, other) || hasHead(keylessHeads(), other);
+      return hasEitherHead(other);
     }
     return hasHead(heads, other)
         && ((other.headLength() == ImportMarks.HEAD_LENGTH && keylessSeen)
             || (startsWith(other.name(), other.saved())
                 && !startsWith(options.name, other.saved())));
+  }
+
+  private boolean hasEitherHead(ImportMarks.Entry other) throws IOException {
+    return hasHead(heads, other) || hasHead(keylessHeads(), other);
   }
 
   private static boolean hasHead(List<Long> heads, ImportMarks.Entry other) {
