@@ -32,6 +32,9 @@ final class FamilyStore {
   /** About the heap that a family takes here, besides four bytes for each page. */
   private static final int FAMILY_HEAP_BYTES = 256;
 
+  /** A low guess at the mean, by which its tables are sized. */
+  private static final int PAGES_PER_FAMILY = 16;
+
   /**
    * Where one history lies. Immutable.
    *
@@ -67,10 +70,10 @@ final class FamilyStore {
   private final @Nullable SharedTable table;
   private final long maxFamilies;
   private final int maxFamilyBytes;
-  private final Map<Long, Placement> placements = new ConcurrentHashMap<>();
+  private final Map<Long, Placement> placements;
 
   /** The families, from the one that was written longest ago. */
-  private final SequencedSet<Long> byLastWrite = new LinkedHashSet<>();
+  private final SequencedSet<Long> byLastWrite;
 
   private volatile long usedBytes;
 
@@ -82,6 +85,10 @@ final class FamilyStore {
     this.pages = pages;
     this.table = table;
     this.maxFamilies = Math.max(1, heapBytes / FAMILY_HEAP_BYTES);
+    // Doubling these tables under load would stop the feed for tenths of a second.
+    int expected = (int) Math.min(maxFamilies, pages.capacity() / PAGES_PER_FAMILY);
+    this.placements = new ConcurrentHashMap<>(expected);
+    this.byLastWrite = LinkedHashSet.newLinkedHashSet(expected);
     this.maxFamilyBytes =
         (int) Math.min(maxFamilyBytes, pages.capacity() / 4 * (long) Pages.PAGE_BYTES);
   }

@@ -24,6 +24,15 @@ public final class FifoCache<K, V> {
   private static final int UNCOUNTED_SHARE = 50;
   private static final int MOST_USES = 3;
 
+  /**
+   * A cache this large gets its whole table at the start. Doubling one of a million entries holds
+   * the lock for longer than peers wait for a relay.
+   */
+  private static final long LARGE_BYTES = 256L << 20;
+
+  private static final int SMALL_ENTRY_BYTES = 512;
+  private static final int MOST_SLOTS = 1 << 23;
+
   private final class Node {
     final K key;
 
@@ -77,7 +86,7 @@ public final class FifoCache<K, V> {
     }
   }
 
-  private final Map<K, Node> nodes = new ConcurrentHashMap<>();
+  private final Map<K, Node> nodes;
   private final ToIntFunction<V> weigher;
   private final BiConsumer<K, V> onDrop;
   private final Queue probation = new Queue();
@@ -92,6 +101,9 @@ public final class FifoCache<K, V> {
 
   /** Takes who is to hear of each entry that is evicted or removed, under this object's lock. */
   public FifoCache(long maxBytes, ToIntFunction<V> weigher, BiConsumer<K, V> onDrop) {
+    this.nodes =
+        new ConcurrentHashMap<>(
+            maxBytes < LARGE_BYTES ? 0 : (int) Math.min(maxBytes / SMALL_ENTRY_BYTES, MOST_SLOTS));
     this.maxBytes = maxBytes;
     this.weigher = weigher;
     this.onDrop = onDrop;
