@@ -72,7 +72,7 @@ warm-up. The machine's load average was about 45 on 32 cores, so the times are r
 | Most resident, MiB | 559 | 470 |
 
 The small cache has shorter pauses, and a slower median and more calls, since a list is read without one only if its families are cached. The large cache was still filling. Once
-it is full, newcomers get a tenth of it, which should narrow the gap in pauses. That was not measured, and the trade deserves a run at real density.
+it is full, newcomers get a tenth of it, which should narrow the gap in pauses. At real density [the two were level](read-tail.md#a-smaller-cache-in-the-peer).
 
 ## How it is tested
 
