@@ -93,3 +93,33 @@ The first runs of `d7c420f`, the baseline and `6f026fc` waited 139, 23 and 17 s 
 
 The embedded worklist is about 15% slower. In one profile, 13% of its samples were under `PatternJoin.joinedAsList`, which since `4f4d7a0`
 works out on every query what to ask of a list. Under a fifth of those were in getting the list itself. No remedy has been tried.
+
+## Release 0.4.0 against 0.1.0 and 0.2.0
+
+`bin/bench run --facts 2000000 --warmup 35 --seconds 25` ran alternately, three times for each commit, with one otherwise idle 32-core AMD EPYC virtual machine for each pair.
+The baseline here is `d7c420f`, which has the Datalog reads that `8cf5bf9` lacks. Each commit ran its own driver. No timed call failed, no answer was wrong and every audit passed.
+
+| In the order run | `7d405a2` | `9a3851a`, 0.2.0 | `ea2be83` | `d7c420f`, 0.1.0 | Aim |
+| --- | --- | --- | --- | --- | --- |
+| Whole claim p99, ms | 4.19, 3.66, **8.16** | 7.62, 5.09, 6.30 | 3.76, **15.4**, 4.26 | 5.95, 5.15, 7.36 | 5 |
+| Read on this peer before | **3.66, 3.18, 7.49** | 5.66, 3.52, 4.22 | **3.17, 13.4, 3.84** | 5.09, 4.42, 6.18 | 1 |
+| New to this peer | 3.58, 3.26, 7.39 | 7.36, 4.86, 6.91 | 3.34, **14.8**, 3.74 | 6.18, 5.28, 7.78 | 10 |
+| Own write on another peer | 6.34, 4.99, 12.4 | 12.3, 7.78, 9.09 | 5.15, 19.8, 6.11 | 7.94, 6.72, 8.45 | 20 |
+| Datalog | 10.4, 9.47, 20.7 | 20.0, 12.9, 18.6 | 9.92, 26.2, 11.4 | 16.6, 14.7, 17.9 | 50 |
+| History | 8.03, 7.14, 14.9 | 15.6, 10.9, 13.6 | 6.56, 22.5, 9.86 | 13.7, 12.1, 16.5 | 50 |
+| Commit | 10.6, 8.51, **28.0** | 15.9, 10.9, 22.0 | 7.97, **62.0**, 10.9 | 23.0, 12.9, 20.2 | 15 |
+| Whole claim p50 | 0.36, 0.35, 0.49 | 0.61, 0.49, 0.53 | 0.36, 0.94, 0.43 | 0.60, 0.56, 0.74 | |
+| Whole claim p99.9 | | | 9.60, **33.3**, 10.2 | 12.5, 9.66, 13.4 | 25 |
+| History p50 | | | 1.78, 3.98, 2.19 | 1.70, 1.62, 2.38 | |
+| Commit p99.9 | | | 16.1, 432, 22.3 | 52.2, 49.9, 54.8 | |
+| Drivers' cores | 3.21, 2.82, 3.72 | 6.78, 5.55, 5.75 | 3.00, 4.58, 3.66 | 5.3, 5.0, 6.0 | |
+| A driver's most MiB resident | | | 503, 507, 503 | 593, 558, 583 | |
+| CPU-seconds, import and audit included | | | 1,059, 1,115, 1,184 | 1,350, 1,284, 1,353 | |
+| Seconds waited for the host's cores, in all | 26, 157, 286 | 741, 112, 182 | 2, 245, 22 | 12, 13, 363 | |
+
+The new release's misses are in bold. Every p99 is lower by the median of three runs, but history's p50 is higher than in 0.1.0, and the worst run of each pair is the new release's.
+In `ea2be83`'s second run the slowest commit took 1.1 s. The host is the likely cause, but that was not shown: the older commits each waited longer once and lost less,
+and the wait is not known for the timed 25 s alone. So it remains possible that the new release suffers more when cores are taken away.
+In the warm-ups of `d7c420f`, 2, 0 and 12 Datalog reads timed out, and none in those of `ea2be83`.
+
+A build from before calls were made cheaper had a whole-claim p99 of 5.34, 5.57 and 5.12 ms against 0.2.0's 6.85, 5.31 and 5.50, and twice its median: 1.01, 1.06 and 0.93 ms against 0.56, 0.50 and 0.51.
