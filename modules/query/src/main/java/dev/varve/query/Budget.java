@@ -294,17 +294,22 @@ final class Budget implements AutoCloseable {
   private void restIfOwed() {
     Pauses pauses = host.pauses();
     if (pausesSeen != null && pauses.count() > pausesSeen.count()) {
-      shared.debt().add(pausesSeen, pauses, host.nowNs());
+      shared.debt().add(pausesSeen, pauses, isReport(), host.nowNs());
     }
     pausesSeen = pauses;
     readsBefore = Math.min(readsBefore, allowance.shortReads());
     while ((elapsedNs() - waitedNs >= NEVER_RESTED_NS || usedBytes >= NEVER_RESTED_BYTES)
         && allowance.shortReads() > readsBefore
-        && shared.debt().callsForRest(allowance.shortReads(), host.nowNs())) {
+        && shared.debt().callsForRest(allowance.shortReads(), isReport(), host.nowNs())) {
       leaveLane();
       rested = true;
       await(host.delay(REST));
     }
+  }
+
+  /** Tells whether the query has been split, or has put rows on disk. */
+  private boolean isReport() {
+    return files != null;
   }
 
   private void leaveLane() {

@@ -9,10 +9,19 @@ import dev.varve.runtime.Pauses;
  * <p>A query that builds rows fast or keeps many causes pauses, and those stop every thread. The
  * pauses that fall while long queries run are a debt, which time pays off. While too much is owed
  * and other reads are coming in, long queries rest. With no other reads they never do.
+ *
+ * <p>The pauses that fall while reports run are also a second debt, which is paid off more slowly
+ * and holds up only reports.
  */
 final class PauseDebt {
   /** The share of the time that may go to pauses: half of what a 99th percentile leaves out. */
   private static final double SHARE = 0.005;
+
+  /**
+   * A report goes on for so long that it spends the credit and then the whole share. At {@link
+   * #SHARE}, that left too little of the percentile for reads that are slow for other reasons.
+   */
+  private static final double REPORTS_SHARE = SHARE / 2;
 
   /** So much of each pause is not counted, since it delays a read no more than a fetch would. */
   private static final long HARMLESS_MS = 1;
@@ -25,40 +34,64 @@ final class PauseDebt {
 
   private static final long LATELY_NS = 1_000_000_000;
 
-  private Pauses counted = Pauses.NONE;
-  private double owedNs;
-  private long paidUntilNs;
+  private final Account all;
+  private final Account reports;
   private long otherReads;
   private long otherReadNs;
 
   PauseDebt(long nowNs) {
-    paidUntilNs = nowNs;
+    all = new Account(SHARE, nowNs);
+    reports = new Account(REPORTS_SHARE, nowNs);
     otherReadNs = nowNs - LATELY_NS;
   }
 
   /** Counts the pauses between two readings, unless another query has. */
-  synchronized void add(Pauses before, Pauses after, long nowNs) {
-    Pauses from = before.count() > counted.count() ? before : counted;
-    if (after.count() > from.count()) {
-      long ms = after.totalMs() - from.totalMs() - (after.count() - from.count()) * HARMLESS_MS;
-      pay(nowNs);
-      owedNs = Math.min(MOST_OWED_NS, owedNs + Math.max(0, ms) * 1e6);
-      counted = after;
+  synchronized void add(Pauses before, Pauses after, boolean byReport, long nowNs) {
+    all.add(before, after, nowNs);
+    if (byReport) {
+      reports.add(before, after, nowNs);
     }
   }
 
   /** Takes how many other reads the peer has answered so far. */
-  synchronized boolean callsForRest(long reads, long nowNs) {
+  synchronized boolean callsForRest(long reads, boolean ofReport, long nowNs) {
     if (reads > otherReads) {
       otherReads = reads;
       otherReadNs = nowNs;
     }
-    pay(nowNs);
-    return owedNs > CREDIT_NS && nowNs - otherReadNs < LATELY_NS;
+    return (all.isOverdrawn(nowNs) || (ofReport && reports.isOverdrawn(nowNs)))
+        && nowNs - otherReadNs < LATELY_NS;
   }
 
-  private void pay(long nowNs) {
-    owedNs = Math.max(0, owedNs - Math.max(0, nowNs - paidUntilNs) * SHARE);
-    paidUntilNs = Math.max(paidUntilNs, nowNs);
+  private static final class Account {
+    private final double share;
+    private Pauses counted = Pauses.NONE;
+    private double owedNs;
+    private long paidUntilNs;
+
+    Account(double share, long nowNs) {
+      this.share = share;
+      this.paidUntilNs = nowNs;
+    }
+
+    void add(Pauses before, Pauses after, long nowNs) {
+      Pauses from = before.count() > counted.count() ? before : counted;
+      if (after.count() > from.count()) {
+        long ms = after.totalMs() - from.totalMs() - (after.count() - from.count()) * HARMLESS_MS;
+        pay(nowNs);
+        owedNs = Math.min(MOST_OWED_NS, owedNs + Math.max(0, ms) * 1e6);
+        counted = after;
+      }
+    }
+
+    boolean isOverdrawn(long nowNs) {
+      pay(nowNs);
+      return owedNs > CREDIT_NS;
+    }
+
+    private void pay(long nowNs) {
+      owedNs = Math.max(0, owedNs - Math.max(0, nowNs - paidUntilNs) * share);
+      paidUntilNs = Math.max(paidUntilNs, nowNs);
+    }
   }
 }
