@@ -107,6 +107,10 @@ def instant(seconds: float) -> str:
     return datetime.fromtimestamp(int(seconds), UTC).isoformat()
 
 
+def claim_number(i: int) -> str:
+    return f"C-{i * 7_919 % 99_999_989:08}"
+
+
 def schema() -> Iterator[dict[str, Any]]:
     for ident, kind, *option in (attribute.split(":") for attribute in ATTRIBUTES.split()):
         plain = {"db/ident": ident, "db/valueType": kind, "db/cardinality": "one"}
@@ -138,7 +142,7 @@ class Book:
 
     def claim(self, i: int) -> dict[str, Any]:
         loss = FIRST_LOSS_S + 3650 * DAY_S * i / self.claims - self.draw.expovariate(1 / DAY_S / 20)
-        number = f"C-{i * 7_919 % 99_999_989:08}"
+        number = claim_number(i)
         status = "open" if self.draw.random() < 0.1 else "closed"
         line = self.draw.choice(["auto", "auto", "home", "liability"])
         adjuster = self.draw.randint(1, ADJUSTERS)
