@@ -46,6 +46,10 @@ final class Admission {
         ErrorCode.OVERLOADED, "indexing has fallen behind: check that an indexer is running");
   }
 
+  static VarveException writerIsBehind() {
+    return new VarveException(ErrorCode.OVERLOADED, "the transactor is behind with its requests");
+  }
+
   /** Admits a call of an import, which waits for novelty by itself, or throws. */
   synchronized Admit admitLoad(long bytes) {
     if (isFull(bytes)) {

@@ -57,6 +57,7 @@ final class Applier implements AutoCloseable {
   private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
   private final RecentChanges recent = new RecentChanges(RECENT_BITS);
+  private final VarveException behind = Admission.writerIsBehind();
   private Position position;
   private volatile long rulesT;
   private boolean broken;
@@ -105,6 +106,9 @@ final class Applier implements AutoCloseable {
   }
 
   void offer(Work work) {
+    if (work instanceof Attempt attempt) {
+      attempt.offeredNs = host.nowNs();
+    }
     ready.add(work);
     scheduleDrain();
   }
@@ -175,6 +179,7 @@ final class Applier implements AutoCloseable {
     for (int left = BURST; left > 0 && group.bytes < config.groupBytes() / 4; left--) {
       Work work = ready.poll();
       if (work instanceof Attempt attempt) {
+        refuseIfAbandoned(attempt);
         apply(attempt, group);
         attempt.judgedNs = OptionalLong.of(host.nowNs());
         attempt.judged.complete(Unit.UNIT);
@@ -192,6 +197,16 @@ final class Applier implements AutoCloseable {
     drainIsDue.set(false);
     if (!ready.isEmpty()) {
       scheduleDrain();
+    }
+  }
+
+  /**
+   * This stage is slow while it has to read storage. A backlog whose senders have given up would
+   * then keep every new request waiting until its sender had given up too.
+   */
+  private void refuseIfAbandoned(Attempt attempt) {
+    if (attempt.refusal == null && host.nowNs() - attempt.offeredNs > Turnstile.ABANDONED_NS) {
+      attempt.refusal = behind;
     }
   }
 

@@ -52,11 +52,14 @@ final class Attempt implements Applier.Work {
 
   Fate fate = Fate.PLAIN;
 
-  /** When it was first worked on, was offered to the serial stage, and left that stage. */
+  /** When it was first worked on, was ready for the serial stage, and left that stage. */
   OptionalLong startedNs = OptionalLong.empty();
 
   OptionalLong preparedNs = OptionalLong.empty();
   OptionalLong judgedNs = OptionalLong.empty();
+
+  /** When it joined the serial stage's queue, which is after the attempts that it names. */
+  long offeredNs;
 
   /** Set if the request's body was let go. */
   private final OptionalLong keptDigest;

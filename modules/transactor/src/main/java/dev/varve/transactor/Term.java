@@ -75,8 +75,7 @@ final class Term {
   private final AtomicLong arrivals = new AtomicLong();
 
   /** One serves all, since stack traces would be much of what a refusal costs. */
-  private final VarveException behind =
-      new VarveException(ErrorCode.OVERLOADED, "the transactor is behind with its requests");
+  private final VarveException behind = Admission.writerIsBehind();
 
   // Guarded by this.
   private final Map<CompletableFuture<?>, Function<String, VarveException>> unanswered =

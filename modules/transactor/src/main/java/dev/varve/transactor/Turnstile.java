@@ -23,7 +23,7 @@ final class Turnstile {
   private static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
 
   /** By then a sender with the default timeout is about to give up. */
-  private static final long ABANDONED_NS = Duration.ofSeconds(4).toNanos();
+  static final long ABANDONED_NS = Duration.ofSeconds(4).toNanos();
 
   /** Work that does not block, and that holds its place until its future completes. */
   interface Work {

@@ -30,6 +30,29 @@ class BackPressureTest {
   }
 
   @Test
+  void aSlowSerialStageRefusesItsOldBacklogAndTakesNewWrites() {
+    Rig rig = new Rig();
+    rig.a.commit("claim", "{:claim/number \"slow\" :claim/count 0}");
+    SlowIncrement.HOSTS.put("slow", rig.a.host);
+    List<CompletableFuture<TxResult>> backlog = new ArrayList<>();
+    for (int i = 0; i < 150; i++) {
+      backlog.add(rig.a.send("k" + i, "[:test/slowIncrement \"slow\"]"));
+    }
+    rig.run(5000);
+    Duration sent = rig.world.elapsed();
+    long lastT = rig.a.commit("new", LARGE).t();
+
+    assertThat(rig.world.elapsed().minus(sent)).isLessThan(Duration.ofSeconds(1));
+    List<String> outcomes = backlog.stream().map(rig::outcome).toList();
+    long saved = outcomes.stream().filter(outcome -> outcome.startsWith("t=")).count();
+    assertThat(saved).isBetween(30L, 50L).isEqualTo(lastT - 3);
+    assertThat(outcomes).filteredOn("overloaded"::equals).hasSize((int) (150 - saved));
+    String again = "k" + outcomes.indexOf("overloaded");
+    assertThat(rig.outcome(rig.a.send(again, "[:test/slowIncrement \"slow\"]")))
+        .isEqualTo("t=" + (lastT + 1));
+  }
+
+  @Test
   void withoutAnIndexerWritesSlowThenStopAndWithOneTheyResume() {
     long limit = 4 << 20;
     Rig rig = new Rig(1, false, TransactorConfig.defaults().withMemory(1 << 20, limit));
