@@ -62,6 +62,11 @@ final class Bases {
     return follower.view();
   }
 
+  /** Returns the newest view, but waits for none of this peer's writes after a transaction. */
+  Follower.View newestUpTo(long lastT) {
+    return reach(Basis.NEWEST.asOf(Math.clamp(lastT, 0, ownT.get())));
+  }
+
   /** Converts a date that is asked about, unless it falls between a fork and its restore. */
   long checkedMicros(Instant instant) {
     long micros = Instants.toMicros(instant);

@@ -196,7 +196,7 @@ public final class Peer implements Connection {
     requireOpen();
     long afterT = bases.numbering.checked(Math.max(Ids.number(fromT), 1) - 1, database);
     long lastT = bases.numbering.checked(toT, database);
-    Db newest = bases.reach(Basis.NEWEST).db();
+    Db newest = bases.newestUpTo(lastT).db();
     return () ->
         new LogIterator(
             host, stored, info.id(), newest.schema(), afterT, Math.min(lastT, newest.t()));

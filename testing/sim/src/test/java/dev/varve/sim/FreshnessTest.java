@@ -74,6 +74,24 @@ class FreshnessTest {
         });
   }
 
+  @Test
+  void aPeerThatLacksItsOwnLatestWriteStillReadsTheLogBeforeIt() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.until(() -> status(stage).position().t() == stage.rig.ledger.shownT());
+          long heldT = stage.rig.ledger.shownT();
+          try (var _ =
+              stage.network.drop(message ->
+                  message.from().equals("p1") && message.rpc().matches("(relay|feed)\\..*"))) {
+            stage.world.runFor(Duration.ofMillis(60));
+            assertThat(stage.world.await(stage.send("p1", stage.setReserve(7)))).isTrue();
+            assertThat(stage.rig.client("p1").peer().log(1, heldT)).hasSize((int) heldT);
+            assertThat(status(stage).position().t()).isEqualTo(heldT);
+          }
+        });
+  }
+
   private static PeerStatus status(Stage stage) {
     return stage.rig.client("p1").peer().status();
   }
