@@ -69,13 +69,25 @@ Each part makes its own hash tables and temporary indexes, and scans a dimension
 
 ## Beside other reads
 
-A loss run allocates 1.6 GB, and each young collection stops the peer for 5 to 8 ms. The existing [rule for resting](datalog.md) holds claim reads' p99 to 1.3 to 1.6 times its
-value alone, and the report then takes 6 to 16 s in place of 1. [Spilling ordered rows early](experiments/early-spill), to leave the collector less to copy, gave
+A loss run allocates 1.6 GB, and each young collection stops the peer for 5 to 8 ms. The [rule for resting](datalog.md) as it first stood held an embedded peer's claim reads to 1.3 to 1.6 times their
+p99 alone, and the report then took 6 to 16 s in place of 1. [Spilling ordered rows early](experiments/early-spill), to leave the collector less to copy, gave
 mean pauses of 6.7 and 7.9 ms against 8.5 and 5.2 ms, and was dropped.
 
-Over HTTP, where a cached claim's p99 alone is 1 to 5 ms, ten turns beside a loss run gave 0.9 to 3.3 times that, with a median of 1.85. Pauses take 0.5% of the time by design, and with the first
-50 ms they come close to the 1% that the percentile leaves out. Halving that share gave 2.1, 1.3, 1.1 and 1.2 times, where a second peer had 2.4, 1.5, 1.2 and 1.8 in the same seconds. But it would also
-double the longest rest of any long query, so it was not taken. What would help is rows as columns of primitives, from the block decoder up.
+Over HTTP, ten short turns beside a loss run gave 0.9 to 3.3 times the p99 alone, with three over twice. Matching each read against the JVM's log of safepoints found the cause. Pauses took 0.8% of a turn:
+the share of 0.5%, the first 50 ms, and the millisecond of each that is not counted. So the p99 beside a report was in effect the 99.8th percentile of the other reads, which on a busy machine is several times their 99th. In a quiet turn the
+reads that met no pause had the same p99 as alone, 2.35 ms against 2.44, which clears the lanes. A turn alone after a report fetched no blocks, which clears the cache.
+
+Smaller buffers were tried first, to leave the collector less to copy. A loss run's pauses came to about 63 ms with 64 MiB, 51 with 32 and 43 with 16, and with 8 it took over half as long again. That was too little gain for the extra merges of a larger store.
+Halving the share for every query would double the longest rest of a middling one, which has only 5 s. So a query that splits or spills also runs up a second debt, which is paid at half the rate and holds up only its like.
+Two peers took turns under `testing/bench/beside_report.py`:
+
+| A report's share | Paused | p99 beside over p99 alone, on cores kept by `chrt` | On shared cores | A later loss run, on kept cores |
+| --- | --- | --- | --- | --- |
+| 0.5% | 0.8% | 1.23, 1.52, 1.25 | 2.52, 1.57, 1.38, 1.58, 1.35 | 6 to 8 s |
+| 0.25% | 0.5% | 1.12, 1.03, 1.12 | 1.18, 4.04, 1.26, 1.15, 1.26 | 12 to 16 s |
+
+Both meet the aim on cores of their own, so much of the first excess was the machine: on shared cores a process that only slept woke over 1 ms late 3% of the time. The smaller share was taken for its margin, since a report that
+must be fast can have its own peer. What would help both is rows as columns of primitives, from the block decoder up.
 
 ## Rules
 
