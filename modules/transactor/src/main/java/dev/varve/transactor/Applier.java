@@ -61,6 +61,7 @@ final class Applier implements AutoCloseable {
   private Position position;
   private volatile long rulesT;
   private boolean broken;
+  private boolean overloaded;
   private volatile long lastTickNs;
 
   Applier(
@@ -191,6 +192,7 @@ final class Applier implements AutoCloseable {
         break;
       }
     }
+    overloaded &= !ready.isEmpty();
     position = group.end;
     busyNs.add(host.nowNs() - startNs);
     committer.commit(group);
@@ -202,11 +204,14 @@ final class Applier implements AutoCloseable {
 
   /**
    * This stage is slow while it has to read storage. A backlog whose senders have given up would
-   * then keep every new request waiting until its sender had given up too.
+   * then keep every new request waiting until its sender had given up too. Once that has happened,
+   * the queue is kept short until it empties.
    */
   private void refuseIfAbandoned(Attempt attempt) {
-    if (attempt.refusal == null && host.nowNs() - attempt.offeredNs > Turnstile.ABANDONED_NS) {
+    long limitNs = overloaded ? Turnstile.OVERLOAD_NS : Turnstile.ABANDONED_NS;
+    if (attempt.refusal == null && host.nowNs() - attempt.offeredNs > limitNs) {
       attempt.refusal = behind;
+      overloaded = true;
     }
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Turnstile {
   private static final long BURST_NS = Duration.ofSeconds(1).toNanos();
-  private static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
+  static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
 
   /** By then a sender with the default timeout is about to give up. */
   static final long ABANDONED_NS = Duration.ofSeconds(4).toNanos();

@@ -53,6 +53,24 @@ class BackPressureTest {
   }
 
   @Test
+  void aSerialStageThatStaysOverloadedStillSavesSomeWritesPromptly() {
+    Rig rig = new Rig();
+    rig.a.commit("claim", "{:claim/number \"busy\" :claim/count 0}");
+    SlowIncrement.HOSTS.put("busy", rig.a.host);
+    List<Duration> lateWaits = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      Duration sent = rig.world.elapsed();
+      CompletableFuture<TxResult> reply = rig.a.send("k" + i, "[:test/slowIncrement \"busy\"]");
+      if (i >= 200) {
+        reply.thenRun(() -> lateWaits.add(rig.world.elapsed().minus(sent)));
+      }
+      rig.run(50);
+    }
+
+    assertThat(lateWaits).filteredOn(wait -> wait.toMillis() < 3000).hasSizeGreaterThan(10);
+  }
+
+  @Test
   void withoutAnIndexerWritesSlowThenStopAndWithOneTheyResume() {
     long limit = 4 << 20;
     Rig rig = new Rig(1, false, TransactorConfig.defaults().withMemory(1 << 20, limit));
