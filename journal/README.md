@@ -48,6 +48,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [A relay that holds every open claim](relay-cache.md) | Filling from writes, a peer that takes no feed, what the compiler cost 25 JVMs, and the density test's runs |
 | [A relay's cache as a file](shared-files.md) | Reading without a call or a lock, hints for unique values, pages that had scattered, who may read the file, and what the peer still caches |
 | [The tail of a whole claim](read-tail.md) | The density tests with the file, the relay's lag, a smaller cache that gained nothing, and a table whose doubling stalled a machine |
+| [The figures of 0.3.0](figures-0.3.0.md) | The density test and failovers before the relay's file |
 | [The figures of 0.2.0](figures-0.2.0.md) | The full-size run, failovers and lists, as they were measured before that |
 | [The fetch storm](fetch-storm.md) | New roots and cold starts at full scale, a comparison that misled, and reading around |
 | [One budget for a heap](heap-budget.md) | What ran nodes out of memory, a compact schema, and caches that give way |

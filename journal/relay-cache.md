@@ -44,7 +44,7 @@ values stay, in the relay, for closed claims. The density test has too few of th
 ## What the density test showed
 
 All runs were on the same machines, in this order. A and B are the two machines of peers, whose speed changed during the day. Waits are for whole claims, in ms.
-[The manual](../docs/performance.md#the-density-test) has more of runs 1, 6, 8 and 9.
+[The figures of 0.3.0](figures-0.3.0.md#the-density-test) have more of runs 1, 6, 8 and 9.
 
 | Run | Build | A: p50, p99, cores | B: p50, p99, cores |
 | --- | --- | --- | --- |
