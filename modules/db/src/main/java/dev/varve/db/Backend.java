@@ -30,7 +30,11 @@ public interface Backend {
   /** Returns a key's history up to t at least, or null if that takes a fetch. Does not block. */
   @Nullable History peek(Key key, long t);
 
-  /** Returns the histories of distinct keys up to t at least, fetching together what is missing. */
+  /**
+   * Returns the histories of distinct keys up to t at least, fetching together what is missing. If
+   * they are large it may leave some out, but never all. The caller asks for each of those when it
+   * needs it.
+   */
   CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t);
 
   /**

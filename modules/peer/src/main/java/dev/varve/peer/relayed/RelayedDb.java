@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,9 @@ final class RelayedDb implements Backend {
 
   /** An estimate is used until the database has grown by a sixteenth, or for this long. */
   private static final long ESTIMATE_LIFE_NS = Duration.ofMinutes(1).toNanos();
+
+  /** No history is added to a batch that has reached this size. */
+  private static final long BATCH_BYTES = 8 << 20;
 
   private static final int ESTIMATE_GROWTH = 16;
   private static final int MOST_ESTIMATES = 1024;
@@ -186,26 +190,30 @@ final class RelayedDb implements Backend {
   public CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t) {
     Map<Key, History> found = new HashMap<>();
     Map<Key, Held> missing = new LinkedHashMap<>();
-    for (Key key : keys) {
+    long bytes = 0;
+    for (Iterator<Key> left = keys.iterator(); left.hasNext() && bytes < BATCH_BYTES; ) {
+      Key key = left.next();
       Held held = cache.get(key);
       History history = held.coversT() >= t ? held.history() : copy(key, held, t);
       if (history != null) {
         found.put(key, history);
+        bytes += history.heapBytes();
       } else {
         missing.put(key, held);
       }
     }
     // A reply is limited in size, so it may take several.
-    while (!missing.isEmpty()) {
+    while (!missing.isEmpty() && bytes < BATCH_BYTES) {
       Map<Key, History> more =
           relays.read(
               place -> fetch(place, missing, t, null).histories,
               () -> await(direct.reaching(t).load(missing.keySet(), t)));
-      more.forEach((key, history) -> {
-        if (missing.remove(key) != null) {
-          found.put(key, history);
+      for (Map.Entry<Key, History> each : more.entrySet()) {
+        if (missing.remove(each.getKey()) != null) {
+          found.put(each.getKey(), each.getValue());
+          bytes += each.getValue().heapBytes();
         }
-      });
+      }
     }
     return CompletableFuture.completedFuture(found);
   }
