@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Varve
-  version: 0.3.0
+  version: 0.4.0
   description: The HTTP interface of a peer. docs/http.md explains it.
 servers:
   - url: http://127.0.0.1:7400
