@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.api.Database;
 import dev.varve.node.NodeConfig;
 import dev.varve.peer.PeerConfig;
-import dev.varve.api.Database;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +47,8 @@ class LargeBatchTest {
       Basis basis = Basis.NEWEST.atLeast(t).within(Duration.ofMinutes(1));
 
       Database pulling = cluster.connect("pulling", PeerConfig.defaults()).db(basis);
-      assertThat(String.valueOf(pulling.pull("[{:doc/refs [:doc/tags]}]", List.of("doc/name", "all"))))
+      assertThat(
+              String.valueOf(pulling.pull("[{:doc/refs [:doc/tags]}]", List.of("doc/name", "all"))))
           .contains(names.stream().map(name -> "tag-" + name).toList());
       Database querying = cluster.connect("querying", PeerConfig.defaults()).db(basis);
       String query =
