@@ -211,6 +211,101 @@ Power loss, full and slow disks, lossy networks, wrong clocks, five log members 
 certificates, exports, `recover`, `handover` and a peer's `/health`, under faults. The full 3,000 transactions a second, a large store, and relays with full caches.
 Once a storage node has been replaced, a relay learns its address from the cluster, so its cut is only partial. `--spare-storage` was not repeated on the last commit.
 
+## Release 0.4.0
+
+New since the last runs were the relay's file, the watchdog, deadlines on calls, the writer's saved families and mapped filters, and refusals
+that outlast a failover. No run had a wrong answer or a lost transaction. The simulation found two faults, now mended.
+**One of its seeds still fails, and so did a run on one machine, in which calls waited over a minute.**
+
+### 39 minutes on six machines
+
+`58f7a847`, on three storage nodes of 2 cores and three machines of 4. Two of those each had a transactor, an indexer, a relay and an HTTP peer, and
+the third had the clients and a relay. One more HTTP peer, beside a storage node, had no relay on its machine. The relays' caches were 256 MiB, 2 GiB and 1.5 GiB,
+so that they evicted. The load offered was 2,000 transactions, 100 swaps and 1,500 questions a second, on 500,000 open claims, from an empty database.
+
+For the first four minutes only transactors were hurt. Then came a fault of a process, disk or clock about every 10 s, and beside those one of
+power or the network about every 35 s, but for a gap of five minutes. Only one storage node ever lost synced data.
+
+| Fault | Times |
+| --- | --- |
+| Transactors killed; paused. There were 116 takeovers | 72; 16 |
+| A transactor's files with flipped bytes; an old copy; a mix of old, new and missing; none | 22; 6; 17; 5 |
+| Relays killed; paused; stopped | 32; 34; 6 |
+| Storage nodes, indexers and HTTP peers killed; paused | 6 each; 6 each |
+| A storage disk empty; old; with flipped bytes. A kill of any writer followed 5 s later | 3; 4; 4 |
+| Power lost on a transactor's machine; on one storage node; on all storage; on every machine but the clients' | 15; 3; 2; 2 |
+| Partitions, of which one-way; loss with delay and reordering | 24, 4; 2 |
+| A full disk; a slow one; a clock jump | 12; 2; 6 |
+
+The log ended with 2,874,738 transactions. 3,596,213 reads were answered, 317,069 of them Datalog, and 94,067 were refused or got no reply.
+Writes stopped for at most 24 s. Transactors warmed up 89 times from their own files and 16 times from the other's. They refused their
+own file 15 times, and a filter's file 43 times, since a power loss leaves it empty. The HTTP peers found at least 220,000 families in a relay's file, and 32 copies failed their checksum.
+
+| Promise | Held? |
+| --- | --- |
+| 1, 2, 3, 5, 6, 7, 8, 9, 10 | Yes: the checker reported nothing. A wrong saved value would show as a false conflict, a wrong retraction or a broken history |
+| 4 | Yes in the first four minutes, by a count of failed reads of the newest basis or a known number. Reads by date were not judged. Later, with relays and storage hurt too, such reads did fail |
+| 11 | Yes: no process exited, no call hung, no reply stopped half-way, and every peer worked at the end |
+| A subscription gives each transaction once, in order | Yes, 2,854,695 |
+| Checkpoints stay true, and the disks are sound | At its first try `varve verify` named four damaged segments, all on the node whose bytes had been flipped. At its second it found nothing, with 453 kept checkpoints |
+
+A rehearsal of 13 minutes on `800835c6`, with 200,000 open claims, no partitions and one loss of all power, was clean too, on 1,447,564 transactions.
+When it lost all three relays and a storage disk at once, about 270 reads at a known basis were refused or timed out, as [the manual](../docs/operations.md#when-something-fails) allows.
+
+### The repeat on one machine, which failed
+
+`bin/faults run --seed 7 --rounds 2 --writes 700 --reads 1000` at `47de5e82`, for 16 minutes on 8 shared cores, at a load of about 60 on 32. The checker reported nothing, on
+500,779 transactions and 1,283,113 answered reads. Revoked tokens stayed revoked, nodes said to be spare were spare, and the subscription was right. `verify` passed at its second try, with 177 kept checkpoints.
+
+**But 66 calls waited over a minute, which fails the run.** All came in one stretch of 90 s in the first round, around the freezing of one storage node and the emptying of another. One embedded peer's
+writes stopped for 64 s, against 2.5 s on the HTTP peer. The calls then returned, and it did not recur in the second round. This is not mended, and its cause is not established. The thread dumps give two leads:
+
+- The four waiting calls that were traced were three lists and a history, each in a call to a relay. A read seems to make many such calls without looking at its own time limit in between.
+- In one dump 684 threads were blocked on the lock in `RelayedDb.hearFromFile`, and in another 153 on the one in `FileDates`. Both are new. On a starved peer they may form a convoy.
+
+### A starved machine
+
+`bin/faults failover --trials 3 --writes 1000 --reads 1000`, with all its processes confined by `taskset`. Other work shared those cores, at a load of 20 to 75 on 32.
+
+| Cores | Harness and commit | Result |
+| --- | --- | --- |
+| 2 | Old, `800835c6` | **Failed** in its first trial. About 440 reads at a known basis failed, while the log did not answer for up to 9 s |
+| 4 | Old, `800835c6` | **66 reads at a known basis failed.** The HTTP client had timed out, before the first fault |
+| 4 | New, `58f7a847` | Clean: 54,961 transactions and 402,497 answered reads. Writes stopped for up to 12.6 s |
+| 2 | New, `58f7a847` | **Failed** in its first trial: writes did not resume, and at least 150 reads at a known basis timed out |
+
+So **promise 4 held on four cores, and not on two**. In no run was a read at a known basis refused as `overloaded`, which was the failure of 0.3.0. On two cores the transactors'
+connections to storage kept going silent. They pass through the clients' process, which was itself starved, so more than the writer had failed. That is a likely cause, and was not proved.
+
+Two faults of the harness were mended between those runs, with no change to a limit, load or seed. They have not had a second reader.
+
+- **Its HTTP client queued behind the load.** Thread dumps showed the peer idle, and 2,198 runnable virtual threads among the clients. It now has platform threads.
+- **Its test that a peer works was a race.** A slow peer saved thousands of writes, but lost the swap of a contended register for two minutes. The test now has its own register.
+
+### The simulation
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| `58f7a847` | 1 to 10,000 | 1801 and 6476 (`PROGRESS`), 7125 (`READS_KEEP_WORKING`) |
+| `47de5e82` | 1 to 7,500 | 2278 (`PROGRESS`), 6334 (`READS_KEEP_WORKING`) |
+| `4992644f` | 1 to 3,000 | None |
+
+1. **The queue before the serial stage had no limit in time.** With tiny caches that stage read storage for each transaction, and managed about 25 a second. It worked off
+   requests whose senders had given up, and no new write was answered for 30 s. A request is now refused after 4 s there (`9f898206`). That was not enough: in
+   seed 2278 the queue stood at 4 s. After one such refusal the limit is now 200 ms until the queue empties (`4992644f`). Each seed passes with its change, and each change has a test in `BackPressureTest` that fails without it.
+2. **A read of the log waited for its peer's latest write**, even if it ended earlier. A peer at 211 that had acknowledged 250 refused 159 to 187. It now waits only for what it reads (`47de5e82`, `FreshnessTest`).
+3. **Not mended: a flush that is handed to a standby indexer which cannot reach storage holds up indexing for about 6 s.** Followers with the simulation's 120 KB for unindexed
+   facts then stop, which is why the peer above was behind. In seed 6334 a read of the log up to its peer's own write was refused after 5 s. Promise 3 allows that, but the
+   simulation demands more. By default a follower has room for far longer than 6 s of the standard load. Doing an overdue flush on the active indexer as well would close it.
+
+**Also not mended:** a relay that is stopped closes its file before its port, and logs an internal error for each call in between, 223 in the long run. Peers take those calls to the next relay.
+
+### Not exercised on real processes
+
+Five log members, schema changes, imports, restores, `recover`, `handover`, revoked certificates, peers of older releases and `--spare-storage`. Killing or pausing an embedded peer.
+A full `/dev/shm`, `--cache-group`, and a reboot, since the file survived these losses of power. A held-up write that crosses a failover was left to chance, though the simulation scripts it.
+The full 3,000 transactions a second, and a store of more than 3 million transactions, whose filters were only a few files. The changes after `58f7a847` had no run on separate machines.
+
 ## The first hour
 
 Large set, `8cf5bf9`: two minutes of shakedown and then 60 minutes of faults, mostly drawn at random about
