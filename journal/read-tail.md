@@ -13,7 +13,7 @@ that followed, and what each led to. A and B are the two machines of peers. B wa
 | 4 | `086755f0`, with hints and the three changes below. The relay was 35 s old | 0.30, 4.7, 3.5 | 0.37, 6.2, 4.2 |
 | 5 | The same, with half of the peers varied. Warm relays, 220 s of warm-up and 180 s timed | 0.33, 4.9, 3.7 | 0.40, 191, 4.7 |
 
-[The manual](../docs/performance.md#the-density-test) has the three runs after these. The machines' speed changed between runs, so only run 5 compares like with like.
+Run 3 had 20 pauses of the writer in its warm-up, and run 4 had 20 cuts. [The manual](../docs/performance.md#the-density-test) has the three runs after these. The machines' speed changed between runs, so only run 5 compares like with like.
 
 ## Where the slowest hundredth comes from
 
@@ -84,10 +84,21 @@ The tables of families are now sized at the start too. The fix came after the la
 
 A peer also closed the relay's file when it left, and read by call for up to two seconds after its return. It now keeps the file for three seconds.
 
+## Losing a relay, at density
+
+[The manual](../docs/performance.md#under-stress) has the figures. With four peers on one machine, a lost relay had cost a p99 of 4 ms. With 25, the first pause cost 10 s on that machine and 6 s on the
+other. The relay that was left refused lists, and its reads waited in its queue for one storage node. The same fault 80 s later cost 130 ms, and a kill 18 minutes later next to nothing.
+So the likely cause is code that had never run: the file spares a peer nearly every call for a claim, so that path is compiled only when it is first needed, on a machine with no cores to spare.
+That was not profiled.
+
+Two remedies were tried before this: leaving a silent relay within 150 ms, and keeping a connection to the next one. The next to try is to go on reading the stopped relay's file, which stays right up to
+its t, and to call only for what has changed since.
+
 ## Wrong guesses
 
 - That the peer's cache made the tail through its collector. It does not show at the 99.9th percentile.
 - That loading a relay could be made much cheaper. It is a flat profile of decompressing, decoding, merging and packing, at about 115 s on an idle machine and 170 to 220 s beside 25 starting peers.
+- That four peers on one machine would show what losing a relay costs.
 - That the silence was a lost packet or the collector.
 
 ## Not built
