@@ -64,7 +64,7 @@ final class Bases {
 
   /** Returns the newest view, but waits for none of this peer's writes after a transaction. */
   Follower.View newestUpTo(long lastT) {
-    return reach(Basis.NEWEST.asOf(Math.clamp(lastT, 0, ownT.get())));
+    return reach(Basis.NEWEST.of(database.id()).asOf(Math.clamp(lastT, 0, ownT.get())));
   }
 
   /** Converts a date that is asked about, unless it falls between a fork and its restore. */
