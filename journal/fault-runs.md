@@ -252,6 +252,9 @@ own file 15 times, and a filter's file 43 times, since a power loss leaves it em
 A rehearsal of 13 minutes on `800835c6`, with 200,000 open claims, no partitions and one loss of all power, was clean too, on 1,447,564 transactions.
 When it lost all three relays and a storage disk at once, about 270 reads at a known basis were refused or timed out, as [the manual](../docs/operations.md#when-something-fails) allows.
 
+**A repeat of six minutes on `ef61ed0f` was clean**, on the same machines with 50,000 open claims: 675,595 transactions and 624,122 answered reads. It had kills of every role, pauses of all
+but storage, an old and an empty disk, damaged transactor files, two partitions and three losses of power, one on every machine but the clients'. `verify` found nothing, and writes stopped for at most 18 s.
+
 ### The repeat on one machine, which failed
 
 `bin/faults run --seed 7 --rounds 2 --writes 700 --reads 1000` at `47de5e82`, for 16 minutes on 8 shared cores, at a load of about 60 on 32. The checker reported nothing, on
@@ -289,11 +292,13 @@ Two faults of the harness were mended between those runs, with no change to a li
 | `58f7a847` | 1 to 10,000 | 1801 and 6476 (`PROGRESS`), 7125 (`READS_KEEP_WORKING`) |
 | `47de5e82` | 1 to 7,500 | 2278 (`PROGRESS`), 6334 (`READS_KEEP_WORKING`) |
 | `4992644f` | 1 to 3,000 | None |
+| `ef61ed0f` | 1 to 1,000 | None |
 
 1. **The queue before the serial stage had no limit in time.** With tiny caches that stage read storage for each transaction, and managed about 25 a second. It worked off
    requests whose senders had given up, and no new write was answered for 30 s. A request is now refused after 4 s there (`9f898206`). That was not enough: in
    seed 2278 the queue stood at 4 s. After one such refusal the limit is now 200 ms until the queue empties (`4992644f`). Each seed passes with its change, and each change has a test in `BackPressureTest` that fails without it.
 2. **A read of the log waited for its peer's latest write**, even if it ended earlier. A peer at 211 that had acknowledged 250 refused 159 to 187. It now waits only for what it reads (`47de5e82`, `FreshnessTest`).
+   That change broke reading a restored database's log past its fork, which `BackupTest` caught (`652fc1ba`).
 3. **Not mended: a flush that is handed to a standby indexer which cannot reach storage holds up indexing for about 6 s.** Followers with the simulation's 120 KB for unindexed
    facts then stop, which is why the peer above was behind. In seed 6334 a read of the log up to its peer's own write was refused after 5 s. Promise 3 allows that, but the
    simulation demands more. By default a follower has room for far longer than 6 s of the standard load. Doing an overdue flush on the active indexer as well would close it.
@@ -304,7 +309,7 @@ Two faults of the harness were mended between those runs, with no change to a li
 
 Five log members, schema changes, imports, restores, `recover`, `handover`, revoked certificates, peers of older releases and `--spare-storage`. Killing or pausing an embedded peer.
 A full `/dev/shm`, `--cache-group`, and a reboot, since the file survived these losses of power. A held-up write that crosses a failover was left to chance, though the simulation scripts it.
-The full 3,000 transactions a second, and a store of more than 3 million transactions, whose filters were only a few files. The changes after `58f7a847` had no run on separate machines.
+The full 3,000 transactions a second, and a store of more than 3 million transactions, whose filters were only a few files.
 
 ## The first hour
 
