@@ -10,6 +10,7 @@ Options that are not listed here, such as --burst-at and --uniform-closed, go to
 
 import argparse
 import collections
+import concurrent.futures
 import datetime
 import http.client
 import ipaddress
@@ -23,7 +24,6 @@ import ssl
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from pathlib import Path
 
@@ -202,9 +202,8 @@ def perform(host: Host, options: argparse.Namespace, plan_options: list[str]) ->
         )
         driving = subprocess.Popen([HERE / "hosts.sh", host.address, "drive", host.run])
     timed_from = epoch_seconds(options.start_at) + options.warmup
-    faults = [threading.Thread(target=inflict, args=(host, fault, timed_from, seconds)) for fault in options.fault]
-    for fault in faults:
-        fault.start()
+    inflicting = concurrent.futures.ThreadPoolExecutor(len(options.fault) + 1)
+    faults = [inflicting.submit(inflict, host, fault, timed_from, seconds) for fault in options.fault]
     machine = {
         "address": host.address,
         "roles": host.roles,
@@ -217,14 +216,15 @@ def perform(host: Host, options: argparse.Namespace, plan_options: list[str]) ->
         # Drivers exit as the run ends, and their processor time goes with them.
         sleep_until(timed_from + min(second, seconds - 0.2))
         machine["samples"].append(sample(host, second))
-    for fault in faults:
-        fault.join()
     (host.folder / "machine.json").write_text(json.dumps(machine))
     if driving:
         driving.wait()
         host.step("summarize", host.run, "--into", host.folder)
     if host.with_role("writers")[:1] == [host.address]:
         host.step("complete")
+    # A fault that could not be made, as on a node that had died already, fails the run.
+    for fault in faults:
+        fault.result()
 
 
 def epoch_seconds(instant: str) -> float:
