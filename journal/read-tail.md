@@ -87,12 +87,19 @@ A peer also closed the relay's file when it left, and read by call for up to two
 ## Losing a relay, at density
 
 [The manual](../docs/performance.md#under-stress) has the figures. With four peers on one machine, a lost relay had cost a p99 of 4 ms. With 25, the first pause cost 10 s on that machine and 6 s on the
-other. The relay that was left refused lists, and its reads waited in its queue for one storage node. The same fault 80 s later cost 130 ms, and a kill 18 minutes later next to nothing.
+other. The relay that was left refused lists, and its reads waited in its queue for one storage node. The same fault 80 s later cost 130 ms, and a kill after that 210.
 So the likely cause is code that had never run: the file spares a peer nearly every call for a claim, so that path is compiled only when it is first needed, on a machine with no cores to spare.
 That was not profiled.
 
 Two remedies were tried before this: leaving a silent relay within 150 ms, and keeping a connection to the next one. The next to try is to go on reading the stopped relay's file, which stays right up to
 its t, and to call only for what has changed since.
+
+## A relay killed for memory
+
+By default a relay took 18% of its machine as heap and twice that as cache. With the cache full that is 17.0 GiB of 31.4, and 25 peers of 600 MiB are 14.6 more. Short runs had never filled the cache.
+In the burst of the long run, 40 minutes after the relay's start, the kernel killed it. The default is now 15%, which by the same arithmetic leaves 2.6 GiB.
+
+The script went on to kill that relay again, failed silently, and reported a minute in which losing it seemed to cost nothing. The next run's line of processor times, which had no relay in it, gave this away.
 
 ## Wrong guesses
 
