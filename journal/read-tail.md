@@ -13,7 +13,7 @@ that followed, and what each led to. A and B are the two machines of peers. B wa
 | 4 | `086755f0`, with hints and the three changes below. The relay was 35 s old | 0.30, 4.7, 3.5 | 0.37, 6.2, 4.2 |
 | 5 | The same, with half of the peers varied. Warm relays, 220 s of warm-up and 180 s timed | 0.33, 4.9, 3.7 | 0.40, 191, 4.7 |
 
-Run 3 had 20 pauses of the writer in its warm-up, and run 4 had 20 cuts. [The manual](../docs/performance.md#the-density-test) has the three runs after these. The machines' speed changed between runs, so only run 5 compares like with like.
+Run 3 had 20 pauses of the writer in its warm-up, and run 4 had 20 cuts. [The manual](../docs/performance.md#the-density-test) has the four runs after these. The machines' speed changed between runs, so only run 5 compares like with like.
 
 ## Where the slowest hundredth comes from
 
@@ -80,7 +80,7 @@ in a later warm-up. No collection or safepoint was near. But each time the relay
 doubles. The thread that doubles it holds the cache's lock.
 
 [A small program](experiments/table-doubling/) showed it: the slowest insertion took 506, 512 and 427 ms, always at that entry. With the table made at its full size they took 10, 14 and 16 ms.
-The tables of families are now sized at the start too. The fix came after the last density test, so its effect there is not measured.
+The tables of families are now sized at the start too. No relay with the fix has run long enough at density to show its effect there.
 
 A peer also closed the relay's file when it left, and read by call for up to two seconds after its return. It now keeps the file for three seconds.
 
@@ -97,7 +97,7 @@ its t, and to call only for what has changed since.
 ## A relay killed for memory
 
 By default a relay took 18% of its machine as heap and twice that as cache. With the cache full that is 17.0 GiB of 31.4, and 25 peers of 600 MiB are 14.6 more. Short runs had never filled the cache.
-In the burst of the long run, 40 minutes after the relay's start, the kernel killed it. The default is now 15%, which by the same arithmetic leaves 2.6 GiB.
+In the burst of the long run, 40 minutes after the relay's start, the kernel killed it. The default is now 15%, and in a further burst with nearly full caches at least 2.4 GiB stayed available.
 
 The script went on to kill that relay again, failed silently, and reported a minute in which losing it seemed to cost nothing. The next run's line of processor times, which had no relay in it, gave this away.
 
