@@ -180,7 +180,8 @@ final class Split {
     for (int i = 1; i < count; i++) {
       long share = unindexed + (total - unindexed) * i / count;
       int cut = Search.first(CUTS, at -> datomsIn.applyAsLong((at + 2) * step) >= share);
-      starts[i] = Math.min(Ids.LIMIT, first + Ids.of((cut + 2) * step, 0));
+      // Estimates can change between two cuts, and ranges that overlapped would count rows twice.
+      starts[i] = Math.clamp(first + Ids.of((cut + 2) * step, 0), starts[i - 1], Ids.LIMIT);
     }
     starts[count] = Ids.LIMIT;
     return starts;
