@@ -129,9 +129,19 @@ public final class Coercion {
       case String text -> Instants.parse(text);
       case OffsetDateTime time -> time.toInstant();
       case ZonedDateTime time -> time.toInstant();
-      case Date date -> Instant.ofEpochMilli(date.getTime());
+      case Date date -> moment(date);
       default -> null;
     };
+  }
+
+  /** JDBC's timestamp has finer digits. Its day and its time of day are no instants, and say so. */
+  @SuppressWarnings("JavaUtilDate")
+  private static @Nullable Instant moment(Date date) {
+    try {
+      return date.toInstant();
+    } catch (UnsupportedOperationException e) {
+      return null;
+    }
   }
 
   private static @Nullable Instant inMicros(@Nullable Instant instant) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
+import java.sql.Date;
+import java.sql.Timestamp;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
@@ -45,5 +47,14 @@ class CoercionTest {
   void aDateNeedsAnOffset() {
     assertThatThrownBy(() -> Coercion.to(ValueType.INSTANT, "2024-03-01"))
         .hasMessageContaining("with an offset");
+  }
+
+  @Test
+  void aTimestampKeepsItsMicrosecondsAndADayIsNoInstant() {
+    Instant at = Instant.parse("2024-03-01T10:00:00.123456Z");
+
+    assertThat(Coercion.to(ValueType.INSTANT, Timestamp.from(at))).isEqualTo(at);
+    assertThatThrownBy(() -> Coercion.to(ValueType.INSTANT, Date.valueOf("2024-03-01")))
+        .hasMessage("2024-03-01 is not of type instant");
   }
 }
