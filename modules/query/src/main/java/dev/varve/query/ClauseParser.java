@@ -196,7 +196,7 @@ final class ClauseParser {
     if (bodies.isEmpty() || bodies.stream().anyMatch(List::isEmpty)) {
       throw Syntax.bad(form, "it needs at least one clause");
     }
-    Rule rule = new Rule(Edn.print(form));
+    Rule rule = rules.newRule(Edn.print(form));
     bodies.forEach(clauses -> addBody(rule, rules, source, parameters, clauses));
     return new Clause.Use(
         rule.name, rule, flat(parameters).stream().<Term>map(this::variable).toList(), negated);

@@ -1,17 +1,11 @@
 package dev.varve.query;
 
-import dev.varve.model.ErrorCode;
-import dev.varve.model.VarveException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * use it.
  */
 final class Rule {
-  private static final int MOST_WAYS = 256;
 
   final String name;
   final List<Body> bodies = new ArrayList<>();
@@ -29,40 +22,32 @@ final class Rule {
   /** The parameters that a caller must bind. */
   final BitSet required = new BitSet();
 
-  private final Map<BitSet, Optional<String>> obstacles = new HashMap<>();
-  private @Nullable Boolean recursive;
+  private final Obstacles obstacles;
+  private volatile @Nullable Boolean recursive;
 
-  Rule(String name) {
+  /** Takes the obstacles of its program, which all of that program's rules share. */
+  Rule(String name, Obstacles obstacles) {
     this.name = name;
+    this.obstacles = obstacles;
   }
 
   /** Says why this rule cannot run with only these parameters known, or returns null if it can. */
-  synchronized @Nullable String obstacle(BitSet known) {
-    if (!obstacles.containsKey(known)) {
-      if (obstacles.size() >= MOST_WAYS) {
-        throw new VarveException(
-            ErrorCode.TOO_LARGE,
-            "the rule "
-                + name
-                + " is used with over "
-                + MOST_WAYS
-                + " different sets of bound arguments");
-      }
-      // A recursive use is taken to be able to run while its own bodies are examined.
-      obstacles.put(known, Optional.empty());
-      obstacles.put(
-          known,
-          bodies.stream().flatMap(body -> Stream.ofNullable(obstacle(body, known))).findFirst());
-    }
-    return Objects.requireNonNull(obstacles.get(known)).orElse(null);
+  @Nullable String obstacle(BitSet known) {
+    return obstacles.of(
+        this,
+        known,
+        () ->
+            bodies.stream().flatMap(body -> Stream.ofNullable(obstacle(body, known))).findFirst());
   }
 
   /** Tells whether it uses itself, at any depth. Ask only once every rule has its bodies. */
-  synchronized boolean isRecursive() {
-    if (recursive == null) {
-      recursive = bodies.stream().anyMatch(body -> reachableFrom(body.clauses()).contains(this));
+  boolean isRecursive() {
+    Boolean known = recursive;
+    if (known == null) {
+      known = bodies.stream().anyMatch(body -> reachableFrom(body.clauses()).contains(this));
+      recursive = known;
     }
-    return recursive;
+    return known;
   }
 
   /** Returns the slots of a body that are bound when these parameters are. */

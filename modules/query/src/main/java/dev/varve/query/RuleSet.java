@@ -22,6 +22,7 @@ final class RuleSet {
 
   private final Map<Symbol, List<Definition>> definitions = new LinkedHashMap<>();
   private final Map<List<Symbol>, Rule> parsed = new HashMap<>();
+  private final Obstacles obstacles = new Obstacles();
 
   RuleSet(@Nullable Object textOrData) {
     if (!((textOrData == null ? List.of() : Syntax.read(textOrData)) instanceof List<?> rules)) {
@@ -65,11 +66,16 @@ final class RuleSet {
     if (known != null) {
       return known;
     }
-    Rule rule = new Rule(name.text());
+    Rule rule = newRule(name.text());
     parsed.put(List.of(name, source), rule);
     alternatives.forEach(definition ->
         ClauseParser.addBody(rule, this, source, definition.parameters(), definition.clauses()));
     return rule;
+  }
+
+  /** Starts a rule of the same program, with no bodies. */
+  Rule newRule(String name) {
+    return new Rule(name, obstacles);
   }
 
   /** Refuses a rule that depends on its own negation, which has no single meaning. */
