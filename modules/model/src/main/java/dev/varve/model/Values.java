@@ -5,7 +5,10 @@ import java.math.BigInteger;
 import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * UUIDs sort as unsigned numbers. Decimals compare by value, so 1.0 and 1.00 tie.
  */
 public final class Values {
+  /** Stands for a URI, whose own {@code equals} ignores the case of a host and of an escape. */
+  private record UriText(String text) {}
+
   private Values() {}
 
   public static int compare(@Nullable Object left, @Nullable Object right) {
@@ -58,6 +64,23 @@ public final class Values {
         yield keys;
       }
       default -> value;
+    };
+  }
+
+  /**
+   * Returns a key that is equal only for the same data, spelled alike. So it tells 1.0 from 1.00,
+   * and two URIs that differ in case, inside lists and sets too.
+   */
+  public static @Nullable Object spelling(@Nullable Object data) {
+    return switch (data) {
+      case URI uri -> new UriText(uri.toString());
+      case Collection<?> items -> {
+        Collection<@Nullable Object> keys =
+            items instanceof Set ? new HashSet<>() : new ArrayList<>(items.size());
+        items.forEach(item -> keys.add(spelling(item)));
+        yield keys;
+      }
+      case null, default -> data;
     };
   }
 

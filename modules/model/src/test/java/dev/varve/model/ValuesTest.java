@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
+import dev.varve.model.text.Edn;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -86,5 +87,20 @@ class ValuesTest {
   void halfASurrogatePairIsRefusedRatherThanChanged() {
     assertThatThrownBy(() -> ValueCodec.write(new ByteWriter(), "a\ud83d"))
         .hasMessage("the string that starts \"a\" has half a surrogate pair at character 2");
+  }
+
+  @Test
+  void urisThatDifferInCaseAreTwoValues() {
+    URI upper = URI.create("https://Files.example/a%2Fb");
+    URI lower = URI.create("https://files.example/a%2fb");
+
+    assertThat(new Datom(1, 2, upper, 3, true))
+        .isNotEqualTo(new Datom(1, 2, lower, 3, true))
+        .isEqualTo(new Datom(1, 2, URI.create(upper.toString()), 3, true));
+    assertThat(new Datom(1, 2, List.of(upper), 3, true))
+        .isNotEqualTo(new Datom(1, 2, List.of(lower), 3, true));
+    assertThat(Values.spelling(upper)).isNotEqualTo(Values.spelling(new Symbol(upper.toString())));
+    String set = "#{#uri \"" + upper + "\" #uri \"" + lower + "\"}";
+    assertThat(Edn.print(Edn.parse(set))).isEqualTo(set);
   }
 }

@@ -3,6 +3,7 @@ package dev.varve.api;
 import dev.varve.model.Bytes;
 import dev.varve.model.Coercion;
 import dev.varve.model.Keyword;
+import dev.varve.model.ValueSet;
 import dev.varve.model.VarveException;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -64,9 +64,7 @@ final class ComponentReader {
       for (Object item : given) {
         items.add(item == null ? null : convert(item));
       }
-      return declared == List.class
-          ? Collections.unmodifiableList(items)
-          : Collections.unmodifiableSet(new LinkedHashSet<>(items));
+      return declared == List.class ? Collections.unmodifiableList(items) : new ValueSet(items);
     }
     if (value == null && declared.isPrimitive()) {
       throw refusal("has no value: declare it as " + target.getSimpleName() + " to allow that");

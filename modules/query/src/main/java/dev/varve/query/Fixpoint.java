@@ -31,10 +31,10 @@ final class Fixpoint {
 
   /** One question to a rule, and its answers so far: the values of the other parameters. */
   final class Goal {
-    private final Set<List<Object>> seen = new HashSet<>();
+    private final Set<List<?>> seen = new HashSet<>();
     private final List<List<Object>> answers = new ArrayList<>();
     private final List<Waiter> waiters = new ArrayList<>();
-    private Set<List<Object>> carriedOnFrom = Set.of();
+    private Set<List<?>> carriedOnFrom = Set.of();
     private boolean hasNews;
 
     boolean holds() {
@@ -50,7 +50,7 @@ final class Fixpoint {
     }
 
     private void answer(List<Object> values) {
-      if (seen.add(values)) {
+      if (seen.add(Rows.key(values))) {
         hold(ENTRY_BYTES + Rows.bytes(values));
         answers.add(values);
         announce();
@@ -92,7 +92,7 @@ final class Fixpoint {
     private final Rule rule;
     private final int[] known;
     private final List<Stage> stages = new ArrayList<>();
-    private final Map<List<Object>, Goal> goals = new HashMap<>();
+    private final Map<List<?>, Goal> goals = new HashMap<>();
 
     private Table(Rule rule, BitSet parameters) {
       this.rule = rule;
@@ -107,11 +107,12 @@ final class Fixpoint {
     }
 
     Goal goal(List<Object> values) {
-      Goal goal = goals.get(values);
+      List<?> key = Rows.key(values);
+      Goal goal = goals.get(key);
       if (goal == null) {
         hold(3L * ENTRY_BYTES + Rows.bytes(values));
         goal = new Goal();
-        goals.put(values, goal);
+        goals.put(key, goal);
         unstarted.add(new Start(this, goal, values));
       }
       return goal;
@@ -129,14 +130,15 @@ final class Fixpoint {
 
     /** Has a row's goal carry on from some values, unless those have a goal to wait on. */
     boolean carryOn(@Nullable Object[] row, List<Object> values) {
-      if (goals.containsKey(values)) {
+      List<?> key = Rows.key(values);
+      if (goals.containsKey(key)) {
         return false;
       }
       Goal goal = goalOf(row);
       if (goal.carriedOnFrom.isEmpty()) {
         goal.carriedOnFrom = new HashSet<>();
       }
-      if (goal.carriedOnFrom.add(values)) {
+      if (goal.carriedOnFrom.add(key)) {
         hold(ENTRY_BYTES + Rows.bytes(values));
         unstarted.add(new Start(this, goal, values));
       }

@@ -7,6 +7,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
+import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ValueCodec;
 import java.math.BigDecimal;
@@ -41,6 +42,11 @@ record Given(Object raw) {
 
   static Given of(@Nullable Object written) {
     return new Given(Objects.requireNonNullElse(normal(written, 0), Nil.NIL));
+  }
+
+  /** Returns what stands for this in a {@link Rows#key}. */
+  Given key() {
+    return new Given(Objects.requireNonNull(Values.spelling(raw)));
   }
 
   /** Returns what a row holds as a plain value. */

@@ -117,7 +117,7 @@ final class Hints {
   private static @Nullable Object common(Term term, List<Probe> probes) {
     Object first = term.in(probes.getFirst().row());
     for (int i = 1; term instanceof Term.Variable && i < probes.size(); i++) {
-      if (!Objects.equals(first, term.in(probes.get(i).row()))) {
+      if (!Objects.equals(Rows.keyOf(first), Rows.keyOf(term.in(probes.get(i).row())))) {
         return null;
       }
     }

@@ -238,7 +238,7 @@ final class PatternJoin implements Step {
   }
 
   private static boolean haveOneValue(List<Probe> probes) {
-    return probes.stream().allMatch(probe -> Objects.equals(probe.v(), probes.getFirst().v()));
+    return probes.stream().allMatch(probe -> Values.compare(probe.v(), probes.getFirst().v()) == 0);
   }
 
   private JoinKey keyOf(Probe probe) {
@@ -413,7 +413,7 @@ final class PatternJoin implements Step {
       if (probe.attribute() == null || probe.attribute().id() != attribute.id()) {
         return null;
       }
-      oneValue &= Objects.equals(probe.v(), first.v());
+      oneValue &= Values.compare(probe.v(), first.v()) == 0;
       lowest = Math.min(lowest, probe.e());
       highest = Math.max(highest, probe.e());
     }

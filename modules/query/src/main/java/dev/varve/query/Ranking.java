@@ -1,10 +1,10 @@
 package dev.varve.query;
 
+import dev.varve.model.ValueSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +91,7 @@ final class Ranking implements AutoCloseable {
     budget.hold(-keptBytes);
     return switch (function) {
       case COUNT_DISTINCT -> distinct;
-      case DISTINCT -> Collections.<@Nullable Object>unmodifiableSet(new LinkedHashSet<>(kept));
+      case DISTINCT -> new ValueSet(kept);
       case MEDIAN ->
           kept.size() == 1
               ? kept.getFirst()

@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import dev.varve.model.Keyword;
+import dev.varve.model.ValueSet;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
@@ -9,7 +10,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -133,7 +133,7 @@ final class RowCodec {
       case GIVEN -> new Given(Objects.requireNonNull(readValue(in)));
       case NIL -> Given.Nil.NIL;
       case LIST -> Collections.<@Nullable Object>unmodifiableList(readAll(in));
-      case SET -> Collections.<@Nullable Object>unmodifiableSet(new LinkedHashSet<>(readAll(in)));
+      case SET -> new ValueSet(readAll(in));
       case MAP -> {
         List<@Nullable Object> keys = readAll(in);
         List<@Nullable Object> values = readAll(in);

@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import dev.varve.model.Bytes;
 import dev.varve.model.Keyword;
+import dev.varve.model.Values;
 import dev.varve.runtime.Outlined;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -108,6 +109,19 @@ final class Rows {
       row[variable.slot()] = value;
     }
     return true;
+  }
+
+  /** Returns a key that is equal only for the very same things in a row, spelled alike. */
+  static List<@Nullable Object> key(List<?> held) {
+    List<@Nullable Object> key = new ArrayList<>(held.size());
+    for (Object one : held) {
+      key.add(keyOf(one));
+    }
+    return key;
+  }
+
+  static @Nullable Object keyOf(@Nullable Object held) {
+    return held instanceof Given given ? given.key() : Values.spelling(held);
   }
 
   static long rowBytes(@Nullable Object[] row) {

@@ -313,7 +313,7 @@ final class Stage implements Rows.Sink {
       for (int slot = spent.nextSetBit(0); slot >= 0; slot = spent.nextSetBit(slot + 1)) {
         thinned[slot] = null;
       }
-      distinct.putIfAbsent(Arrays.asList(thinned), thinned);
+      distinct.putIfAbsent(Rows.key(Arrays.asList(thinned)), thinned);
     }
     if (distinct.size() > rows.size() - rows.size() / 8) {
       thinFrom = rowsIn + (long) UNTHINNED_BATCHES * rows.size();

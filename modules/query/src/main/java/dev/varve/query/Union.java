@@ -18,10 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class Union {
   /** The rows of a batch that ask the same question. */
   private static final class Askers {
+    final List<Object> question;
     final List<@Nullable Object[]> rows = new ArrayList<>(1);
+
+    Askers(List<Object> question) {
+      this.question = question;
+    }
   }
 
-  private record Told(Askers askers, List<Object> answer) {}
+  private record Told(Askers askers, List<?> answer) {}
 
   private final Budget budget;
   private final Rule rule;
@@ -45,15 +50,15 @@ final class Union {
   }
 
   void run(List<@Nullable Object[]> rows, Function<@Nullable Object[], List<Object>> question) {
-    Map<List<Object>, Askers> questions = new LinkedHashMap<>();
+    Map<List<?>, Askers> questions = new LinkedHashMap<>();
     for (@Nullable Object[] row : rows) {
-      Askers askers = questions.computeIfAbsent(question.apply(row), _ -> new Askers());
-      askers.rows.add(row);
+      List<Object> values = question.apply(row);
+      questions.computeIfAbsent(Rows.key(values), _ -> new Askers(values)).rows.add(row);
     }
     for (int i = 0; i < stages.size(); i++) {
       Body body = rule.bodies.get(i);
       Rows.Out first = new Rows.Out(budget, stages.get(i));
-      questions.forEach((values, askers) -> body.start(known, values, askers, first::add));
+      questions.values().forEach(askers -> body.start(known, askers.question, askers, first::add));
       first.flush();
     }
   }
@@ -67,7 +72,7 @@ final class Union {
     for (@Nullable Object[] row : rows) {
       Askers askers = (Askers) Objects.requireNonNull(row[row.length - 1]);
       List<Object> answer = Body.answer(row, asked);
-      if (told.add(new Told(askers, answer))) {
+      if (told.add(new Told(askers, Rows.key(answer)))) {
         askers.rows.forEach(asker -> step.join(asker, answer, out));
       }
     }

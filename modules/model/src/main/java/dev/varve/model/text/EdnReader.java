@@ -5,7 +5,9 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.TempId;
+import dev.varve.model.ValueSet;
 import dev.varve.model.ValueType;
+import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ValueCodec;
 import java.time.DateTimeException;
@@ -15,8 +17,8 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -185,13 +187,14 @@ final class EdnReader {
       case Token.BEGIN_LIST -> new EdnList(items(Token.END_LIST, depth));
       case Token.BEGIN_MAP -> map(null, depth);
       case Token.BEGIN_SET -> {
-        Set<@Nullable Object> set = new LinkedHashSet<>();
-        for (Object item : items(Token.END_MAP_OR_SET, depth)) {
-          if (!set.add(item)) {
+        List<@Nullable Object> members = items(Token.END_MAP_OR_SET, depth);
+        Set<@Nullable Object> seen = new HashSet<>();
+        for (Object item : members) {
+          if (!seen.add(Values.spelling(item))) {
             throw invalid(start, "the set has " + Coercion.describe(item) + " twice");
           }
         }
-        yield set;
+        yield new ValueSet(members);
       }
       case Token.DEFAULT_NAMESPACE_FOLLOWS -> {
         if (token(depth) instanceof us.bpsm.edn.Symbol name && token(depth) == Token.BEGIN_MAP) {
