@@ -1,16 +1,19 @@
 #!/usr/bin/env python3
 """Checks a Varve export, from docs/audit.md, RFC 8032 and RFC 9162 alone.
 
-usage: check_export.py EXPORT PUBLIC_KEY [KEPT_CHECKPOINT]
+usage: check_export.py EXPORT PUBLIC_KEY [KEPT_CHECKPOINT [REPLACED_KEY ...]]
 
-Prints one line of JSON for each proven fact: [t, e, attribute, value, added].
+Prints one line of JSON for each proven fact: [t, e, attribute, value, added], and says on
+standard error whether they are an entity's whole history or only chosen transactions.
 Exits with 3 for an entity's export of release 0.2.0, which is genuine but may not be whole.
 It shares no code with Varve, and needs only Python's standard library.
 """
 
 import base64
+import codecs
 import hashlib
 import json
+import re
 import struct
 import sys
 import uuid
@@ -21,6 +24,12 @@ D = -121665 * pow(121666, -1, P) % P
 IDENT, IS_COMPONENT = 1, 5
 STAMP = range(20, 25)
 FIRST_USER_ATTRIBUTE = 128
+UNATTESTED, ATTESTED = "varve-export/1", "varve-export/2"
+FIELDS = {UNATTESTED: {"format", "db", "t", "checkpoint", "entity", "transactions", "consistency"}}
+FIELDS[ATTESTED] = FIELDS[UNATTESTED] | {"excerpts", "attributes", "signature"}
+CHECKPOINT = re.compile(
+    r"([^\s+]+)\n(0|[1-9][0-9]{0,17})\n([A-Za-z0-9+/]{43}=)\n\n((?:— [^\s+]+ [A-Za-z0-9+/]+={0,2}\n)+)", re.ASCII
+)
 
 
 def require(condition, problem):
@@ -65,36 +74,105 @@ def sha256(data):
     return hashlib.sha256(data).digest()
 
 
-def check_signature(text, lines, public_key):
-    name, _, typed = public_key.strip().split("+", 2)
-    typed = base64.b64decode(typed)
-    key_id = sha256(name.encode() + b"\n" + typed)[:4]
-    ours = [base64.b64decode(line.split(" ")[2]) for line in lines.splitlines() if line.startswith(f"— {name} ")]
-    ours = [signature[4:] for signature in ours if signature[:4] == key_id]
-    require(ours, "it is not signed with this key")
-    require(all(ed25519(typed[1:], text.encode(), one) for one in ours), "bad signature")
+def spell(data):
+    return base64.b64encode(data).decode()
 
 
-def open_checkpoint(text, public_key):
-    body, lines = text.split("\n\n")
-    origin, size, root = body.split("\n")
-    require(public_key.strip().startswith(origin + "+"), "it is not signed with this key")
-    check_signature(body + "\n", lines, public_key)
-    return int(size), base64.b64decode(root)
+def unspell(text):
+    data = base64.b64decode(text)
+    require(spell(data) == text, "some base64 is not as it was exported")
+    return data
 
 
-def statement(export):
-    def spell(data):
-        return base64.b64encode(data).decode()
+def tidy(text):
+    """Undoes what editors do to a key or a checkpoint."""
+    return text.replace("\ufeff", "").replace("\r\n", "\n").strip()
 
-    origin, size, root = export["checkpoint"].split("\n")[:3]
+
+class Key:
+    def __init__(self, text):
+        self.name, given_id, typed = tidy(text).split("+", 2)
+        typed = unspell(typed)
+        self.id, self.bytes = sha256(self.name.encode() + b"\n" + typed)[:4], typed[1:]
+        require(typed[0] == 1 and len(typed) == 33 and self.id.hex() == given_id, "this is not a public key")
+
+    def signatures(self, lines):
+        """Passes over the lines of other keys."""
+        start = f"— {self.name} "
+        named = [line[len(start) :] for line in lines if line.startswith(start)]
+        return [unspell(one)[4:] for one in named if base64.b64decode(one[:8])[:4] == self.id]
+
+    def check(self, text, lines):
+        ours = self.signatures(lines)
+        require(ours, "it is not signed with this key")
+        require(all(len(one) == 64 and ed25519(self.bytes, text.encode(), one) for one in ours), "bad signature")
+
+
+class Checkpoint:
+    def __init__(self, text):
+        parts = CHECKPOINT.fullmatch(text)
+        require(parts, "this is not a checkpoint")
+        self.origin, self.size, self.root = parts[1], int(parts[2]), unspell(parts[3])
+        self.body, self.lines = text[: parts.start(4) - 1], parts[4].splitlines()
+
+    def check(self, key):
+        require(key.name == self.origin, "it is not signed with this key")
+        key.check(self.body, self.lines)
+
+
+def without_repeats(pairs):
+    require(len(dict(pairs)) == len(pairs), "a field is given twice")
+    return dict(pairs)
+
+
+def require_fields(holder, names, what):
+    require(isinstance(holder, dict) and set(holder) == set(names), f"{what} has other fields than it should")
+
+
+def is_number(value):
+    return type(value) is int and 0 <= value < 2**63
+
+
+def listed(value):
+    require(isinstance(value, list), "a list has another type")
+    return value
+
+
+def hashes(holder):
+    proof = [unspell(one) for one in listed(holder["proof"])]
+    require(all(len(one) == 32 for one in proof), "a hash has another length")
+    return proof
+
+
+def open_export(text):
+    """Returns an export and its checkpoint. Nothing that a person could read in it is left unchecked."""
+    export = json.loads(text, object_pairs_hook=without_repeats)
+    require(export["format"] in FIELDS, "unknown format")
+    require_fields(export, FIELDS[export["format"]], "the export")
+    checkpoint = Checkpoint(export["checkpoint"])
+    require(is_number(export["t"]) and export["t"] == checkpoint.size, "its t is not that of its checkpoint")
+    require("varve/" + export["db"] == checkpoint.origin, "its db is not that of its checkpoint")
+    require(export["entity"] is None or is_number(export["entity"]), "its entity is not a number")
+    for kind, names in (("transactions", ("t", "frame", "proof")), ("excerpts", ("t", "frame"))):
+        for one in listed(export.get(kind, [])):
+            require_fields(one, names, f"one of its {kind}")
+            require(is_number(one["t"]), f"one of its {kind} has no number")
+    if (growth := export["consistency"]) is not None:
+        require_fields(growth, ("since", "proof"), "its proof of consistency")
+        require(is_number(growth["since"]) and growth["since"] <= checkpoint.size, "a proof starts outside the log")
+        hashes(growth)
+    require(all(a == str(int(a)) for a in export.get("attributes", {}).keys()), "an attribute has no number")
+    return export, checkpoint
+
+
+def statement(export, checkpoint):
     entity = "none" if export["entity"] is None else export["entity"]
-    lines = [export["format"], origin, f"{size} {root}", f"entity {entity}"]
+    lines = [export["format"], checkpoint.origin, f"{checkpoint.size} {spell(checkpoint.root)}", f"entity {entity}"]
     for a in sorted(export["attributes"], key=int):
         lines.append(f"attribute {a} {spell(export['attributes'][a].encode())}")
     for kind in ("transaction", "excerpt"):
         for one in export[kind + "s"]:
-            leaf = sha256(b"\0" + base64.b64decode(one["frame"]))
+            leaf = sha256(b"\0" + unspell(one["frame"]))
             lines.append(f"{kind} {one['t']} {spell(leaf)}")
     return "\n".join(lines) + "\n"
 
@@ -117,7 +195,7 @@ def climb(index, last, start, proof):
 
 def extends(old_size, old_root, size, root, proof):
     if old_size in (0, size):
-        return old_root == (root if old_size else sha256(b""))
+        return not proof and old_root == (root if old_size else sha256(b""))
     if old_size & (old_size - 1) == 0:
         proof = [old_root] + proof
     index, last = old_size - 1, size - 1
@@ -179,11 +257,11 @@ def datoms(frame, expected_t):
         yield expected_t, e, a, reader.value(), added == 1
 
 
-def attested(export, facts, key):
+def attested(export, checkpoint, facts, key):
     """Returns the names and the facts of an export in format 2."""
-    check_signature(statement(export), export["signature"], key)
+    key.check(statement(export, checkpoint), [export["signature"]])
     for one in export["excerpts"]:
-        facts += datoms(base64.b64decode(one["frame"]), one["t"])
+        facts += datoms(unspell(one["frame"]), one["t"])
 
     def shown(t, e, a):
         return export["entity"] in (None, e) or e != 2**52 + t or a not in STAMP
@@ -211,41 +289,60 @@ def unattested(export, facts, size):
     return names, shown
 
 
-def main(export_file, key_file, kept_file=None):
-    def read(name):
-        with open(name, encoding="utf-8") as file:
-            return file.read()
+def read(name):
+    with open(name, "rb") as file:
+        data = file.read()
+    return data.decode("utf-16" if data[:2] in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE) else "utf-8-sig")
 
-    def hashes(holder):
-        return [base64.b64decode(one) for one in holder["proof"]] if holder else []
 
-    export, key = json.loads(read(export_file)), read(key_file)
-    require(export["format"] in ("varve-export/1", "varve-export/2"), "unknown format")
-    size, root = open_checkpoint(export["checkpoint"], key)
+def check_kept(text, keys, export, checkpoint):
+    """Takes a checkpoint as text, or in the JSON of an export or of the HTTP call's reply."""
+    kept = Checkpoint(tidy(json.loads(text)["checkpoint"] if text.strip().startswith("{") else text) + "\n")
+    # An ancestor's checkpoint has another key. Whoever kept it vouches for it.
+    if own := [key for key in keys if key.name == kept.origin]:
+        kept.check(next((key for key in own if key.signatures(kept.lines)), own[0]))
+    proof = []
+    if kept.size != checkpoint.size:
+        growth = export["consistency"]
+        require(growth and growth["since"] == kept.size, f"it has no proof that starts at t = {kept.size}")
+        proof = hashes(growth)
+    require(extends(kept.size, kept.root, checkpoint.size, checkpoint.root, proof), "history was rewritten")
+
+
+def main(export_file, key_file, kept_file=None, *replaced_key_files):
+    key = Key(read(key_file))
+    export, checkpoint = open_export(read(export_file))
+    checkpoint.check(key)
     if kept_file:
-        kept = open_checkpoint(read(kept_file), key)
-        require(extends(*kept, size, root, hashes(export["consistency"])), "history was rewritten")
-    facts, last = [], 0
+        check_kept(read(kept_file), [key, *(Key(read(name)) for name in replaced_key_files)], export, checkpoint)
+    facts, last, size = [], 0, checkpoint.size
     for one in export["transactions"]:
-        t, frame = one["t"], base64.b64decode(one["frame"])
+        t, frame = one["t"], unspell(one["frame"])
         require(last < t <= size, f"transaction {t} is out of place")
-        require(climb(t - 1, size - 1, sha256(b"\0" + frame), hashes(one))[1] == root, f"transaction {t}")
+        require(climb(t - 1, size - 1, sha256(b"\0" + frame), hashes(one))[1] == checkpoint.root, f"transaction {t}")
         facts += datoms(frame, t)
         last = t
 
-    old = export["format"] == "varve-export/1"
-    names, facts = unattested(export, facts, size) if old else attested(export, facts, key)
+    old = export["format"] == UNATTESTED
+    names, facts = unattested(export, facts, size) if old else attested(export, checkpoint, facts, key)
     for t, e, a, v, added in facts:
         print(json.dumps([t, e, names.get(a, a), v, added], separators=(",", ":")))
-    if old and export["entity"] is not None:
+    sys.stdout.flush()
+    if export["entity"] is None:
+        print("Sound: these are chosen transactions, and not the whole history of anything.", file=sys.stderr)
+    elif old:
         print("NOT PROVED WHOLE: this format cannot show that nothing was left out.", file=sys.stderr)
         sys.exit(3)
+    else:
+        print(f"Sound: the signer states that this is the whole history of entity {export['entity']}.", file=sys.stderr)
 
 
 if __name__ == "__main__":
-    if len(sys.argv) not in (3, 4):
+    if len(sys.argv) < 3:
         sys.exit(__doc__)
     try:
         main(*sys.argv[1:])
     except OSError as error:
-        sys.exit(f"cannot read {error.filename}: {error.strerror}")
+        sys.exit(f"{error.filename or 'the output'}: {error.strerror}")
+    except (ValueError, TypeError, LookupError, AttributeError) as error:
+        sys.exit(f"not sound: a file is not in its format ({error!r})")

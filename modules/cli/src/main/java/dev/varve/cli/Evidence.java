@@ -191,6 +191,8 @@ final class Evidence {
                 .formatted(export.entity(), file));
       } else if (against != null) {
         Console.note("By " + against + ", they are the entity's whole history up to there.");
+      } else {
+        Console.note("They are chosen transactions, and not the whole history of anything.");
       }
       return open ? NOT_PROVED_WHOLE : 0;
     }

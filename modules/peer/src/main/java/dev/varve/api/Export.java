@@ -59,9 +59,10 @@ public record Export(
    * What a sound export shows.
    *
    * @param changes the facts about the entity and its components, or without an entity every fact
-   * @param otherFacts how many more facts its transactions reveal, besides schema and provenance
-   * @param complete whether the signer states that nothing is left out. Only an export of release
-   *     0.2.0 or earlier lacks that, or reveals other facts
+   * @param otherFacts how many more facts its transactions reveal, besides schema and provenance.
+   *     Only an export of release 0.2.0 or earlier reveals any
+   * @param complete whether the signer states that the changes are an entity's whole history. It
+   *     never does of chosen transactions, nor in an export of release 0.2.0 or earlier
    */
   public record Proven(List<Change> changes, long otherFacts, boolean complete) {}
 
@@ -145,7 +146,7 @@ public record Export(
       throw VarveException.corrupt(
           "the export is not as it was signed: something in it was left out, added or changed");
     }
-    return new Proven(changes(whole, attestation), 0, true);
+    return new Proven(changes(whole, attestation), 0, entity != null);
   }
 
   /** Returns the text that binds everything but the proofs to the checkpoint. */

@@ -23,7 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The file of an {@link Export}: the record below as JSON, with bytes in base64. Whatever a person
- * could read in it must agree with the evidence, so unknown and repeated fields are refused.
+ * could read in it must agree with the evidence, so a file is refused unless it is the very JSON
+ * value that its export is written as.
  */
 final class ExportJson {
   static final String FORMAT = "varve-export/2";
@@ -103,12 +104,20 @@ final class ExportJson {
         transactions.add(new Export.Inclusion(frame(leaf.t, leaf.frame), hashes(leaf.proof)));
       }
       Growth growth = file.consistency;
-      return new Export(
-          checkpoint,
-          file.entity,
-          transactions,
-          growth == null ? null : new Export.Consistency(growth.since, hashes(growth.proof)),
-          attestation(file));
+      if (growth != null && (growth.since < 0 || growth.since > file.t)) {
+        throw VarveException.invalid("its proof of consistency starts outside its log");
+      }
+      Export export =
+          new Export(
+              checkpoint,
+              file.entity,
+              transactions,
+              growth == null ? null : new Export.Consistency(growth.since, hashes(growth.proof)),
+              attestation(file));
+      if (!JSON.readTree(json).equals(JSON.readTree(write(export)))) {
+        throw VarveException.invalid("a field is missing, or is not spelled as it was exported");
+      }
+      return export;
     } catch (DatabindException e) {
       throw new VarveException(
           ErrorCode.INVALID,

@@ -94,7 +94,8 @@ public final class PublicKey {
           verifier.initVerify(
               KeyFactory.getInstance(ALGORITHM).generatePublic(new X509EncodedKeySpec(encoded)));
           verifier.update(text.getBytes(StandardCharsets.UTF_8));
-          if (!verifier.verify(bytes, ID_BYTES, bytes.length - ID_BYTES)) {
+          if (!line.equals(start + Base64.getEncoder().encodeToString(bytes))
+              || !verifier.verify(bytes, ID_BYTES, bytes.length - ID_BYTES)) {
             return false;
           }
           found = true;
