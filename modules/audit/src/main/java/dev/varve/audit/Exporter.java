@@ -92,6 +92,7 @@ final class Exporter {
         names.computeIfAbsent(datom.a(), a -> db.schema().attributeOf(a).ident().text());
       }
     }
+    requireLogged(meanings(db, names.keySet()), checkpoint);
     Function<String, Export> signed =
         signature ->
             new Export(
@@ -144,10 +145,9 @@ final class Exporter {
             rows.keySet(),
             checkpoint,
             frame -> part(frame, Objects.requireNonNull(rows.get(frame.t()))));
-    checkOrigins(
-        db,
-        parts.values().stream().flatMap(part -> part.value().unlogged().stream()).toList(),
-        checkpoint);
+    List<Datom> moved =
+        parts.values().stream().flatMap(p -> p.value().unlogged().stream()).toList();
+    requireLogged(origins(db, moved), checkpoint);
     return parts;
   }
 
@@ -200,31 +200,43 @@ final class Exporter {
         List.copyOf(unlogged));
   }
 
-  /** What a component brings or takes away was asserted by an earlier transaction. */
-  private void checkOrigins(Db db, List<Datom> moved, Checkpoint checkpoint) {
-    Map<List<Object>, List<Datom>> assertions = new HashMap<>();
-    for (long e : moved.stream().map(Datom::e).distinct().toList()) {
+  /**
+   * Returns the stored fact behind each row that its transaction does not hold. What a component
+   * brings or takes away is stored only as an earlier assertion. Any other row stands for itself.
+   */
+  private static List<Datom> origins(Db db, List<Datom> unlogged) {
+    Map<List<Object>, List<Datom>> stored = new HashMap<>();
+    for (long e : unlogged.stream().map(Datom::e).distinct().toList()) {
       db.history(Scan.entity(e, Scan.ANY), 0)
-          .forEachRemaining(datom -> {
-            if (datom.added()) {
-              assertions.computeIfAbsent(fact(datom), _ -> new ArrayList<>()).add(datom);
-            }
-          });
+          .forEachRemaining(
+              datom -> stored.computeIfAbsent(fact(datom), _ -> new ArrayList<>()).add(datom));
     }
-    Map<Long, List<Datom>> origins = new TreeMap<>();
-    for (Datom row : moved) {
-      Datom origin =
-          assertions.getOrDefault(fact(row), List.of()).stream()
-              .filter(datom -> datom.t() < row.t())
-              .max(Comparator.comparingLong(Datom::t))
-              .orElse(row);
-      origins.computeIfAbsent(origin.t(), _ -> new ArrayList<>()).add(origin);
+    return unlogged.stream()
+        .map(row ->
+            stored.getOrDefault(fact(row), List.of()).stream()
+                .filter(datom -> datom.equals(row) || (datom.added() && datom.t() < row.t()))
+                .max(Comparator.comparingLong(Datom::t))
+                .orElse(row))
+        .toList();
+  }
+
+  /** Returns the stored facts that name some attributes, and say when they had components. */
+  private static List<Datom> meanings(Db db, Set<Integer> attributes) {
+    List<Datom> facts = new ArrayList<>();
+    for (int a : attributes) {
+      db.history(Scan.entity(a, BuiltIns.IDENT), 0).forEachRemaining(facts::add);
+      db.history(Scan.entity(a, BuiltIns.IS_COMPONENT), 0).forEachRemaining(facts::add);
     }
+    return facts;
+  }
+
+  private void requireLogged(List<Datom> facts, Checkpoint checkpoint) {
+    Map<Long, List<Datom>> byT = facts.stream().collect(Collectors.groupingBy(Datom::t));
     read(
-        origins.keySet(),
+        byT.keySet(),
         checkpoint,
         frame -> {
-          if (!part(frame, Objects.requireNonNull(origins.get(frame.t()))).unlogged().isEmpty()) {
+          if (!part(frame, Objects.requireNonNull(byT.get(frame.t()))).unlogged().isEmpty()) {
             throw unsound("an index has a fact that transaction " + frame.t() + " does not");
           }
           return frame.t();
