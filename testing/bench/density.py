@@ -33,7 +33,7 @@ LEAST_LEAD_S = 15
 CORES = os.cpu_count() or 1
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 DRIVING_ROLES = ("peers", "remote-peers", "writers")
-FETCHES = re.compile(r'^varve_relay_entities_rounds_(\d)_total (\S+)$', re.MULTILINE)
+FETCHES = re.compile(r"^varve_relay_entities_rounds_(\d)_total (\S+)$", re.MULTILINE)
 STORAGE_READS = re.compile(r"^varve_segment_client_(requests|ranges)_total (\S+)$", re.MULTILINE)
 ROWS = {
     "CLAIM": "whole claim",
@@ -236,7 +236,7 @@ def run(host: Host, options: argparse.Namespace, plan_options: list[str]) -> Non
     if host.folder.exists():
         sys.exit(f"{host.folder} exists: give another name, or ask for its report")
     if epoch_seconds(options.start_at) < time.time() + LEAST_LEAD_S:
-        now = datetime.datetime.now(datetime.timezone.utc)
+        now = datetime.datetime.now(datetime.UTC)
         sys.exit(f"--start-at must be at least {LEAST_LEAD_S} s away, and it is {now:%FT%TZ} here")
     host.folder.mkdir(parents=True)
     if os.fork():
