@@ -243,16 +243,19 @@ public final class Datoms {
     };
   }
 
-  /** Joins the streams of several scans, opening each when it is reached. */
+  /**
+   * Joins the streams of several scans, opening each when it is reached, and again if that failed.
+   */
   static Iterator<Datom> concat(List<Scan> scans, Function<Scan, Iterator<Datom>> open) {
-    Iterator<Scan> rest = scans.iterator();
     return new Source() {
+      private int opened;
       private Iterator<Datom> current = Collections.emptyIterator();
 
       @Override
       public @Nullable Datom advance() {
-        while (!current.hasNext() && rest.hasNext()) {
-          current = open.apply(rest.next());
+        while (!current.hasNext() && opened < scans.size()) {
+          current = open.apply(scans.get(opened));
+          opened++;
         }
         return poll(current);
       }

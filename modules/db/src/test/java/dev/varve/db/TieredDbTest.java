@@ -34,10 +34,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TieredDbTest {
   private static final long CLAIM = Ids.of(2, 0);
@@ -65,6 +69,41 @@ class TieredDbTest {
     assertThat(list(empty.scan(Scan.all(Index.EAVT)))).isEqualTo(BuiltIns.DATOMS);
     assertThat(list(empty.history(Scan.all(Index.EAVT), 0))).isEmpty();
     assertThat(empty.nextFamily()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Index.class)
+  void aScanThatFailsAtAnyStepGoesOnFromTheSamePlace(Index index) {
+    for (int i = 3; i < 7; i++) {
+      ledger.set(Ids.of(i, 0), NUMBER, "C-" + i).set(Ids.of(i, 0), Ledger.PARTY, CLAIM);
+      ledger.set(CLAIM, TAGS, (long) i).set(CLAIM, STATUS, i % 2 == 0 ? OPEN : CLOSED).commit();
+    }
+    Db all = indexAll();
+    Scan scan = Scan.all(index);
+    assertWholeDespiteFailures(() -> all.scan(scan), ledger.facts(scan, all.t()));
+    assertWholeDespiteFailures(() -> all.history(scan, 0), ledger.history(scan, 0, all.t()));
+  }
+
+  private void assertWholeDespiteFailures(Supplier<Iterator<Datom>> open, List<Datom> whole) {
+    AtomicInteger untilFailure = new AtomicInteger();
+    storage.strikes =
+        () -> {
+          if (untilFailure.decrementAndGet() == 0) {
+            throw new VarveException(ErrorCode.UNAVAILABLE, "storage is away");
+          }
+          return false;
+        };
+    for (int step = 1; untilFailure.get() <= 0; step++) {
+      untilFailure.set(step);
+      Iterator<Datom> datoms = open.get();
+      List<Datom> seen = new ArrayList<>();
+      try {
+        datoms.forEachRemaining(seen::add);
+      } catch (VarveException _) {
+        datoms.forEachRemaining(seen::add);
+      }
+      assertThat(seen).as("failed at step %d", step).isEqualTo(whole);
+    }
   }
 
   @Test

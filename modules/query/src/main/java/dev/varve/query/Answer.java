@@ -114,24 +114,30 @@ public final class Answer implements Iterable<@Nullable Object> {
     }
     try (Budget rest = budget.rest()) {
       whole.tuples().forEach(tuple -> rest.hold(Rows.bytes(tuple)));
-      for (Iterator<@Nullable Object[]> tuples = slice.iterator(); tuples.hasNext(); ) {
-        items.addAll(batch(tuples, rest));
+      List<@Nullable Object[]> tuples = whole.tuples();
+      for (int from = 0; from < tuples.size(); from += PULL_TOGETHER) {
+        items.addAll(
+            batch(tuples.subList(from, Math.min(tuples.size(), from + PULL_TOGETHER)), rest));
       }
     }
     return items;
   }
 
-  /** Streams the rows, as lists or maps, or the values of a collection or scalar. */
+  /**
+   * Streams the rows, as lists or maps, or the values of a collection or scalar. After a failure it
+   * gives the same row next, or fails again.
+   */
   @Override
   public Iterator<@Nullable Object> iterator() {
     Iterator<@Nullable Object[]> tuples = slice.iterator();
     return new Iterator<>() {
       private Iterator<@Nullable Object> batch = Collections.emptyIterator();
+      private final List<@Nullable Object[]> unpulled = new ArrayList<>();
       private Budget last = budget;
 
       @Override
       public boolean hasNext() {
-        return batch.hasNext() || tuples.hasNext();
+        return batch.hasNext() || !unpulled.isEmpty() || tuples.hasNext();
       }
 
       @Override
@@ -140,10 +146,14 @@ public final class Answer implements Iterable<@Nullable Object> {
           return shaped(columnsOf(tuples.next()));
         }
         if (!batch.hasNext()) {
+          while (unpulled.size() < PULL_TOGETHER && tuples.hasNext()) {
+            unpulled.add(tuples.next());
+          }
           try (Budget rest = slice instanceof Slice.Whole ? last.rest() : last.renewed()) {
             last = rest;
-            batch = batch(tuples, rest).iterator();
+            batch = batch(unpulled, rest).iterator();
           }
+          unpulled.clear();
         }
         return batch.next();
       }
@@ -159,11 +169,9 @@ public final class Answer implements Iterable<@Nullable Object> {
     return Arrays.copyOf(tuple, find.columns().size());
   }
 
-  private List<@Nullable Object> batch(Iterator<@Nullable Object[]> tuples, Budget within) {
+  private List<@Nullable Object> batch(List<@Nullable Object[]> tuples, Budget within) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    while (rows.size() < PULL_TOGETHER && tuples.hasNext()) {
-      rows.add(columnsOf(tuples.next()));
-    }
+    tuples.forEach(tuple -> rows.add(columnsOf(tuple)));
     for (Puller puller : pullers) {
       long[] entities = new long[rows.size()];
       Arrays.setAll(

@@ -40,10 +40,22 @@ sealed interface Slice extends Iterable<@Nullable Object[]> {
       }
       started = true;
       return new Rows.Reader() {
+        // A merge of files that has failed has lost its place.
+        private @Nullable RuntimeException failure;
+
         @Override
         @Nullable Object @Nullable [] advance() {
-          if (left-- > 0 && tuples.hasNext()) {
-            return tuples.next();
+          if (failure != null) {
+            throw failure;
+          }
+          try {
+            if (left-- > 0 && tuples.hasNext()) {
+              return tuples.next();
+            }
+          } catch (RuntimeException e) {
+            failure = e;
+            close();
+            throw e;
           }
           close();
           return null;

@@ -1,0 +1,174 @@
+package dev.varve.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Database;
+import dev.varve.api.Query;
+import dev.varve.db.Backend;
+import dev.varve.db.Db;
+import dev.varve.db.DbConfig;
+import dev.varve.db.TieredDb;
+import dev.varve.feed.Follower;
+import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.Batch;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
+import dev.varve.model.Index;
+import dev.varve.model.Position;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import dev.varve.query.Datalog;
+import dev.varve.query.Steering;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import dev.varve.tx.TxRules;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Fails each iterator of the Java interface at each of its reads. Asked again, it gives the rest.
+ */
+class FailedStepTest {
+  private static final Query PULLS =
+      Query.of("[:find (pull ?c [:claim/number]) (pull ?p [:db/id]) :where [?c :claim/party ?p]]");
+
+  private final Host host = new SimWorld(1).host("peer", Role.PEER);
+  private final TieredDb live = TieredDb.empty(host, DbConfig.defaults());
+  private final TxRules rules = new TxRules();
+  private final List<Frame> frames = new ArrayList<>();
+  private final DatabaseInfo info = new DatabaseInfo(new UUID(1, 1));
+  private Database db;
+  private int untilFailure;
+
+  @BeforeEach
+  void load() {
+    commit(
+        List.of(
+            Map.of(
+                "db/ident",
+                "claim/number",
+                "db/valueType",
+                "long",
+                "db/cardinality",
+                "one",
+                "db/index",
+                true),
+            Map.of("db/ident", "claim/party", "db/valueType", "ref", "db/cardinality", "one")));
+    commit(
+        IntStream.range(0, 150)
+            .mapToObj(i -> Map.of("db/id", "c" + i, "claim/number", i, "claim/party", "c0"))
+            .toList());
+    commit(List.of());
+    Backend failing =
+        (Backend)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Backend.class},
+                (proxy, method, args) -> {
+                  step();
+                  return method.isDefault()
+                      ? InvocationHandler.invokeDefault(proxy, method, args)
+                      : method.invoke(live, args);
+                });
+    Db newest = live.latest();
+    db =
+        PeerDatabase.of(
+            new PeerDatabase.Shared(
+                host,
+                new Bases(host, info, null, null, null),
+                new Patterns(),
+                new Datalog(host, newest::allowance, 1, Steering.NONE),
+                rules,
+                null),
+            new Follower.View(
+                failing.value(newest.t(), newest.schema(), newest.nextFamily() - 1),
+                new Position(newest.t(), Position.NEVER, true)));
+  }
+
+  static Stream<Named<Function<Database, Iterable<?>>>> reads() {
+    List<Named<Function<Database, Iterable<?>>>> reads = new ArrayList<>();
+    reads.add(Named.of("query", db -> db.query(PULLS)));
+    reads.add(Named.of("stream", db -> db.stream(PULLS)));
+    for (Index index : List.of(Index.AEVT, Index.AVET)) {
+      reads.add(Named.of(index + " now", db -> db.datoms(index)));
+      reads.add(Named.of(index + " since", db -> db.since(1).datoms(index)));
+      reads.add(Named.of(index + " history", db -> db.history().datoms(index)));
+    }
+    return reads.stream();
+  }
+
+  @ParameterizedTest
+  @MethodSource("reads")
+  void aReadGoesOnFromTheSamePlace(Function<Database, Iterable<?>> read) {
+    assertWholeDespiteFailures(() -> read.apply(db).iterator());
+  }
+
+  @Test
+  void theLogGoesOnFromTheSamePlace() {
+    StoredDatabase stored =
+        new StoredDatabase() {
+          @Override
+          public CompletableFuture<Opened> newest() {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public CompletableFuture<Batch> log(long afterT, int maxBytes) {
+            step();
+            return CompletableFuture.completedFuture(
+                new Batch(
+                    List.of(frames.get((int) afterT)), new Position(afterT + 1, afterT + 1, true)));
+          }
+        };
+    assertWholeDespiteFailures(
+        () -> new LogIterator(host, stored, info.id(), live.schema(), 0, frames.size()));
+  }
+
+  private void assertWholeDespiteFailures(Supplier<Iterator<?>> open) {
+    List<Object> whole = new ArrayList<>();
+    open.get().forEachRemaining(whole::add);
+    int failures = 0;
+    for (int step = 1; untilFailure <= 0; step++) {
+      untilFailure = 0;
+      Iterator<?> rows = open.get();
+      untilFailure = step;
+      List<Object> seen = new ArrayList<>();
+      try {
+        rows.forEachRemaining(seen::add);
+      } catch (VarveException _) {
+        failures++;
+        rows.forEachRemaining(seen::add);
+      }
+      assertThat(seen).as("failed at step %d", step).isEqualTo(whole);
+    }
+    assertThat(failures).isPositive();
+  }
+
+  private void step() {
+    if (--untilFailure == 0) {
+      throw new VarveException(ErrorCode.OVERLOADED, "try again");
+    }
+  }
+
+  private void commit(List<?> data) {
+    frames.add(rules.speculate(live.latest(), TxRequest.of(data), "test", frames.size() + 1, true));
+    live.append(frames.getLast());
+  }
+}
