@@ -73,7 +73,14 @@ final class Histories {
         later,
         before.isEmpty() || before.contains(e)
             ? Changes.diff(earlier, later, e)
-            : Changes.diffOfHolders(earlier, later, holders));
+            : Changes.diffOfHolders(earlier, later, keptByLast(holders, e)));
+  }
+
+  /** The last holder of a value goes on standing for it, though it has lost the value. */
+  private static List<Datom> keptByLast(List<Datom> holders, long last) {
+    Datom latest =
+        holders.reversed().stream().filter(datom -> datom.e() == last).findFirst().orElseThrow();
+    return holders.stream().filter(datom -> datom.added() || !datom.equals(latest)).toList();
   }
 
   /** Resolves an entity. A lookup ref that finds nothing now stands for its value's last holder. */
