@@ -29,6 +29,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A database value over a {@link Backend}: it reads a key's history, or else streams a scan. */
@@ -44,6 +46,9 @@ public final class Snapshot implements Db {
 
   private final Imagined imagined;
   private final @Nullable Pins pins;
+
+  /** Gives the schema that has the last word on a name which the backend's lacks. May block. */
+  private final Supplier<Schema> today;
 
   /** The histories that one thread is working through, safe from eviction. */
   private static final class Pins {
@@ -64,7 +69,7 @@ public final class Snapshot implements Db {
   }
 
   Snapshot(Backend source, long t, Schema schema, long lastFamily) {
-    this(source, t, schema, lastFamily, Imagined.NONE, t, null);
+    this(source, t, schema, lastFamily, Imagined.NONE, t, null, source::schema);
   }
 
   private Snapshot(
@@ -74,7 +79,8 @@ public final class Snapshot implements Db {
       long lastFamily,
       Imagined imagined,
       long baseT,
-      @Nullable Pins pins) {
+      @Nullable Pins pins,
+      Supplier<Schema> today) {
     this.source = source;
     this.t = t;
     this.schema = schema;
@@ -82,6 +88,7 @@ public final class Snapshot implements Db {
     this.imagined = imagined;
     this.baseT = baseT;
     this.pins = pins;
+    this.today = today;
   }
 
   @Override
@@ -105,7 +112,8 @@ public final class Snapshot implements Db {
         earlierT <= baseT
             ? Imagined.NONE
             : new Imagined(imagined.frames.subList(0, (int) (earlierT - baseT)), then);
-    return new Snapshot(source, earlierT, then, lastFamily, kept, Math.min(baseT, earlierT), null);
+    return new Snapshot(
+        source, earlierT, then, lastFamily, kept, Math.min(baseT, earlierT), null, today);
   }
 
   @Override
@@ -114,7 +122,8 @@ public final class Snapshot implements Db {
     Schema next = schema.with(frame.datoms());
     List<Frame> frames = new ArrayList<>(imagined.frames);
     frames.add(frame);
-    return new Snapshot(source, t + 1, next, lastFamily, new Imagined(frames, next), baseT, null);
+    return new Snapshot(
+        source, t + 1, next, lastFamily, new Imagined(frames, next), baseT, null, today);
   }
 
   @Override
@@ -123,11 +132,12 @@ public final class Snapshot implements Db {
     if (attribute != null) {
       return attribute;
     }
-    Attribute today = Names.attribute(source.schema(), name);
-    if (today == null) {
+    Attribute later =
+        Names.attribute(schemaKnowing(newer -> Names.attribute(newer, name) != null), name);
+    if (later == null) {
       throw VarveException.invalid("unknown attribute " + Coercion.describe(name));
     }
-    return schema.asOf(baseT).attribute(today.id()) == null ? null : schema.attribute(today.id());
+    return schema.asOf(baseT).attribute(later.id()) == null ? null : schema.attribute(later.id());
   }
 
   @Override
@@ -313,9 +323,25 @@ public final class Snapshot implements Db {
     return t == baseT;
   }
 
+  /** Returns the transactions given to {@link #with}, which follow this value's last real one. */
+  public List<Frame> imaginedFrames() {
+    return imagined.frames;
+  }
+
+  /** Returns the same value, which asks for today's schema before it calls a name unknown. */
+  public Snapshot withToday(Supplier<Schema> newest) {
+    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, null, newest);
+  }
+
+  /** Returns the schema in which to look for a name that was given after t. */
+  private Schema schemaKnowing(Predicate<Schema> knows) {
+    Schema held = source.schema();
+    return knows.test(held) ? held : today.get();
+  }
+
   /** Returns the same value for one thread's use, which keeps what {@link #pin} loads. */
   Snapshot pinning(Allowance allowance) {
-    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, new Pins(allowance));
+    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, new Pins(allowance), today);
   }
 
   /** Fetches these scans together and holds them, in place of those held before. */

@@ -55,6 +55,11 @@ public final class Ids {
     return isTransaction(transaction) && transaction < LIMIT ? t(transaction) : transaction;
   }
 
+  /** Tells whether a transaction can have this number. Callers say "no end" with a larger one. */
+  public static boolean isPossible(long t) {
+    return t < FIRST_TRANSACTION;
+  }
+
   /** Returns the number of the transaction whose entity this is. */
   public static long t(long transactionEntity) {
     return transactionEntity - FIRST_TRANSACTION;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.model.TxRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,6 +38,24 @@ class ClockTest {
     }
     try (Connection connection = Embedded.open(dir)) {
       assertThat(description(connection, APRIL.plusSeconds(1))).isEqualTo("April");
+    }
+  }
+
+  @Test
+  void aDateBeyondAValueIsRefusedAndNotClamped() {
+    try (Connection connection = Embedded.open(dir, now::get)) {
+      describe(connection, "March");
+      now.set(APRIL);
+      Instant changed = describe(connection, "April");
+      Database newest = connection.db(Basis.NEWEST.asOf(changed).within(PATIENCE));
+      Database march = newest.asOf(QUARTER_END);
+
+      assertThat(march.asOf(QUARTER_END.plusSeconds(1)).t()).isEqualTo(march.t());
+      for (Database earlier :
+          List.of(march, newest.asOf(march.t()), march.with(TxRequest.of(List.of())).after())) {
+        assertThatThrownBy(() -> earlier.asOf(changed).t())
+            .hasMessageContaining("outside this database value");
+      }
     }
   }
 

@@ -201,7 +201,7 @@ class EmbeddedTest {
     varve.close();
     varve = Embedded.open(directory);
     assertThat(varve.info().id()).isEqualTo(id);
-    assertThat(varve.log(2, 99)).extracting(Transaction::t).containsExactly(2L, 3L);
+    assertThat(varve.log(2, Long.MAX_VALUE)).extracting(Transaction::t).containsExactly(2L, 3L);
     assertThat(
             varve.transact(
                 TxRequest.of(List.of(List.of("db/cas", CLAIM, "claim/status", "open", "closed")))

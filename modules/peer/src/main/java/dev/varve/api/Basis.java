@@ -54,6 +54,15 @@ public record Basis(
     return new Basis(asOfT, asOfInstant, t, sync, timeout, database);
   }
 
+  /**
+   * Returns a basis that also reaches a number which the read names, unless no transaction can have
+   * that number.
+   */
+  public Basis raisedTo(long t) {
+    long number = Ids.number(t);
+    return number > minT && Ids.isPossible(number) ? atLeast(number) : this;
+  }
+
   public Basis asOf(Bookmark bookmark) {
     return from(bookmark).asOf(bookmark.t());
   }

@@ -102,8 +102,12 @@ public interface Connection extends AutoCloseable {
   Import.Progress importAll(Import job);
 
   /**
-   * Streams the transactions from one number to another, both included, up to this peer's newest
-   * basis. The iterator blocks while it fetches.
+   * Streams the transactions from one number to another, both included. It waits for this peer to
+   * reach {@code toT}, and the transaction before {@code fromT}. The iterator blocks while it
+   * fetches.
+   *
+   * @param toT the last transaction, or {@link Long#MAX_VALUE} for this peer's newest basis
+   * @throws dev.varve.model.VarveException {@code NOT_READY} if those were not reached in time
    */
   default Iterable<Transaction> log(long fromT, long toT) {
     return log(null, fromT, toT);

@@ -36,13 +36,19 @@ public interface Database {
 
   Database asOf(Bookmark bookmark);
 
-  /** Returns the database as of an instant. One that this value has not settled is not ready. */
+  /**
+   * Returns the database as of an instant. One that this value has not settled is not ready, and
+   * one at which a transaction beyond this value had been saved is invalid.
+   */
   Database asOf(Instant instant);
 
   /** Returns a view whose {@link #datoms} are every assertion and retraction. It cannot pull. */
   Database history();
 
-  /** Returns a view with only the facts added after a transaction. */
+  /**
+   * Returns a view with only the facts added after a transaction. One that the peer had not reached
+   * when it gave this value is not ready: ask for it with {@link Basis#atLeast}.
+   */
   Database since(long t);
 
   Database since(Bookmark bookmark);
@@ -80,7 +86,8 @@ public interface Database {
   HistoryRequest.Page history(HistoryRequest request);
 
   /**
-   * Returns the net change in an entity and its components between an earlier value and this one.
+   * Returns the net change in an entity and its components between an earlier value and this one. A
+   * value that is no part of this one's past, such as another speculation, is invalid.
    */
   List<Change> diff(Object entity, Database earlier);
 

@@ -6,8 +6,10 @@ import dev.varve.feed.Following;
 import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
 import dev.varve.model.Instants;
 import dev.varve.model.Position;
+import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.storage.RefReader;
@@ -62,9 +64,18 @@ final class Bases {
     return follower.view();
   }
 
-  /** Returns the newest view, but waits for none of this peer's writes after a transaction. */
-  Follower.View newestUpTo(long lastT) {
-    return reach(Basis.NEWEST.of(database.id()).asOf(Math.clamp(lastT, 0, ownT.get())));
+  /**
+   * Returns a view that holds the log after one transaction and up to another. Where there is no
+   * end, it has this peer's own writes.
+   */
+  Follower.View reachLog(long afterT, long lastT) {
+    Basis basis = Basis.NEWEST.of(database.id()).raisedTo(afterT);
+    return reach(Ids.isPossible(lastT) ? basis.asOf(Math.max(lastT, 0)) : basis);
+  }
+
+  /** Returns today's schema, with every name that this peer's own writes have given. */
+  Schema today() {
+    return reach(Basis.NEWEST).db().schema();
   }
 
   /** Converts a date that is asked about, unless it falls between a fork and its restore. */

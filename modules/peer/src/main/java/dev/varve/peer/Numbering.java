@@ -44,8 +44,7 @@ final class Numbering {
    */
   long checked(long transaction, @Nullable UUID from) {
     long t = Ids.number(transaction);
-    // Callers say "no end" with a number that no transaction can have.
-    boolean possible = t < Ids.FIRST_TRANSACTION;
+    boolean possible = Ids.isPossible(t);
     if (from == null) {
       if (possible && !database.forks().isEmpty()) {
         checkBare(t, database.forks().getFirst());

@@ -42,6 +42,7 @@ import dev.varve.tx.TxRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -196,7 +197,7 @@ public final class Peer implements Connection {
     requireOpen();
     long afterT = bases.numbering.checked(Math.max(Ids.number(fromT), 1) - 1, database);
     long lastT = bases.numbering.checked(toT, database);
-    Db newest = bases.newestUpTo(lastT).db();
+    Db newest = bases.reachLog(afterT, lastT).db();
     return () ->
         new LogIterator(
             host, stored, info.id(), newest.schema(), afterT, Math.min(lastT, newest.t()));
@@ -222,7 +223,13 @@ public final class Peer implements Connection {
   public Export export(Basis basis, ExportRequest request) {
     bases.numbering.checkEntities(request.entity(), basis.database());
     request.transactions().forEach(t -> bases.numbering.checked(t, basis.database()));
-    long t = db(basis).t();
+    long named = Objects.requireNonNullElse(request.since(), 0L);
+    for (long t : request.transactions()) {
+      named = Math.max(named, t);
+    }
+    // An auditor is told that the log is too short only if it is, and not if this peer lags.
+    boolean isCut = basis.asOfT() != null || basis.asOfInstant() != null;
+    long t = db(isCut || named <= follower.position().t() ? basis : basis.synced()).t();
     return exports.export(follower.view().db().asOf(t), request);
   }
 

@@ -12,13 +12,16 @@ import dev.varve.api.QueryResult;
 import dev.varve.api.Records;
 import dev.varve.db.Db;
 import dev.varve.db.Lookups;
+import dev.varve.db.Snapshot;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.feed.Follower;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
+import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
@@ -66,6 +69,17 @@ final class PeerDatabase implements Database {
     }
   }
 
+  /**
+   * What tells one value from another.
+   *
+   * @param imagined its last transactions, which were not saved
+   */
+  record Lineage(Bookmark end, List<Frame> imagined, long sinceT) {
+    long savedT() {
+      return end.t() - imagined.size();
+    }
+  }
+
   private static final long NOT_SINCE = -1;
 
   private final Shared shared;
@@ -86,7 +100,9 @@ final class PeerDatabase implements Database {
   }
 
   static PeerDatabase of(Shared shared, Follower.View view) {
-    return new PeerDatabase(shared, view, new Cut(view.db()), NOT_SINCE, false);
+    Db db = ((Snapshot) view.db()).withToday(shared.bases()::today);
+    return new PeerDatabase(
+        shared, new Follower.View(db, view.position()), new Cut(db), NOT_SINCE, false);
   }
 
   @Override
@@ -120,6 +136,15 @@ final class PeerDatabase implements Database {
     if (micros > origin.position().settledMicros()) {
       throw Bases.notReady(origin.position(), new Position(0, micros, false));
     }
+    long savedT = lineage().savedT();
+    if (savedT < origin.db().t()) {
+      long t = shared.host().await(origin.db().tAt(micros));
+      if (t > savedT) {
+        throw VarveException.invalid(
+            "%s is outside this database value, which ends at t = %d: by then transaction %d had been saved"
+                .formatted(Instants.format(instant), savedT, t));
+      }
+    }
     return new PeerDatabase(shared, origin, new Cut(db(), micros), sinceT, history);
   }
 
@@ -134,12 +159,12 @@ final class PeerDatabase implements Database {
       throw VarveException.invalid("since cannot be negative");
     }
     return new PeerDatabase(
-        shared, origin, cut, numbering().checked(t, shared.numbersFrom()), history);
+        shared, origin, cut, reached(numbering().checked(t, shared.numbersFrom())), history);
   }
 
   @Override
   public Database since(Bookmark bookmark) {
-    return new PeerDatabase(shared, origin, cut, numbering().checked(bookmark), history);
+    return new PeerDatabase(shared, origin, cut, reached(numbering().checked(bookmark)), history);
   }
 
   @Override
@@ -153,8 +178,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public <R extends Record> @Nullable R pull(Class<R> type, Object entity) {
-    Map<Keyword, Object> pulled =
-        pull(Records.pattern(type, schema(), origin.db().schema()), entity);
+    Map<Keyword, Object> pulled = pull(patternOf(type), entity);
     return pulled == null ? null : Records.read(type, pulled);
   }
 
@@ -180,7 +204,7 @@ final class PeerDatabase implements Database {
     numbering().checkEntities(entity, shared.numbersFrom());
     Db db = present("read an entity");
     long e = db.resolve(entity);
-    return e == Ids.NONE || db.facts(e).isEmpty() ? null : new PeerEntity(db, e);
+    return e == Ids.NONE || db.facts(e).isEmpty() ? null : new PeerEntity(db, lineage(), e);
   }
 
   @Override
@@ -197,7 +221,10 @@ final class PeerDatabase implements Database {
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
     numbering().checkEntities(request.entity(), shared.numbersFrom());
-    numbering().checked(request.fromT() - 1, shared.numbersFrom());
+    long afterT = numbering().checked(request.fromT() - 1, shared.numbersFrom());
+    if (request.cursor() == null) {
+      reached(afterT);
+    }
     return Histories.page(
         db(),
         cursor -> at(cursor).db(),
@@ -208,8 +235,17 @@ final class PeerDatabase implements Database {
   @Override
   public List<Change> diff(Object entity, Database earlier) {
     numbering().checkEntities(entity, shared.numbersFrom());
-    return Histories.diff(
-        earlier.t() > t() ? ((PeerDatabase) earlier).db() : db().asOf(earlier.t()), db(), entity);
+    long fromT = numbering().checked(earlier.bookmark());
+    if (fromT > t()) {
+      throw VarveException.invalid(
+          "a diff goes forward in time, not from t = " + fromT + " to " + t());
+    }
+    Db from = db().asOf(fromT);
+    if (!imagined(from).equals(imagined(((PeerDatabase) earlier).db()))) {
+      throw VarveException.invalid(
+          "a diff starts in this value's own past, and a transaction that was not saved sets the two apart: compare each with the value that both came from");
+    }
+    return Histories.diff(from, db(), entity);
   }
 
   @Override
@@ -255,11 +291,42 @@ final class PeerDatabase implements Database {
     long t = numbering().checked(cursor.t(), cursor.database());
     Db db = db();
     Basis reaching = Basis.NEWEST.atLeast(numbering().bookmark(t));
-    return cutAt((t <= db.t() ? db : shared.bases().reach(reaching).db()).asOf(t));
+    return cutAt((t <= db.t() ? db : of(shared, shared.bases().reach(reaching)).db()).asOf(t));
   }
 
   Numbering numbering() {
     return shared.bases().numbering;
+  }
+
+  /**
+   * Refuses a number that a read presents, if this value was taken before the peer had reached it.
+   */
+  private long reached(long t) {
+    if (Ids.isPossible(t) && t > origin.db().t() && t > t()) {
+      throw new VarveException(
+          ErrorCode.NOT_READY,
+          "transaction %d had not been reached when this database value was taken, at %d: take one with Basis.atLeast"
+              .formatted(t, origin.db().t()));
+    }
+    return t;
+  }
+
+  /** A record may use names that are newer than this value. */
+  private Object patternOf(Class<? extends Record> type) {
+    Schema then = schema();
+    try {
+      return Records.pattern(type, then, origin.db().schema());
+    } catch (VarveException _) {
+      return Records.pattern(type, then, shared.bases().today());
+    }
+  }
+
+  private Lineage lineage() {
+    return new Lineage(bookmark(), imagined(db()), sinceT);
+  }
+
+  private static List<Frame> imagined(Db db) {
+    return ((Snapshot) db).imaginedFrames();
   }
 
   private PeerDatabase cutAt(Db db) {
@@ -292,7 +359,7 @@ final class PeerDatabase implements Database {
       return List.of();
     }
     if (narrowed.t() != null) {
-      numbering().checked(narrowed.t(), shared.numbersFrom());
+      reached(numbering().checked(narrowed.t(), shared.numbersFrom()));
     }
     Db db = visible();
     return () -> {

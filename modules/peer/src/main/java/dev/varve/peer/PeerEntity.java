@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link Entity} that reads its database value on each call. */
-record PeerEntity(Db db, long id) implements Entity {
+record PeerEntity(Db db, PeerDatabase.Lineage lineage, long id) implements Entity {
   @Override
   public @Nullable Object get(Object attribute) {
     Keyword name = (Keyword) Coercion.to(ValueType.KEYWORD, attribute);
@@ -33,7 +33,7 @@ record PeerEntity(Db db, long id) implements Entity {
             name + " follows " + known.ident() + " backwards, but that is not a ref");
       }
       db.scan(Scan.refsTo(id, known.id()))
-          .forEachRemaining(datom -> values.add(new PeerEntity(db, datom.e())));
+          .forEachRemaining(datom -> values.add(new PeerEntity(db, lineage, datom.e())));
     } else {
       db.facts(id, known.id())
           .forEach(datom -> values.add(known.isRef() ? target((Long) datom.v()) : datom.v()));
@@ -52,7 +52,7 @@ record PeerEntity(Db db, long id) implements Entity {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof PeerEntity that && id == that.id && db.t() == that.db.t();
+    return other instanceof PeerEntity that && id == that.id && lineage.equals(that.lineage);
   }
 
   @Override
@@ -67,6 +67,6 @@ record PeerEntity(Db db, long id) implements Entity {
 
   private Object target(long e) {
     Keyword ident = db.schema().ident(e);
-    return ident == null ? new PeerEntity(db, e) : ident;
+    return ident == null ? new PeerEntity(db, lineage, e) : ident;
   }
 }

@@ -28,7 +28,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -202,10 +201,11 @@ final class Api {
     boolean components = request.flag("components");
     int limit = (int) request.number("limit", 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
     String cursor = request.text("cursor");
-    Database db = db(request, request.moment("asOf"));
+    Moments moments = new Moments(peer.get(), request);
+    Database db = moments.at(request.moment("asOf"));
     if (from instanceof Instant) {
       // The number that a date comes to is this database's own.
-      db = db.since(peer.get().bookmark(firstT(request, from) - 1));
+      db = db.since(peer.get().bookmark(moments.firstT(from) - 1));
     }
     HistoryRequest.Page page =
         db.history(
@@ -226,10 +226,11 @@ final class Api {
     Object entity = request.required("entity");
     request.required("from");
     Object to = request.moment("to");
-    Database earlier = db(request, request.moment("from"));
+    Moments moments = new Moments(peer.get(), request);
+    Database earlier = moments.at(request.moment("from"));
     // Without an end, the start must have been reached before the newest basis is taken.
     long fromT = earlier.t();
-    Database later = db(request, to);
+    Database later = moments.at(to);
     if (fromT > later.t()) {
       throw VarveException.invalid(
           "from (t = " + fromT + ") is later than to (t = " + later.t() + ")");
@@ -260,8 +261,9 @@ final class Api {
   private Object log(Request request) {
     Object from = request.moment("from");
     long limit = request.number("limit", 1, Long.MAX_VALUE, LOG_PAGE_TRANSACTIONS);
-    Database db = db(request, request.moment("to"));
-    long next = Math.max(1, firstT(request, from));
+    Moments moments = new Moments(peer.get(), request);
+    Database db = moments.at(request.moment("to"));
+    long next = Math.max(1, moments.firstT(from));
     UUID numbersFrom = from instanceof Long ? request.database() : peer.get().info().id();
     Iterator<Transaction> log = peer.get().log(numbersFrom, next, Long.MAX_VALUE).iterator();
     List<Transaction> page = new ArrayList<>();
@@ -321,16 +323,7 @@ final class Api {
   }
 
   private Database db(Request request, @Nullable Object moment) {
-    return peer.get().db(request.basis(moment));
-  }
-
-  /** Returns the first transaction at or after a moment. */
-  private long firstT(Request request, @Nullable Object moment) {
-    return switch (moment) {
-      case Long t -> t;
-      case Instant instant -> db(request, instant.minus(1, ChronoUnit.MICROS)).t() + 1;
-      case null, default -> 0;
-    };
+    return new Moments(peer.get(), request).at(moment);
   }
 
   private Reply reply(long t) {

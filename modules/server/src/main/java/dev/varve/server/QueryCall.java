@@ -8,8 +8,6 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Hurry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.StreamSupport;
@@ -32,14 +30,14 @@ final class QueryCall {
     "csv"
   };
 
-  private static final List<String> SOURCE_FIELDS = List.of("asOf", "since", "history");
-
   private final Connection connection;
   private final Request request;
+  private final Moments moments;
 
   QueryCall(Connection connection, Request request) {
     this.connection = connection;
     this.request = request;
+    this.moments = new Moments(connection, request);
   }
 
   Object answer(LongFunction<Reply> replyAt) {
@@ -56,12 +54,12 @@ final class QueryCall {
       throw VarveException.invalid(
           "a cursor cannot keep a basis that was never saved: page a query that has \"with\" by :offset and asOf");
     }
-    Database saved = at(request.moment("asOf"));
+    Database saved = moments.at(request.moment("asOf"));
     Database db = request.speculate(saved);
     List<@Nullable Object> args = new ArrayList<>();
     for (Object arg : request.optional("args") == null ? List.of() : request.list("args")) {
-      args.add(
-          isSource(arg) ? source(db, request.part((Map<?, ?>) Objects.requireNonNull(arg))) : arg);
+      Request source = request.source(arg);
+      args.add(source == null ? arg : source(db, source));
     }
     boolean stream = csv || request.flag("stream");
     Query query =
@@ -100,27 +98,20 @@ final class QueryCall {
 
   /** Returns the database that {@code asOf}, {@code since} and {@code history} name. */
   Database view() {
-    return view(at(request.moment("asOf")), request);
+    return view(moments.at(request.moment("asOf")), request);
   }
 
   private Database source(Database main, Request source) {
     Object moment = source.moment("asOf");
-    return view(moment == null ? main : at(moment), source);
+    return view(moment == null ? main : moments.at(moment), source);
   }
 
   private Database view(Database db, Request fields) {
     Object since = fields.moment("since");
     Database part =
-        since == null ? db : since instanceof Long t ? db.since(t) : db.since(at(since).bookmark());
+        since == null
+            ? db
+            : since instanceof Long t ? db.since(t) : db.since(moments.at(since).bookmark());
     return fields.flag("history") ? part.history() : part;
-  }
-
-  private Database at(@Nullable Object moment) {
-    return connection.db(request.basis(moment));
-  }
-
-  private static boolean isSource(@Nullable Object arg) {
-    return arg instanceof Map<?, ?> map
-        && map.keySet().stream().allMatch(key -> SOURCE_FIELDS.contains(Request.name(key)));
   }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The fields of one call, read by type. A field that is null counts as absent. */
 final class Request {
   static final List<String> COMMON = List.of("timeoutMs", "db", "longsAsStrings");
+  private static final List<String> SOURCE_FIELDS = List.of("asOf", "since", "history");
   private static final long MAX_TIMEOUT_MS = Duration.ofDays(1).toMillis();
 
   private final Map<String, @Nullable Object> fields = new HashMap<>();
@@ -59,9 +60,20 @@ final class Request {
     return key instanceof Keyword keyword ? keyword.text() : String.valueOf(key);
   }
 
-  /** Reads an object inside this request whose fields are among this call's. */
-  Request part(Map<?, ?> given) {
-    return new Request(route, given, client, startNs, sentAfterNs);
+  /**
+   * Reads an argument of a query that names a view of the database, or returns null for any other.
+   */
+  @Nullable Request source(@Nullable Object arg) {
+    return arg instanceof Map<?, ?> given
+            && given.keySet().stream().allMatch(key -> SOURCE_FIELDS.contains(name(key)))
+        ? new Request(route, given, client, startNs, sentAfterNs)
+        : null;
+  }
+
+  List<Request> sources() {
+    return fields.get("args") instanceof List<?> args
+        ? args.stream().map(this::source).filter(Objects::nonNull).toList()
+        : List.of();
   }
 
   /** Applies the transaction in {@code with}, if there is one, without saving it. */

@@ -2,6 +2,7 @@ package dev.varve.server;
 
 import static dev.varve.server.TestServer.json;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
@@ -10,6 +11,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,6 +66,40 @@ class ApiTest {
       assertThat(then.at("t")).isEqualTo(opened.at("t"));
     }
     assertThat(http.ok("pull", read.formatted("'asOf': 1")).text()).contains("\"result\":null");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          query   | 0 | 'query': '[:find ?n :where [_ :claim/number ?n]]', 'since': %d
+          query   | 0 | 'query': '[:find ?n :in $ $b :where [$b _ :claim/number ?n]]', 'args': [{'since': %d}]
+          query   | 0 | 'query': '[:find ?n :in $ $b :where [$b _ :claim/number ?n]]', 'args': [{'asOf': %d}]
+          datoms  | 0 | 'index': 'aevt', 'components': ['claim/number'], 'since': %d
+          datoms  | 0 | 'index': 'eavt', 'components': [['claim/number', 'C-0'], 'claim/number', 'C-0', %d]
+          history | 1 | 'entity': ['claim/number', 'C-0'], 'from': %d
+          diff    | 0 | 'entity': ['claim/number', 'C-0'], 'from': %d
+          log     | 1 | from=%d
+          """)
+  void everyNumberInACallIsWaitedFor(String call, int ahead, String fields) {
+    long t = connection.db().t() + 1;
+    String given = fields.formatted(t + ahead);
+    IntFunction<Answer> within =
+        ms ->
+            call.equals("log")
+                ? http.get("/v1/log?" + given + "&timeoutMs=" + ms)
+                : http.post(call, "{" + given + ", 'timeoutMs': " + ms + "}");
+    assertThat(within.apply(0).outcome()).isEqualTo("503 not-ready");
+
+    CompletableFuture<Answer> waiting = CompletableFuture.supplyAsync(() -> within.apply(60_000));
+    assertThatThrownBy(() -> waiting.get(50, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    connection.transact("[]");
+
+    assertThat(waiting.join().status()).isEqualTo(200);
+    assertThat(waiting.join().at("t")).isEqualTo(t);
   }
 
   @Test
@@ -198,7 +236,8 @@ class ApiTest {
         .contains("a=claim/number, v=C-0, t=2, added=true");
     assertThat(http.get("/v1/log?from=3&to=3").text()).doesNotContain("\"next\"");
     assertThat(http.get("/v1/log?from=&to=").column("t")).hasSize((int) connection.db().t());
-    assertThat(http.get("/v1/log?from=999999").column("t")).isEmpty();
+    assertThat(http.get("/v1/log?from=" + (connection.db().t() + 1)).column("t")).isEmpty();
+    assertThat(http.get("/v1/log?from=" + Long.MAX_VALUE).column("t")).isEmpty();
     assertThat(http.get("/v1/log?to=2000-01-01T00:00:00+01:00").at("t")).isEqualTo(0L);
     assertThat(http.get("/v1/log?to=999999&timeoutMs=0").outcome()).isEqualTo("503 not-ready");
     for (String query :

@@ -196,7 +196,7 @@ final class Readers {
   }
 
   void readLog(Rig.Client client, long fromT, long toT) {
-    long lastT = Math.min(toT, client.t());
+    long lastT = toT == Long.MAX_VALUE ? client.t() : toT;
     long t = fromT;
     for (Transaction transaction : client.peer().log(fromT, toT)) {
       check(client, transaction, t++);
