@@ -147,6 +147,16 @@ record ClusterDir(Path root) {
         .toList();
   }
 
+  /** Leaves out the retired nodes that were no founders, so that nobody waits for them. */
+  Cluster withoutLeavers(Cluster cluster) {
+    List<Cluster.Node> current = unretired(cluster);
+    return new Cluster(
+        cluster.database(),
+        cluster.nodes().stream()
+            .filter(node -> node.log() || node.segments() || current.contains(node))
+            .toList());
+  }
+
   List<Cluster.Node> nodes(Role role) {
     return nodes().stream().filter(node -> node.role() == role).toList();
   }

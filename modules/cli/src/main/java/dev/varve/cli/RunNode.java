@@ -252,7 +252,7 @@ class RunNode implements Callable<Integer> {
       keep(
           Nodes.start(
               host,
-              cluster,
+              beside.withoutLeavers(cluster),
               role,
               indexAfter == null ? config : config.withIndexAfter(indexAfter)));
     }

@@ -70,7 +70,7 @@ final class Acceptor {
     this.config = config;
     this.store = store;
     this.chain = store.chain();
-    this.standing = new Standing(host, store);
+    this.standing = new Standing(host, view, store);
     this.clock = new MedianClock(host);
 
     this.lease = new Lease(config.lease(), host.nowNs());
@@ -254,6 +254,11 @@ final class Acceptor {
   }
 
   TailProtocol.Glanced glance(TailProtocol.Glance asked) {
+    if (!standing.mayHaveJoined().isEmpty()) {
+      // Its answer would pass for that of every member.
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, host.name() + " does not know yet whether it is the only member");
+    }
     Value chosen = store.refs().value(store.refs().get(asked.name()).chosenId());
     return new TailProtocol.Glanced(
         store.group(),

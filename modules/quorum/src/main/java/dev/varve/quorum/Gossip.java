@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Polls every member, this one included, and acts on what the reports show together. */
 final class Gossip {
@@ -68,12 +69,25 @@ final class Gossip {
     if (settled && ticks % TICKS_BETWEEN_POLLS != 0) {
       return;
     }
-    for (Member member : store.group().everyone()) {
-      Long outstanding = askedNs.get(member.name());
-      if (outstanding == null || nowNs - outstanding > silentNs) {
-        poll(member, nowNs);
-      }
-    }
+    Predicate<Member> due =
+        node -> !askedNs.containsKey(node.name()) || nowNs - askedNs.get(node.name()) > silentNs;
+    store.group().everyone().stream().filter(due).forEach(member -> poll(member, nowNs));
+    standing.mayHaveJoined().stream().filter(due).forEach(node -> askOutsider(node, nowNs));
+  }
+
+  private void askOutsider(Member node, long nowNs) {
+    askedNs.put(node.name(), nowNs);
+    host.network()
+        .call(node.address(), Protocol.PROBE, Unit.UNIT, config.patience())
+        .whenCompleteAsync(
+            (report, _) -> {
+              askedNs.remove(node.name(), nowNs);
+              if (report != null && !store.hasFailed()) {
+                standing.hearOutsider(report.stamp());
+                standing.review();
+              }
+            },
+            loop);
   }
 
   /** Tells whether a quorum has lately answered, none of them with more of a ref than is here. */

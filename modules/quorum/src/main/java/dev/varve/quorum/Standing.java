@@ -2,9 +2,13 @@ package dev.varve.quorum;
 
 import dev.varve.quorum.Protocol.Report;
 import dev.varve.runtime.Host;
+import dev.varve.storage.tail.Group.Member;
+import dev.varve.storage.tail.GroupView;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * <p>Every start is a new incarnation, which does not vote until it meets the {@link RestartRule}.
  * When the group begins to change, each member goes on voting and meets the rule once more, to take
  * over. The change ends when a majority of the new members have.
+ *
+ * <p>A lone member meets the rule by itself, though its disk may be from before the group grew. So
+ * it first hears from every storage node that may have joined.
  */
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
@@ -25,7 +32,9 @@ final class Standing {
   private static final Duration EXPLAIN_EVERY = Duration.ofSeconds(30);
 
   private final Host host;
+  private final GroupView view;
   private final Store store;
+  private final Set<String> cleared = new HashSet<>();
   private RestartRule rule = new RestartRule();
   private long incarnation;
   private long generation;
@@ -33,8 +42,9 @@ final class Standing {
   private boolean recovered;
   private boolean ruleMet;
 
-  Standing(Host host, Store store) {
+  Standing(Host host, GroupView view, Store store) {
     this.host = host;
+    this.view = view;
     this.store = store;
     reincarnate();
   }
@@ -52,11 +62,38 @@ final class Standing {
   }
 
   void absorb(Stamp stamp) {
+    // No change is agreed without a lone member, so one that it is told of is one that it forgot.
+    boolean forgot = isAlone() && stamp.group().generation() > store.group().generation();
     store.adopt(stamp.group());
     store.learnIncarnations(stamp.incarnations());
-    if (stamp.incarnationOf(host.name()) > incarnation) {
+    if (forgot || stamp.incarnationOf(host.name()) > incarnation) {
       reincarnate();
     }
+  }
+
+  /**
+   * Returns the nodes that a lone member has yet to hear from. Those that have left are not asked.
+   */
+  List<Member> mayHaveJoined() {
+    if (recovered || !isAlone()) {
+      return List.of();
+    }
+    return view.outsiders(store.group()).stream()
+        .filter(node -> !view.hasBeenMember(node.name(), store.incarnations().keySet()))
+        .filter(node -> !cleared.contains(node.name()) && !rule.waived().contains(node.name()))
+        .toList();
+  }
+
+  /** Takes in what a node outside the group knows of it. */
+  void hearOutsider(Stamp stamp) {
+    if (stamp.group().generation() > store.group().generation()) {
+      absorb(stamp);
+    }
+    cleared.add(stamp.node());
+  }
+
+  private boolean isAlone() {
+    return store.group().isLone() && store.group().includes(host.name());
   }
 
   /** Takes in the reply to a poll that this incarnation sent, and whose stamp was absorbed. */
@@ -80,7 +117,7 @@ final class Standing {
     if (!isCatchingUp() || !store.group().includes(host.name())) {
       return;
     }
-    if (!rule.isMet(store)) {
+    if (!mayHaveJoined().isEmpty() || !rule.isMet(store)) {
       explainWait();
       return;
     }
@@ -96,7 +133,7 @@ final class Standing {
 
   private void explainWait() {
     if (!recovered && host.nowNs() - explainAtNs >= 0) {
-      List<String> silent = rule.unheard(store.group().members());
+      List<String> silent = rule.unheard(isAlone() ? mayHaveJoined() : store.group().members());
       LOG.warn(
           "{} does not vote yet: {}",
           host.name(),

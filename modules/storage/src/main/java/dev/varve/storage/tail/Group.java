@@ -40,6 +40,11 @@ public record Group(long generation, List<Member> members, List<Member> next) {
     return !next.isEmpty();
   }
 
+  /** Tells whether one node is the whole group. */
+  public boolean isLone() {
+    return !isChanging() && members.size() == 1;
+  }
+
   /** Returns the members and those that are taking over, each once. */
   public List<Member> everyone() {
     return isChanging()

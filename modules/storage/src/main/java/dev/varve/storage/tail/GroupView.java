@@ -5,6 +5,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** The newest group that a client has heard of. Every reply names its sender's. Thread-safe. */
@@ -37,10 +38,19 @@ public final class GroupView {
 
   /** Returns the cluster's other storage nodes, which may have joined unknown to this client. */
   public List<Group.Member> outsiders() {
-    Group known = group();
+    return outsiders(group());
+  }
+
+  /** Returns the cluster's storage nodes that are not in a group. */
+  public List<Group.Member> outsiders(Group known) {
     return cluster.nodes(Role.STORAGE).stream()
         .filter(node -> !known.includes(node.name()))
         .map(node -> new Group.Member(node.name(), node.address()))
         .toList();
+  }
+
+  /** Tells whether a node founded the group, or is among those that its members have known. */
+  public boolean hasBeenMember(String name, Set<String> known) {
+    return known.contains(name) || Group.founding(cluster).includes(name);
   }
 }
