@@ -311,6 +311,6 @@ final class Acceptor {
   }
 
   private <R> CompletableFuture<R> onceDurable(R reply) {
-    return store.journal().durable().thenApply(_ -> reply);
+    return store.saved().thenApply(_ -> reply);
   }
 }

@@ -2,6 +2,7 @@ package dev.varve.quorum;
 
 import dev.varve.quorum.Registers.Register;
 import dev.varve.quorum.Registers.Value;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.Group;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An acceptor's lasting state. Each change shows at once, and is durable a sync later. */
 final class Store {
@@ -31,6 +34,11 @@ final class Store {
 
   /** Whether the last entry is one that could not be told from a torn write if it were damaged. */
   private boolean exposed;
+
+  /** The last write that needs a voucher, and the sync of that voucher. */
+  private @Nullable CompletableFuture<Unit> lastWrite;
+
+  private CompletableFuture<Unit> vouched = Unit.done();
 
   Store(Replay.Result disk, Journal journal, LogConfig config) {
     this.database = disk.state().database();
@@ -113,6 +121,7 @@ final class Store {
     chain.link(record, journal.append(new Entry.Logged(record, savedCommit)));
     exposed = !record.isWatermark();
     rollIfFull();
+    vouchIfAlone();
   }
 
   /** Goes on to the watermark at which the log ended before it was damaged, once that fits. */
@@ -178,6 +187,34 @@ final class Store {
             refs.snapshot(),
             damage));
     exposed = true;
+    vouchIfAlone();
+  }
+
+  /** Completes once everything so far may be acknowledged. */
+  CompletableFuture<Unit> saved() {
+    return vouched.isDone()
+        ? journal.durable()
+        : vouched.thenCombine(journal.durable(), (_, done) -> done);
+  }
+
+  /**
+   * Damage to the last write looks like a torn write, and is cut off. Other members make that good.
+   * A lone one has none, so it counts a write as saved only once a later one is synced.
+   */
+  private void vouchIfAlone() {
+    if (group.isLone() && !journal.durable().equals(lastWrite)) {
+      lastWrite = journal.durable();
+      vouched =
+          lastWrite.thenCompose(_ -> {
+            if (journal.durable().isDone()) {
+              journal.append(
+                  new Entry.Logged(LogRecord.watermark(chain.mark()), chain.committed()));
+              savedCommit = chain.committed();
+              exposed = false;
+            }
+            return journal.durable();
+          });
+    }
   }
 
   private void rollIfFull() {

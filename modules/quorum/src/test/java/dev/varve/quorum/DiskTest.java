@@ -73,6 +73,19 @@ class DiskTest {
   }
 
   @Test
+  void aLoneNodeDoesNotTakeADamagedWriteThatItHasJustAcknowledgedForATornOne() {
+    Rig rig = Rig.of(1);
+    rig.write(rig.writer("a"), 1, 3);
+    rig.host("a").kill();
+    rig.host("s1").powerLoss();
+    damage(rig, "s1", 3);
+    rig.start("s1");
+    rig.run(500);
+    assertThat(rig.await(rig.admin().status()).nodes().getFirst().state())
+        .isEqualTo(LogStatus.State.DAMAGED);
+  }
+
+  @Test
   void aTornWriteIsCutOffWithNoOperator() {
     for (int micros = 0; micros < 2500; micros += 100) {
       Rig rig = new Rig(micros, 1, 0);
