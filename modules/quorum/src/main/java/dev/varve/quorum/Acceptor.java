@@ -23,6 +23,7 @@ import dev.varve.runtime.Host;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
 import java.util.Comparator;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +72,7 @@ final class Acceptor {
     this.store = store;
     this.chain = store.chain();
     this.standing = new Standing(host, view, store);
-    this.clock = new MedianClock(host);
+    this.clock = new MedianClock(host, store::group);
 
     this.lease = new Lease(config.lease(), host.nowNs());
     this.reader = new LogReader(host, loop, store);
@@ -133,8 +134,9 @@ final class Acceptor {
       case GONE -> lease.shorten(call.writer(), host.nowNs());
       case UNREACHABLE -> lease.revoke(call.writer(), host.nowNs());
       case SLOW_CLOCK -> {
-        long errorMicros = Math.abs(call.wallMicros() - clock.nowMicros());
-        if (errorMicros < config.maxClockLead().toNanos() / 1000 / 4) {
+        OptionalLong now = clock.nowMicros();
+        if (now.isPresent()
+            && Math.abs(call.wallMicros() - now.getAsLong()) < maxLeadMicros() / 4) {
           lease.revoke(call.writer(), host.nowNs());
         }
       }
@@ -180,8 +182,15 @@ final class Acceptor {
     if (!record.mark().isAfter(chain.mark())) {
       return Verdict.GRANTED;
     }
-    if (committed != null && isFarAhead(record.mark().position(), committed.position())) {
-      return Verdict.CLOCK;
+    Position end = record.mark().position();
+    if (committed != null && !creeps(end, committed.position())) {
+      OptionalLong now = clock.nowMicros();
+      if (now.isEmpty()) {
+        return Verdict.GAP;
+      }
+      if (end.settledMicros() > now.getAsLong() + maxLeadMicros()) {
+        return Verdict.CLOCK;
+      }
     }
     if (!chain.fits(record)) {
       return Verdict.GAP;
@@ -193,10 +202,14 @@ final class Acceptor {
     return Verdict.GRANTED;
   }
 
-  private boolean isFarAhead(Position end, Position committed) {
-    long creepMicros = end.t() - committed.t() + CREEP_MICROS;
-    return end.settledMicros() > committed.settledMicros() + creepMicros
-        && end.settledMicros() > clock.nowMicros() + config.maxClockLead().toNanos() / 1000;
+  /** The least steps are always allowed, so that writes go on when clocks go back. */
+  private static boolean creeps(Position end, Position committed) {
+    return end.settledMicros()
+        <= committed.settledMicros() + end.t() - committed.t() + CREEP_MICROS;
+  }
+
+  private long maxLeadMicros() {
+    return config.maxClockLead().toNanos() / 1000;
   }
 
   /** Tells whether the writer's epoch is current. */

@@ -75,7 +75,7 @@ final class Protocol {
     /** A higher epoch has been promised, or for a promise, the same. */
     FENCED,
     LEASED,
-    /** The record before this one is missing. */
+    /** The record before this one is missing, or too few members' clocks are known to judge it. */
     GAP,
     CLOCK
   }
