@@ -100,7 +100,7 @@ public final class RunningSource extends Source {
   @Override
   List<Holder> holders() {
     LogStatus status = host.await(quorum.status());
-    GroupView view = new GroupView(cluster);
+    GroupView view = GroupView.of(host, cluster);
     Map<String, Address> addresses = new TreeMap<>();
     status.group().everyone().forEach(member -> addresses.put(member.name(), view.address(member)));
     keepers().all().forEach(keeper -> addresses.put(keeper.name(), keeper.address()));

@@ -245,14 +245,15 @@ class RunNode implements Callable<Integer> {
 
     Revocations revoked = Revocations.awaitingCluster(file);
     Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials, revoked));
-    AccessWatch access = AccessWatch.start(host, cluster, revoked);
+    Cluster current = beside.withoutLeavers(cluster);
+    AccessWatch access = AccessWatch.start(host, current, revoked);
     if (role != Role.PEER) {
       NodeConfig config =
           configure(dataDir == null ? NodeConfig.defaults() : NodeConfig.withDisk());
       keep(
           Nodes.start(
               host,
-              beside.withoutLeavers(cluster),
+              current,
               role,
               indexAfter == null ? config : config.withIndexAfter(indexAfter)));
     }

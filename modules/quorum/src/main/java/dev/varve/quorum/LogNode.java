@@ -55,7 +55,7 @@ public final class LogNode implements AutoCloseable {
     this.host = host;
     this.cluster = cluster;
     this.config = config;
-    this.view = new GroupView(cluster);
+    this.view = GroupView.of(host, cluster);
     this.loop = host.newStrand("log");
     this.diskLoop = host.newLoop("log-disk");
     this.diskFailures =

@@ -22,9 +22,9 @@ public final class QuorumClient {
   private final GroupAdmin admin;
 
   public QuorumClient(Host host, Cluster cluster, LogConfig config) {
-    GroupView view = new GroupView(cluster);
+    GroupView view = GroupView.of(host, cluster);
     Canvass.Electorate electorate = new Canvass.Electorate(host, view, config);
-    TailClient tail = new TailClient(host, view);
+    TailClient tail = new TailClient(host, cluster);
     this.host = host;
     this.log = new QuorumLog(electorate, tail);
     this.refs = new QuorumRefs(electorate, tail);

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.tail.Group;
+import dev.varve.storage.tail.TailClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -49,6 +51,18 @@ class GroupChangeTest {
     Cluster old = new Cluster(rig.cluster.database(), rig.cluster.nodes().subList(0, 3));
     LogStore log = new QuorumClient(rig.world.host("b", Role.TRANSACTOR), old, Rig.SMALL).log();
     assertThat(rig.await(log.acquire("b", true)).start().t()).isEqualTo(50);
+  }
+
+  @Test
+  void anIdleClientFollowsTheGroupThroughTheOthersOfItsNode() {
+    Rig rig = filled(3);
+    Cluster old = new Cluster(rig.cluster.database(), rig.cluster.nodes().subList(0, 3));
+    Host peer = rig.world.host("peer", Role.PEER);
+    TailClient idle = new TailClient(peer, old);
+    rig.await(rig.admin().changeGroup(rig.members("s4", "s5", "s6")));
+    rig.await(new TailClient(peer, old).peek("r"));
+    Stream.of("s1", "s2", "s3").forEach(node -> rig.host(node).kill());
+    assertThat(Rig.text(rig.await(idle.peek("r")))).isEqualTo("1:kept");
   }
 
   @Test

@@ -138,6 +138,9 @@ public interface Host extends AutoCloseable {
 
   Metrics metrics();
 
+  /** Returns this node's one instance of a type, which the first caller makes. */
+  <T> T shared(Class<T> type, Supplier<T> maker);
+
   /** Stops every loop, task, timer and connection of this node. */
   @Override
   void close();

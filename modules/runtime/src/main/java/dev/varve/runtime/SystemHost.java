@@ -25,6 +25,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ public final class SystemHost implements Host {
   private final String name;
   private final InstantSource clock;
   private final Metrics metrics = new Metrics();
+  private final Map<Class<?>, Object> shared = new ConcurrentHashMap<>();
   private final HeapBudget.Account heap;
   private final @Nullable DirectoryDisk disk;
   private final Link network;
@@ -259,6 +261,11 @@ public final class SystemHost implements Host {
   @Override
   public Metrics metrics() {
     return metrics;
+  }
+
+  @Override
+  public <T> T shared(Class<T> type, Supplier<T> maker) {
+    return type.cast(shared.computeIfAbsent(type, _ -> maker.get()));
   }
 
   @Override

@@ -16,11 +16,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +94,7 @@ public final class SimHost implements Host {
   private final SharedMemory sharedMemory;
   private final RandomGenerator random;
   private final Metrics metrics = new Metrics();
+  private final Map<Class<?>, Object> shared = new ConcurrentHashMap<>();
   private final List<Scheduler.Event> overdue = new ArrayList<>();
   private final long originNs;
   private long skewMicros;
@@ -288,6 +292,11 @@ public final class SimHost implements Host {
   @Override
   public Metrics metrics() {
     return metrics;
+  }
+
+  @Override
+  public <T> T shared(Class<T> type, Supplier<T> maker) {
+    return type.cast(shared.computeIfAbsent(type, _ -> maker.get()));
   }
 
   @Override

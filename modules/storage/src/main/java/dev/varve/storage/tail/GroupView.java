@@ -2,20 +2,26 @@ package dev.varve.storage.tail;
 
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** The newest group that a client has heard of. Every reply names its sender's. Thread-safe. */
+/** The newest group that a node has heard of. Every reply names its sender's. Thread-safe. */
 public final class GroupView {
   private final Cluster cluster;
   private final AtomicReference<Group> group;
 
-  public GroupView(Cluster cluster) {
+  private GroupView(Cluster cluster) {
     this.cluster = cluster;
     this.group = new AtomicReference<>(Group.founding(cluster));
+  }
+
+  /** Returns a node's one view, so that clients which are seldom used learn from those in use. */
+  public static GroupView of(Host host, Cluster cluster) {
+    return host.shared(GroupView.class, () -> new GroupView(cluster));
   }
 
   public Group group() {

@@ -25,12 +25,8 @@ public final class TailClient implements LogTail, RefReader {
   private final AtomicReference<Group.Member> favourite = new AtomicReference<>();
 
   public TailClient(Host host, Cluster cluster) {
-    this(host, new GroupView(cluster));
-  }
-
-  public TailClient(Host host, GroupView view) {
     this.host = host;
-    this.view = view;
+    this.view = GroupView.of(host, cluster);
   }
 
   @Override

@@ -9,9 +9,12 @@ import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,6 +23,7 @@ import java.util.random.RandomGenerator;
  */
 final class InlineHost implements Host {
   private final Metrics metrics = new Metrics();
+  private final Map<Class<?>, Object> shared = new ConcurrentHashMap<>();
   private final RandomGenerator random = new SplittableRandom(1);
   private final HeapBudget.Account heap = new HeapBudget(Long.MAX_VALUE).open();
   private long nowNs;
@@ -92,6 +96,11 @@ final class InlineHost implements Host {
   @Override
   public Metrics metrics() {
     return metrics;
+  }
+
+  @Override
+  public <T> T shared(Class<T> type, Supplier<T> maker) {
+    return type.cast(shared.computeIfAbsent(type, _ -> maker.get()));
   }
 
   @Override
