@@ -161,7 +161,7 @@ final class Members {
   private static void leave(ClusterDir dir, Cluster.Node old, Cluster.@Nullable Node heir)
       throws IOException, InterruptedException {
     try (Admin admin = Admin.of(dir)) {
-      if (admin.log().group().includes(old.name())) {
+      if (admin.host().await(admin.quorum().hasBeenMember(old.name()))) {
         admin.changeLog(old.name(), heir);
       }
       KeeperAdmin keepers = admin.keepers();
@@ -281,9 +281,13 @@ final class Members {
 
     @Override
     public Integer call() {
-      storageNode(option.get(), name);
+      option.get().cluster().node(name);
       try (Admin admin = Admin.of(option.get(), option.get().recoverer())) {
-        admin.host().await(admin.quorum().recoverWithout(name));
+        admin.log();
+        if (!admin.host().await(admin.quorum().recoverWithout(name))) {
+          Console.print("Writes do not wait for " + name + ", so nothing was given up.");
+          return 0;
+        }
         try {
           // A member on an old disk may lack revocations that this directory has.
           AccessSync.merge(option.get(), admin.host());
@@ -295,7 +299,7 @@ final class Members {
           """
           The other members no longer wait for %1$s.
           The risk: if one of them came back with an old or empty disk, transactions that only %1$s
-          still held are lost, even acknowledged ones. Never start %1$s again with its old disk.
+          still held are lost, even acknowledged ones. Keep %1$s stopped.
           Next, put a new node in its place: varve member replace --dir D %1$s\
           """
               .formatted(name));

@@ -41,9 +41,11 @@ final class Term {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+  private static final long EPOCHS_PER_RECOVERY = 1_000_000_000;
 
   private final Host host;
   private final Refs refs;
+  private final long recoveries;
   private final Duration retryPause;
   private final LongAdder failures;
   private final CompletableFuture<Unit> ended = new CompletableFuture<>();
@@ -60,7 +62,17 @@ final class Term {
     this.retryPause = retryPause;
     failures = host.metrics().counter("indexer_failures", "Steps that failed and were tried again");
     version = seen.version();
-    catalog = Catalog.decode(seen).takenBy(host.name(), host.random().nextLong());
+    recoveries = refs.recoveries();
+    Catalog taken = Catalog.decode(seen).takenBy(host.name(), host.random().nextLong());
+    // A node that was given up may hold segments of epochs that the catalog has forgotten.
+    long epoch = Math.max(taken.lease().epoch(), recoveries * EPOCHS_PER_RECOVERY);
+    catalog =
+        new Catalog(
+            taken.root(),
+            taken.log(),
+            taken.liveT(),
+            new Catalog.Lease(epoch, host.name(), taken.lease().nonce()),
+            taken.tombstones());
   }
 
   Catalog catalog() {
@@ -128,6 +140,9 @@ final class Term {
   }
 
   private boolean swap(byte[] bytes) {
+    if (refs.recoveries() != recoveries) {
+      return false;
+    }
     if (host.await(refs.compareAndSet(Catalog.REF, version, bytes))) {
       return true;
     }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies from members that are ahead. Taking a log with a greater mark, or a value with a greater
  * ballot, is safe whatever has been promised, since it holds all that was committed of the lesser.
+ * That does not hold across a recovery, so a copy that was asked for before one is dropped.
  */
 final class CatchUp {
   private final Host host;
@@ -63,11 +64,12 @@ final class CatchUp {
   }
 
   private void copyLog(Address from, long afterT, long thisAttempt) {
+    long recoveries = store.group().recoveries();
     host.network()
         .call(from, Protocol.COPY, afterT, config.patience())
         .thenComposeAsync(
             copy -> {
-              long nextT = apply(copy);
+              long nextT = store.group().recoveries() == recoveries ? apply(copy) : 0;
               onProgress.run();
               return store.journal().durable().thenApply(_ -> nextT);
             },
@@ -120,13 +122,14 @@ final class CatchUp {
 
   private void copyRef(Address from, String name) {
     String key = from + " " + name;
+    long recoveries = store.group().recoveries();
     if (copyingRefs.add(key)) {
       host.network()
           .call(from, Protocol.COPY_REF, name, config.patience())
           .whenCompleteAsync(
               (copy, _) -> {
                 copyingRefs.remove(key);
-                if (copy != null) {
+                if (copy != null && store.group().recoveries() == recoveries) {
                   merge(name, copy);
                 }
               },

@@ -55,8 +55,7 @@ final class Gossip {
   void tick(boolean missesAppends) {
     ticks++;
     long nowNs = host.nowNs();
-    long silentNs = config.tick().toNanos() * TICKS_UNTIL_SILENT;
-    heard.values().removeIf(last -> nowNs - last.atNs > silentNs);
+    forgetSilent();
     if (!store.group().includes(host.name())) {
       watchFromOutside();
       return;
@@ -70,9 +69,25 @@ final class Gossip {
       return;
     }
     Predicate<Member> due =
-        node -> !askedNs.containsKey(node.name()) || nowNs - askedNs.get(node.name()) > silentNs;
+        node -> !askedNs.containsKey(node.name()) || nowNs - askedNs.get(node.name()) > silentNs();
     store.group().everyone().stream().filter(due).forEach(member -> poll(member, nowNs));
     standing.mayHaveJoined().stream().filter(due).forEach(node -> askOutsider(node, nowNs));
+  }
+
+  private long silentNs() {
+    return config.tick().toNanos() * TICKS_UNTIL_SILENT;
+  }
+
+  /** After a pause, calls may come before the next tick. */
+  private void forgetSilent() {
+    long nowNs = host.nowNs();
+    heard
+        .values()
+        .removeIf(last -> nowNs - last.atNs > silentNs() || predatesRecovery(last.report));
+  }
+
+  private boolean predatesRecovery(Report report) {
+    return report.stamp().group().recoveries() < store.group().recoveries();
   }
 
   private void askOutsider(Member node, long nowNs) {
@@ -92,6 +107,7 @@ final class Gossip {
 
   /** Tells whether a quorum has lately answered, none of them with more of a ref than is here. */
   boolean isCurrent(String ref) {
+    forgetSilent();
     Registers.Register mine = store.refs().get(ref);
     return store.group().isQuorum(heard::containsKey)
         && heard.values().stream()
@@ -100,6 +116,7 @@ final class Gossip {
 
   /** Tells whether a quorum of voters has lately answered. Any other may be on an old disk. */
   boolean hearsVoters() {
+    forgetSilent();
     Group group = store.group();
     return group.isQuorum(
         Stamp.votes(group, heard.values().stream().map(Heard::report).toList())::containsKey);
@@ -122,6 +139,7 @@ final class Gossip {
   }
 
   private void catchUp() {
+    forgetSilent();
     Map<Address, Report> reports = new LinkedHashMap<>();
     heard.forEach((node, last) -> {
       if (!node.equals(host.name())) {
@@ -143,7 +161,9 @@ final class Gossip {
     reply.whenCompleteAsync(
         (report, _) -> {
           askedNs.remove(member.name(), nowNs);
-          if (report == null || !report.stamp().node().equals(member.name())) {
+          if (report == null
+              || !report.stamp().node().equals(member.name())
+              || predatesRecovery(report)) {
             heard.remove(member.name());
           } else if (store.hasFailed()) {
             trimmedElsewhereT = Math.max(trimmedElsewhereT, report.trimmedT());
@@ -158,6 +178,9 @@ final class Gossip {
 
   private void hear(Report report) {
     standing.absorb(report.stamp());
+    if (!store.group().includes(host.name())) {
+      return;
+    }
     standing.hear(report);
     store.chain().commit(report.committed());
     store.trim(report.trimmedT());

@@ -8,13 +8,16 @@ import dev.varve.quorum.Protocol.Report;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -84,25 +87,59 @@ final class GroupAdmin {
     return new LogStatus.Node(node.name, state, report.promised(), report.committed().t(), detail);
   }
 
-  void recoverWithout(String name) {
+  /** Returns false if nothing was waiting for the node. */
+  boolean recoverWithout(String name) {
     LogStatus status = status();
-    if (!status.group().includes(name)) {
+    Group group = status.group();
+    Map<String, State> states = new TreeMap<>();
+    status.nodes().forEach(node -> states.put(node.name(), node.state()));
+    State state = states.get(name);
+    if (state == State.VOTING || state == State.RECOVERING) {
+      throw VarveException.invalid(name + " is answering, so there is no need to go without it");
+    }
+    if (status.hasQuorum()) {
+      return false;
+    }
+    if (state == State.DAMAGED || (state == null && group.isLone())) {
+      tell(group, Protocol.WAIVE, name);
+      return true;
+    }
+    if (state == null) {
       throw VarveException.invalid(name + " is not a member of the log group");
     }
-    for (LogStatus.Node node : status.nodes()) {
-      if (node.name().equals(name)
-          && (node.state() == State.VOTING || node.state() == State.RECOVERING)) {
-        throw VarveException.invalid(name + " is answering, so there is no need to go without it");
-      }
+    // Otherwise the rest may be writing out of this operator's sight.
+    if (!group.isQuorum(n -> states.get(n) != State.UNREACHABLE && !n.equals(name))) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "a majority of the log group must answer to go on without "
+              + name
+              + ": start the others");
     }
+    Group reduced = group.without(name);
+    tell(reduced, Protocol.POLL, new Stamp(host.name(), false, reduced, Map.of()));
+    view.learn(reduced);
+    return true;
+  }
+
+  private <Q> void tell(Group group, Rpc<Q, ?> rpc, Q news) {
     List<CompletableFuture<Boolean>> told =
-        status.group().everyone().stream()
-            .map(
-                member -> ask(member, Protocol.WAIVE, name).handle((_, failure) -> failure == null))
+        group.everyone().stream()
+            .map(member ->
+                electorate.call(member, rpc, news).handle((_, failure) -> failure == null))
             .toList();
     if (told.stream().noneMatch(host::await)) {
       throw new VarveException(ErrorCode.UNAVAILABLE, "no log node answered");
     }
+  }
+
+  boolean hasBeenMember(String name) {
+    Set<String> known = new HashSet<>();
+    for (Probed node : probe(status().group().everyone())) {
+      if (node.report != null) {
+        known.addAll(node.report.stamp().incarnations().keySet());
+      }
+    }
+    return view.group().includes(name) || view.hasBeenMember(name, known);
   }
 
   Group change(List<Member> members) {
@@ -128,15 +165,25 @@ final class GroupAdmin {
                 + " is not: "
                 + node.failure);
       }
+      if (from.recoveries() > 0
+          && !from.includes(node.name)
+          && (node.report.mark().t() > 0 || !node.report.refs().isEmpty())) {
+        throw VarveException.invalid(
+            node.name + " holds a log that a recovery may have given up: use a new node");
+      }
     }
     Group joint = new Group(from.generation() + 1, from.members(), next);
-    // Each change takes one version of the ref, and two generations.
-    long version = from.generation() / 2;
-    if (!host.await(
-        refs.compareAndSet(Protocol.GROUP_REF, version, Protocol.GROUP.encode(joint)))) {
-      throw new VarveException(ErrorCode.UNAVAILABLE, "another change of the log group came first");
+    RefReader.Ref last = host.await(refs.read(Protocol.GROUP_REF));
+    if ((last.version() == 0
+            || Protocol.GROUP.decode(last.bytes()).generation() <= from.generation())
+        && host.await(
+            refs.compareAndSet(Protocol.GROUP_REF, last.version(), Protocol.GROUP.encode(joint)))) {
+      Group reached = awaitSteady(joint.generation());
+      if (reached.recoveries() == from.recoveries() || reached.members().equals(next)) {
+        return reached;
+      }
     }
-    return awaitSteady(joint.generation());
+    throw new VarveException(ErrorCode.UNAVAILABLE, "another change of the log group came first");
   }
 
   private boolean isSame(Member old, Member wanted) {

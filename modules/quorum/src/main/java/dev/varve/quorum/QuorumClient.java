@@ -3,7 +3,6 @@ package dev.varve.quorum;
 import dev.varve.model.Frame;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.Refs;
@@ -55,15 +54,18 @@ public final class QuorumClient {
   }
 
   /**
-   * Lets restarted members vote without having heard from one that is gone, or whose damage cannot
-   * be healed. Whatever only that node still held is lost, acknowledged or not, so it must not come
-   * back with its disk. It stays a member until the group is changed.
+   * Lets restarted members vote again. A member that is gone leaves the group, and whatever only it
+   * still held is lost, acknowledged or not. One whose damage cannot be healed stays, without what
+   * it has lost. A lone member stops waiting for the node. Returns false, having changed nothing,
+   * if a quorum votes.
    */
-  public CompletableFuture<Unit> recoverWithout(String node) {
-    return host.spawn(() -> {
-      admin.recoverWithout(node);
-      return Unit.UNIT;
-    });
+  public CompletableFuture<Boolean> recoverWithout(String node) {
+    return host.spawn(() -> admin.recoverWithout(node));
+  }
+
+  /** Tells whether a node is in the group, or ever was. */
+  public CompletableFuture<Boolean> hasBeenMember(String node) {
+    return host.spawn(() -> admin.hasBeenMember(node));
   }
 
   /**

@@ -55,6 +55,11 @@ final class QuorumRefs implements Refs {
     return host.spawn(() -> swap(name, expectedVersion, bytes));
   }
 
+  @Override
+  public long recoveries() {
+    return electorate.view().group().recoveries();
+  }
+
   private boolean swap(String name, long expectedVersion, byte[] bytes) {
     Set<Long> proposed = new HashSet<>();
     UnaryOperator<Value> swap =

@@ -29,7 +29,7 @@ final class RestartRule {
     owed.putIfAbsent(report.stamp().node(), report);
   }
 
-  /** Takes an operator's word that a node has nothing that the others lack. */
+  /** Takes an operator's word that what a node has lost to damage is not to be waited for. */
   void waive(String node) {
     waived.add(node);
   }
@@ -73,10 +73,13 @@ final class RestartRule {
     Map<String, Set<String>> lostBy = new TreeMap<>();
     for (Member member : members) {
       Report report = heard.get(member.name());
+      if (report == null) {
+        return false;
+      }
       if (waived.contains(member.name())) {
         continue;
       }
-      if (report == null || report.damage().committedT() > mark.t()) {
+      if (report.damage().committedT() > mark.t()) {
         return false;
       }
       for (String part : report.damage().missing(mark)) {

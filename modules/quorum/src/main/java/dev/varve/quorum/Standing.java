@@ -25,9 +25,6 @@ import org.slf4j.LoggerFactory;
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
 
-  /** Keeps clear of any epoch that only a node that was given up had heard of. */
-  private static final long EPOCHS_SKIPPED_ON_WAIVER = 1000;
-
   private static final Duration EXPLAIN_AFTER = Duration.ofSeconds(5);
   private static final Duration EXPLAIN_EVERY = Duration.ofSeconds(30);
 
@@ -64,9 +61,11 @@ final class Standing {
   void absorb(Stamp stamp) {
     // No change is agreed without a lone member, so one that it is told of is one that it forgot.
     boolean forgot = isAlone() && stamp.group().generation() > store.group().generation();
+    // The member that was given up may have been what made this one's quorums meet.
+    boolean reduced = stamp.group().recoveries() > store.group().recoveries();
     store.adopt(stamp.group());
     store.learnIncarnations(stamp.incarnations());
-    if (forgot || stamp.incarnationOf(host.name()) > incarnation) {
+    if (forgot || reduced || stamp.incarnationOf(host.name()) > incarnation) {
       reincarnate();
     }
   }
@@ -123,7 +122,7 @@ final class Standing {
     }
     if (!rule.waived().isEmpty()) {
       LOG.warn("{} goes on without {}, as an operator asked", host.name(), rule.waived());
-      store.promise(store.promised() + EPOCHS_SKIPPED_ON_WAIVER);
+      store.promise(store.promised() + Store.EPOCHS_SKIPPED_ON_RECOVERY);
     }
     LOG.info("{} has caught up to t = {} and votes", host.name(), store.chain().mark().t());
     recovered = true;

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An acceptor's lasting state. Each change shows at once, and is durable a sync later. */
 final class Store {
+  /** Keeps clear of any epoch that only a node that was given up had heard of. */
+  static final long EPOCHS_SKIPPED_ON_RECOVERY = 1000;
+
   private static final int TICKS_UNTIL_QUIET = 3;
 
   private final UUID database;
@@ -100,6 +103,9 @@ final class Store {
 
   void adopt(Group heard) {
     if (heard.generation() > group.generation()) {
+      if (heard.recoveries() > group.recoveries()) {
+        promised += EPOCHS_SKIPPED_ON_RECOVERY;
+      }
       group = heard;
       saveState();
     }

@@ -11,6 +11,14 @@ public interface Refs extends RefReader {
   CompletableFuture<Ref> read(String name);
 
   /**
+   * Returns how many recoveries the replies so far have shown. Each may have put refs back to
+   * earlier values, so a count that is kept in one may repeat.
+   */
+  default long recoveries() {
+    return 0;
+  }
+
+  /**
    * Sets a ref if its version is still the one expected, making it the next version.
    *
    * @return false if the ref has another version and this call changed nothing. After a failure,

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 /**
  * The storage nodes that keep the log tail and refs.
  *
- * @param generation rises with each change, and names one group for good
+ * @param generation rises with each change, and names one group for good. Its high half counts the
+ *     recoveries
  * @param next the members that are taking over, or nobody. Until they have, a quorum is a majority
  *     of both lists
  */
@@ -38,6 +39,24 @@ public record Group(long generation, List<Member> members, List<Member> next) {
 
   public boolean isChanging() {
     return !next.isEmpty();
+  }
+
+  /** Returns how often an operator has given a member up, and with it perhaps some of the log. */
+  public long recoveries() {
+    return generation >>> 32;
+  }
+
+  /**
+   * Returns the group that goes on once a member is given up. Its generation is past any that only
+   * that member has heard of, and differs with the member.
+   */
+  public Group without(String name) {
+    long place = everyone().stream().map(Member::name).toList().indexOf(name);
+    Predicate<Member> stays = member -> !member.name().equals(name);
+    return new Group(
+        (recoveries() + 1) << 32 | place << 24,
+        members.stream().filter(stays).toList(),
+        next.stream().filter(stays).toList());
   }
 
   /** Tells whether one node is the whole group. */

@@ -86,6 +86,8 @@ final class Search<Q, R extends Answer> {
     synchronized (this) {
       if (answer != null && !answer.group().includes(member.name())) {
         failures.add(member.name() + ": it is not a member");
+      } else if (answer != null && isFromBeforeARecovery(answer)) {
+        failures.add(member.name() + ": it has missed a recovery");
       } else if (answer != null) {
         if (answers.isEmpty()) {
           favourite.set(member);
@@ -114,6 +116,11 @@ final class Search<Q, R extends Answer> {
     }
   }
 
+  /** Its sender may have been given up, and hold transactions whose numbers others now have. */
+  private boolean isFromBeforeARecovery(Answer answer) {
+    return answer.group().recoveries() < view.group().recoveries();
+  }
+
   private synchronized boolean allAnswered() {
     return answers.size() + failures.size() == asked.size();
   }
@@ -122,7 +129,7 @@ final class Search<Q, R extends Answer> {
     List<R> found;
     String causes;
     synchronized (this) {
-      found = List.copyOf(answers.values());
+      found = answers.values().stream().filter(answer -> !isFromBeforeARecovery(answer)).toList();
       causes = String.join("; ", failures.stream().sorted().toList());
     }
     if (found.isEmpty()) {

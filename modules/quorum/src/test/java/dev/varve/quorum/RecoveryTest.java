@@ -1,0 +1,101 @@
+package dev.varve.quorum;
+
+import static dev.varve.quorum.Rig.batch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimDisk;
+import dev.varve.storage.LogWriter;
+import dev.varve.storage.tail.TailClient;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An operator gives up s1, which alone holds transactions 2 to 6 and is only frozen. */
+class RecoveryTest {
+  private final Rig rig = new Rig(1, 3, 1);
+
+  private LogWriter recover() {
+    rig.run(500);
+    LogWriter writer = rig.writer("a");
+    rig.write(writer, 1, 1);
+    rig.await(rig.admin().refs().compareAndSet("r", 0, Rig.bytes("kept")));
+    rig.run(500);
+    rig.host("s3").kill();
+    SimDisk.Image old = rig.world.disk("s2").copy();
+    rig.write(writer, 2, 6);
+    rig.await(rig.admin().refs().compareAndSet("r", 1, Rig.bytes("lost")));
+    rig.run(500);
+    rig.host("a").kill();
+    rig.host("s1").pause();
+    rig.startFrom("s2", old);
+    rig.start("s3");
+    rig.run(500);
+    rig.await(rig.admin().recoverWithout("s1"));
+    rig.run(500);
+    LogWriter next = rig.writer("b");
+    rig.await(next.append(batch(2, "new")));
+    rig.run(100);
+    return next;
+  }
+
+  @Test
+  void theMemberThatWakesChangesNothing() {
+    LogWriter writer = recover();
+    rig.host("s1").resume();
+    rig.run(2000);
+    rig.await(writer.append(batch(3, "newer")));
+    rig.run(100);
+    for (int reader = 0; reader < 20; reader++) {
+      assertThat(rig.read(0)).containsExactly("x", "new", "newer");
+    }
+    assertThat(Rig.text(rig.await(rig.admin().refs().read("r")))).isEqualTo("1:kept");
+  }
+
+  @Test
+  void aNewPeerDoesNotBelieveItWhileItIsCutOffFromTheOthers() {
+    recover();
+    rig.world.network().partition(List.of("s1"), List.of("s2", "s3"));
+    rig.host("s1").resume();
+    for (int reader = 0; reader < 20; reader++) {
+      TailClient tail = new TailClient(rig.world.host("peer", Role.PEER), rig.cluster);
+      assertThat(Rig.text(rig.await(tail.peek("r")))).isEqualTo("1:kept");
+      assertThat(rig.await(tail.read(2, 1000)).frames()).isEmpty();
+    }
+  }
+
+  @Test
+  void anotherNodeMayTakeItsPlaceButNotItself() {
+    recover();
+    rig.host("s1").resume();
+    assertThat(rig.await(rig.admin().hasBeenMember("s1"))).isTrue();
+    assertThat(rig.failure(rig.admin().changeGroup(rig.members("s1", "s2", "s3"))))
+        .isEqualTo(ErrorCode.INVALID);
+    rig.await(rig.admin().changeGroup(rig.members("s2", "s3", "s4")));
+    rig.run(500);
+    rig.host("s2").kill();
+    assertThat(rig.writer("c").start().t()).isEqualTo(2);
+  }
+
+  @Test
+  void aMinorityGivesNobodyUp() {
+    rig.run(500);
+    rig.world.network().partition(List.of("s1", "s2"), List.of("s3", "admin"));
+    assertThat(rig.failure(rig.admin().recoverWithout("s1"))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void twoOfFiveAreGivenUpInTurn() {
+    Rig five = Rig.of(5);
+    five.write(five.writer("a"), 1, 5);
+    List.of("a", "s1", "s2").forEach(name -> five.host(name).kill());
+    five.startEmpty("s3");
+    five.run(500);
+    five.await(five.admin().recoverWithout("s1"));
+    five.run(500);
+    assertThat(five.votes("s3")).as("s2 may hold what s3 has lost").isFalse();
+    five.await(five.admin().recoverWithout("s2"));
+    five.run(500);
+    assertThat(five.writer("b").start().t()).isEqualTo(5);
+  }
+}
