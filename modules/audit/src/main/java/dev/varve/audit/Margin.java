@@ -1,6 +1,7 @@
 package dev.varve.audit;
 
 import dev.varve.index.root.Catalog;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.LogStatus;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 
 /**
  * Says whether a running cluster can lose one storage node, disk and all. Each answer comes from
@@ -57,11 +59,28 @@ public final class Margin {
     List<String> objections = new ArrayList<>();
     try {
       objections.addAll(ofLog(node));
-      objections.addAll(ofSegments(node));
+      objections.addAll(ofSegments(node, keepers -> Math.max(1, keepers.copies() - 1)));
     } catch (VarveException e) {
       objections.add("the copies cannot be counted: " + e.getMessage());
     }
     return objections;
+  }
+
+  /** Fails unless every segment in use has a sound copy on another keeper. Blocks. */
+  public void checkHoldsNoLastCopy(String node) {
+    List<String> objections;
+    try {
+      objections = ofSegments(node, _ -> 1);
+    } catch (VarveException e) {
+      objections = List.of("the copies cannot be counted: " + e.getMessage());
+    }
+    if (!objections.isEmpty()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          ("%1$s does not answer, and may hold the last copy of some history: %2$s. Start the keepers that are"
+                  + " down, and run this again. Only if its disk is lost for good, start %1$s on an empty one")
+              .formatted(node, objections.getFirst()));
+    }
   }
 
   /** The other members must make a quorum that votes, and has everything committed so far. */
@@ -92,13 +111,13 @@ public final class Margin {
   }
 
   /**
-   * Every segment that the catalog lists, or may come to list, must have all but one of its copies
-   * on the other keepers, and at least one.
+   * Every segment that the catalog lists, or may come to list, must have so many copies on the
+   * other keepers.
    */
-  private List<String> ofSegments(String node) {
+  private List<String> ofSegments(String node, ToIntFunction<Keepers> copiesNeeded) {
     Keepers keepers = Keepers.of(cluster, host.await(quorum.refs().read(Keepers.REF)));
     List<Keeper> others = keepers.all().stream().filter(k -> !k.name().equals(node)).toList();
-    int needed = Math.max(1, keepers.copies() - 1);
+    int needed = copiesNeeded.applyAsInt(keepers);
     Set<SegmentId> wanting = new LinkedHashSet<>(source.outlastCollection(source::segmentsOf));
     Set<String> silent = new TreeSet<>();
     for (int look = 1; ; look++) {

@@ -1,8 +1,11 @@
 package dev.varve.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import dev.varve.segments.KeeperAdmin;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.SegmentId;
 import java.io.IOException;
@@ -61,5 +64,26 @@ class MarginTest {
     }
     rig.world.runFor(Duration.ofSeconds(8));
     assertThat(objections("storage-1")).isEmpty();
+  }
+
+  @Test
+  void aKeeperThatIsDownIsNotStruckOffWithTheLastCopy() throws IOException {
+    rig.settle();
+    SegmentId first = rig.catalog().log().stretches().getFirst().segments().getFirst();
+    rig.host("storage-1").kill();
+    KeeperAdmin keepers = new KeeperAdmin(rig.admin, rig.cluster, rig.quorum.refs());
+    Runnable check = () -> margin.checkHoldsNoLastCopy("storage-1");
+    rig.world.run(() -> {
+      check.run();
+      return Unit.UNIT;
+    });
+
+    for (String other : List.of("storage-2", "storage-3")) {
+      rig.host(other).disk().delete("segments/" + SegmentFolder.fileName(first));
+    }
+    assertThatThrownBy(() -> rig.world.run(() -> keepers.release("storage-1", check)))
+        .hasMessageContaining("may hold the last copy")
+        .hasMessageContaining(SegmentFolder.fileName(first));
+    assertThat(rig.world.run(keepers::list).named("storage-1")).isPresent();
   }
 }

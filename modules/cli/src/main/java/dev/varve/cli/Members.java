@@ -1,5 +1,6 @@
 package dev.varve.cli;
 
+import dev.varve.audit.Margin;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.LogConfig;
@@ -141,7 +142,9 @@ final class Members {
           "Move a storage node's data to the others, or make it up if it is lost, and retire it.")
   void remove(@Mixin DirOption option, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
-    leave(option.get(), storageNode(option.get(), name), null);
+    Cluster.Node old = storageNode(option.get(), name);
+    checkMayLeave(option.get(), old);
+    leave(option.get(), old, null);
   }
 
   @Command(description = "Put a new storage node in the place of one that is running or lost.")
@@ -155,7 +158,19 @@ final class Members {
       throw VarveException.invalid(
           "give the replacement a new name, or just start " + name + " with an empty disk");
     }
+    checkMayLeave(option.get(), old);
     leave(option.get(), old, ready(option.get(), newcomer, old));
+  }
+
+  /** Refuses before anything has changed what would otherwise be refused halfway. */
+  private static void checkMayLeave(ClusterDir dir, Cluster.Node old) {
+    if (!new Client(dir).health(old).answered()) {
+      try (Admin admin = Admin.of(dir)) {
+        if (admin.keepers().list().named(old.name()).isPresent()) {
+          new Margin(admin.host(), dir.cluster()).checkHoldsNoLastCopy(old.name());
+        }
+      }
+    }
   }
 
   private static void leave(ClusterDir dir, Cluster.Node old, Cluster.@Nullable Node heir)
@@ -166,12 +181,12 @@ final class Members {
       }
       KeeperAdmin keepers = admin.keepers();
       if (keepers.list().named(old.name()).isPresent()) {
+        Runnable check =
+            () -> new Margin(admin.host(), dir.cluster()).checkHoldsNoLastCopy(old.name());
         if (heir != null) {
-          keepers.replace(old.name(), heir.name(), heir.address());
-        } else if (new Client(dir).health(old).isUp()) {
-          keepers.drain(old.name());
+          keepers.replace(old.name(), heir.name(), heir.address(), check);
         } else {
-          keepers.remove(old.name());
+          keepers.release(old.name(), check);
         }
       }
       if (keepers.list().named(old.name()).isPresent()) {

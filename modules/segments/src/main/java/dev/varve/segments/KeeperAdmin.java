@@ -84,14 +84,25 @@ public final class KeeperAdmin {
     return change(members -> members.remove(name));
   }
 
-  /** Adds one node, then drains another if it answers and removes it if not. */
-  public Keepers replace(String oldName, String newName, Address address) {
-    Keeper old = listed(oldName);
-    Keepers added = add(newName, address, oldName);
-    if (oldName.equals(newName)) {
-      return added;
+  /**
+   * Drains a keeper if it answers, and otherwise strikes it off.
+   *
+   * @param beforeStrikingOff throws if the keeper may hold the last copy of anything
+   */
+  public Keepers release(String name, Runnable beforeStrikingOff) {
+    if (answers(listed(name).address())) {
+      return drain(name);
     }
-    return answers(old.address()) ? drain(oldName) : remove(oldName);
+    beforeStrikingOff.run();
+    return remove(name);
+  }
+
+  /** Adds one node, then {@link #release releases} another. */
+  public Keepers replace(
+      String oldName, String newName, Address address, Runnable beforeStrikingOff) {
+    listed(oldName);
+    Keepers added = add(newName, address, oldName);
+    return oldName.equals(newName) ? added : release(oldName, beforeStrikingOff);
   }
 
   private Keeper listed(String name) {

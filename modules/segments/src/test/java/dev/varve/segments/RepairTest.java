@@ -164,7 +164,7 @@ class RepairTest {
     SegmentClient reader = w.staleReader("peer");
     for (int i = 0; i < 3; i++) {
       w.start("n" + i);
-      w.admin.replace("s" + i, "n" + i, address("n" + i));
+      w.admin.replace("s" + i, "n" + i, address("n" + i), () -> {});
     }
     for (int i = 0; i < 3000; i++) {
       w.check(reader, ids.get(i % 30));

@@ -42,7 +42,7 @@ class ReusedAddressTest {
     w.hosts.put("heir", heir);
     SegmentNode.start(heir, w.cluster, w.refs, SegmentConfig.defaults());
 
-    assertThat(w.admin.replace("s2", "heir", address("s2")).all())
+    assertThat(w.admin.replace("s2", "heir", address("s2"), () -> {}).all())
         .extracting(Keepers.Keeper::name)
         .containsExactly("s0", "s1", "heir");
     w.world.runFor(Duration.ofMinutes(1));
