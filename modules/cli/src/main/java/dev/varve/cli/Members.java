@@ -36,6 +36,10 @@ import picocli.CommandLine.Parameters;
 final class Members {
   private static final Duration DRAIN_POLL = Duration.ofMillis(500);
   private static final int MAX_PROBES = 8;
+
+  /** The start of the setting that names the node whose place a newcomer is taking. */
+  private static final String REPLACES = "replaces.";
+
   private static final String SPREAD =
       "Copy cluster.json to every host and application, for their next start.";
 
@@ -50,6 +54,12 @@ final class Members {
         description =
             "Its address on another machine; HTTP takes the next port. Default: start it here.")
     private @Nullable Address address;
+
+    boolean mayBe(Cluster.Node node) {
+      return name != null
+          ? name.equals(node.name())
+          : address == null || address.equals(node.address().place());
+    }
   }
 
   private record Admin(Host host, QuorumClient quorum, KeeperAdmin keepers)
@@ -159,7 +169,41 @@ final class Members {
           "give the replacement a new name, or just start " + name + " with an empty disk");
     }
     checkMayLeave(option.get(), old);
+    chooseHeir(option.get(), old, newcomer);
     leave(option.get(), old, ready(option.get(), newcomer, old));
+  }
+
+  /** Goes on with the heir of an earlier run. Any other must have no duties yet. */
+  private static void chooseHeir(ClusterDir dir, Cluster.Node old, Newcomer newcomer)
+      throws IOException {
+    Cluster.Node earlier =
+        dir.nodes(Role.STORAGE).stream()
+            .filter(node -> old.name().equals(dir.setting(REPLACES + node.name())))
+            .findFirst()
+            .orElse(null);
+    if (earlier != null && newcomer.mayBe(earlier)) {
+      newcomer.name = earlier.name();
+      return;
+    }
+    if (earlier != null && hasDuties(dir, earlier.name())) {
+      throw VarveException.invalid(
+          "%1$s has begun to take the place of %2$s: run this again with --name %1$s"
+              .formatted(earlier.name(), old.name()));
+    }
+    if (newcomer.name != null && hasDuties(dir, newcomer.name)) {
+      throw VarveException.invalid(
+          "%s is a member already: give a new name, or use \"varve member remove %s\" to go on with fewer"
+              .formatted(newcomer.name, old.name()));
+    }
+    if (earlier != null) {
+      dir.set(REPLACES + earlier.name(), null);
+    }
+  }
+
+  private static boolean hasDuties(ClusterDir dir, String name) {
+    try (Admin admin = Admin.of(dir)) {
+      return admin.keepers().list().named(name).isPresent() || admin.log().group().includes(name);
+    }
   }
 
   /** Refuses before anything has changed what would otherwise be refused halfway. */
@@ -215,6 +259,7 @@ final class Members {
     dir.cluster();
     try (LocalNodes local = new LocalNodes(dir)) {
       Cluster.Node node = listed(dir, newcomer, old);
+      dir.set(REPLACES + node.name(), old == null ? null : old.name());
       if (Server.isLoopback(node.address())) {
         Start.start(dir, local, node);
       } else if (!new Client(dir).health(node).isUp()) {

@@ -315,6 +315,13 @@ class CommandsTest {
     Shell.Result second = varve.run("can-lose", "storage-1");
     assertThat(second.status()).isOne();
     assertThat(second.out()).contains("storage-2 does not vote", "no answer from storage-2");
+    assertThat(varve.run("member replace", "storage-2", "--name", "storage-1").err())
+        .contains("storage-1 is a member already");
+    Process first = varve.builder("member replace", "storage-2").start();
+    while (first.isAlive() && dir.pidFile("storage-4").pid() == null) {
+      Thread.sleep(10);
+    }
+    first.destroyForcibly().waitFor();
     assertThat(varve.ok("member replace", "storage-2").out())
         .contains("storage-4 has taken its place");
     assertThat(varve.ok("member list").out()).contains("storage-4").doesNotContain("storage-2");
