@@ -156,22 +156,7 @@ final class GroupAdmin {
     if (next.size() == from.members().size() && next.containsAll(from.members())) {
       return from;
     }
-    for (Probed node : probe(next)) {
-      if (node.report == null) {
-        throw new VarveException(
-            ErrorCode.UNAVAILABLE,
-            "every node of the new group must be up, and "
-                + node.name
-                + " is not: "
-                + node.failure);
-      }
-      if (from.recoveries() > 0
-          && !from.includes(node.name)
-          && (node.report.mark().t() > 0 || !node.report.refs().isEmpty())) {
-        throw VarveException.invalid(
-            node.name + " holds a log that a recovery may have given up: use a new node");
-      }
-    }
+    checkCanTakeOver(from, next);
     Group joint = new Group(from.generation() + 1, from.members(), next);
     RefReader.Ref last = host.await(refs.read(Protocol.GROUP_REF));
     if ((last.version() == 0
@@ -184,6 +169,32 @@ final class GroupAdmin {
       }
     }
     throw new VarveException(ErrorCode.UNAVAILABLE, "another change of the log group came first");
+  }
+
+  /** With a node down, the newcomers need a voting majority of the new list to vouch for them. */
+  private void checkCanTakeOver(Group from, List<Member> next) {
+    List<Probed> probed = probe(next);
+    Set<String> voting = new HashSet<>();
+    probed.stream()
+        .filter(node -> node.report != null && node.report.stamp().voting())
+        .forEach(node -> voting.add(node.name));
+    for (Probed node : probed) {
+      Report report = node.report;
+      boolean joins = !from.includes(node.name);
+      if (report == null && (joins || !Group.isMajority(next, voting::contains))) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE,
+            "the new group needs more of its nodes up, and %s is not: %s"
+                .formatted(node.name, node.failure));
+      }
+      if (report != null
+          && joins
+          && from.recoveries() > 0
+          && (report.mark().t() > 0 || !report.refs().isEmpty())) {
+        throw VarveException.invalid(
+            node.name + " holds a log that a recovery may have given up: use a new node");
+      }
+    }
   }
 
   private boolean isSame(Member old, Member wanted) {

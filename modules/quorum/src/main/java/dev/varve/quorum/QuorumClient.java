@@ -69,8 +69,8 @@ public final class QuorumClient {
   }
 
   /**
-   * Makes these nodes the group, while writes go on. Each must be running a {@link LogNode}. Once
-   * this completes, the others may be shut down.
+   * Makes these nodes the group, while writes go on. Those that join must be running a {@link
+   * LogNode}. Once this completes, the others may be shut down.
    */
   public CompletableFuture<Group> changeGroup(List<Group.Member> members) {
     return host.spawn(() -> admin.change(members));

@@ -111,4 +111,25 @@ class GroupChangeTest {
         .hasMessageContaining("s4 is not");
     assertThat(rig.await(rig.admin().status()).group().generation()).isZero();
   }
+
+  @Test
+  void twoLostMembersOfFiveAreReplacedInTurn() {
+    Rig rig = filled(5);
+    LogWriter writer = rig.writer("a");
+    Stream.of("s1", "s2").forEach(node -> rig.host(node).kill());
+    rig.write(writer, 1, 20);
+    rig.await(rig.admin().changeGroup(rig.members("s2", "s3", "s4", "s5", "s6")));
+    rig.await(rig.admin().changeGroup(rig.members("s3", "s4", "s5", "s6", "s7")));
+    rig.run(500);
+    Stream.of("s3", "s4").forEach(node -> rig.host(node).kill());
+    rig.write(writer, 21, 30);
+  }
+
+  @Test
+  void aChangeThatCouldNotFinishWithoutAMemberThatIsDownIsRefused() {
+    Rig rig = filled(3);
+    rig.host("s2").kill();
+    assertThatThrownBy(() -> rig.await(rig.admin().changeGroup(rig.members("s2", "s3", "s4"))))
+        .hasMessageContaining("s2 is not");
+  }
 }
