@@ -8,12 +8,14 @@ import dev.varve.quorum.LogStatus;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.segments.KeeperAdmin;
 import dev.varve.server.Server;
 import dev.varve.storage.tail.Group;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -239,6 +241,7 @@ final class Members {
       while (keepers.list().named(old.name()).isPresent()) {
         Thread.sleep(DRAIN_POLL);
       }
+      revoke(dir, admin, old);
     }
     try (LocalNodes local = new LocalNodes(dir)) {
       dir.retire(old.name());
@@ -251,6 +254,17 @@ final class Members {
     if (!Server.isLoopback(old.address())) {
       Console.note("Stop " + old.name() + " on its host." + (heir == null ? "" : " " + SPREAD));
     }
+  }
+
+  /** Certificates do not expire, and this one stays on a disk that nobody looks after. */
+  private static void revoke(ClusterDir dir, Admin admin, Cluster.Node old) {
+    if (!Files.exists(dir.credentials(old.name()))) {
+      throw VarveException.invalid(
+          "%s has handed everything over, but its certificate cannot be revoked without %s: put that file back, and run this again"
+              .formatted(old.name(), dir.credentials(old.name())));
+    }
+    new AccessFiles(dir).revoke(Credentials.load(dir.credentials(old.name())));
+    AccessSync.merge(dir, admin.host());
   }
 
   /** Lists the newcomer and, if it belongs on this machine, starts it. */

@@ -9,12 +9,17 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.text.Edn;
 import dev.varve.peer.PeerConfig;
 import dev.varve.peer.Varve;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.server.Server;
+import dev.varve.storage.Refs;
+import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -326,6 +331,11 @@ class CommandsTest {
         .contains("storage-4 has taken its place");
     assertThat(varve.ok("member list").out()).contains("storage-4").doesNotContain("storage-2");
     assertThat(varve.run("start", "storage-2").err()).contains("retired");
+    try (Host admin = dir.admin()) {
+      Refs refs = new QuorumClient(admin, dir.cluster(), LogConfig.defaults()).refs();
+      assertThat(AccessList.of(admin.await(refs.read(AccessList.REF))).revokedCertificates())
+          .contains(Revocations.entry(Credentials.load(dir.credentials("storage-2"))));
+    }
   }
 
   @Test
