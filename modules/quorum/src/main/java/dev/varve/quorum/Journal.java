@@ -45,6 +45,7 @@ final class Journal {
   private long file;
   private int size;
   private long states;
+  private long writes;
   private long unsyncedBytes;
   private volatile Disk.@Nullable OpenFile open;
 
@@ -69,6 +70,7 @@ final class Journal {
       write = new Write(file, size, new ByteWriter(4096), new CompletableFuture<>());
       if (!failed.isDone()) {
         waiting.add(write);
+        writes++;
         durable = write.synced;
         loop.execute(this::writeNext);
       }
@@ -87,6 +89,11 @@ final class Journal {
 
   CompletableFuture<VarveException> failed() {
     return failed;
+  }
+
+  /** Counts the groups of entries so far. */
+  long writes() {
+    return writes;
   }
 
   int fileSize() {

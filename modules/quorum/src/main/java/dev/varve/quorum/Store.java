@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** An acceptor's lasting state. Each change shows at once, and is durable a sync later. */
 final class Store {
@@ -39,7 +38,7 @@ final class Store {
   private boolean exposed;
 
   /** The last write that needs a voucher, and the sync of that voucher. */
-  private @Nullable CompletableFuture<Unit> lastWrite;
+  private long lastWrite;
 
   private CompletableFuture<Unit> vouched = Unit.done();
 
@@ -208,18 +207,20 @@ final class Store {
    * A lone one has none, so it counts a write as saved only once a later one is synced.
    */
   private void vouchIfAlone() {
-    if (group.isLone() && !journal.durable().equals(lastWrite)) {
-      lastWrite = journal.durable();
+    if (group.isLone() && journal.writes() != lastWrite) {
+      lastWrite = journal.writes();
       vouched =
-          lastWrite.thenCompose(_ -> {
-            if (journal.durable().isDone()) {
-              journal.append(
-                  new Entry.Logged(LogRecord.watermark(chain.mark()), chain.committed()));
-              savedCommit = chain.committed();
-              exposed = false;
-            }
-            return journal.durable();
-          });
+          journal
+              .durable()
+              .thenCompose(_ -> {
+                if (journal.durable().isDone()) {
+                  journal.append(
+                      new Entry.Logged(LogRecord.watermark(chain.mark()), chain.committed()));
+                  savedCommit = chain.committed();
+                  exposed = false;
+                }
+                return journal.durable();
+              });
     }
   }
 
