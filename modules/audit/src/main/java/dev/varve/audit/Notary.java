@@ -3,7 +3,6 @@ package dev.varve.audit;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.RunConfig;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
@@ -11,51 +10,53 @@ import dev.varve.model.merkle.Proofs;
 import dev.varve.model.merkle.SigningKey;
 import dev.varve.peer.NotaryProtocol;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.TailClient;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Signs checkpoints and exports, on a node that holds the key. It reads both from storage itself,
- * and for as long as it runs it signs no tree that disagrees with the largest that it has signed.
+ * and signs no tree that disagrees with one that it knows that key to have signed.
  */
 public final class Notary {
   private static final Logger LOG = LoggerFactory.getLogger(Notary.class);
-  private static final int MAX_WAITING = 64;
 
-  private final Host host;
   private final Supplier<SigningKey> key;
   private final TreeReader tree;
-  private final Turns checkpoints = new Turns("checkpoints");
-  private final Turns exports = new Turns("exports");
+  private final SignedSoFar signed;
+  private final Turns checkpoints;
+  private final Turns exports;
 
-  /** Only the request whose turn it is uses this. */
-  private Checkpoint largest;
-
-  private Notary(Host host, Supplier<SigningKey> key, TreeReader tree) {
-    this.host = host;
+  private Notary(Host host, Supplier<SigningKey> key, TreeReader tree, SignedSoFar signed) {
     this.key = key;
     this.tree = tree;
-    this.largest = key.get().sign(0, Hash.EMPTY);
+    this.signed = signed;
+    this.checkpoints = new Turns(host, "checkpoints");
+    this.exports = new Turns(host, "exports");
   }
 
   /**
    * Answers for as long as the host runs.
    *
    * @param key is asked for each signature, so that the key can be replaced. It may block
+   * @param disk where what has been signed outlasts a restart
    */
-  public static void start(Host host, Cluster cluster, Supplier<SigningKey> key) {
+  public static void start(
+      Host host, Cluster cluster, Supplier<SigningKey> key, @Nullable Disk disk) {
     StoredReader stored =
         StoredReader.of(host, cluster, new TailClient(host, cluster), RunConfig.defaults());
     Notary notary =
-        new Notary(host, () -> checked(key.get(), cluster), new TreeReader(host, stored));
+        new Notary(
+            host,
+            () -> checked(key.get(), cluster),
+            new TreeReader(host, stored),
+            SignedSoFar.start(host, cluster, disk, () -> key.get().publicKey()));
     host.network().serve(NotaryProtocol.SIGN, (_, t) -> notary.checkpoint(t));
     Exporter exporter = new Exporter(host, stored);
     host.network()
@@ -86,38 +87,20 @@ public final class Notary {
 
   private Checkpoint sign(long t) {
     Checkpoint next = key.get().sign(t, tree.root(t));
-    Checkpoint older = t < largest.size() ? next : largest;
-    Checkpoint newer = t < largest.size() ? largest : next;
-    List<Hash> proof = tree.consistency(older.size(), newer.size());
-    if (!Proofs.consistent(older.root(), older.size(), newer.root(), newer.size(), proof)) {
-      LOG.error("The log no longer agrees with this checkpoint:\n{}", largest);
-      throw VarveException.corrupt(
-          "the log no longer agrees with the checkpoint that %s signed at t = %d: run varve verify"
-              .formatted(host.name(), largest.size()));
-    }
-    largest = newer;
+    signed.gather().forEach((signer, earlier) -> requireAgreement(next, signer, earlier));
+    signed.add(next);
     return next;
   }
 
-  /** Runs tasks one at a time, and refuses more once too many wait. */
-  private final class Turns {
-    private final String what;
-    private final AtomicInteger waiting = new AtomicInteger();
-    private CompletableFuture<?> last = Unit.done();
-
-    Turns(String what) {
-      this.what = what;
-    }
-
-    synchronized <T> CompletableFuture<T> take(Callable<T> task) {
-      if (waiting.get() >= MAX_WAITING) {
-        throw new VarveException(
-            ErrorCode.OVERLOADED, host.name() + " has too many " + what + " to sign");
-      }
-      waiting.incrementAndGet();
-      CompletableFuture<T> done = last.thenCompose(_ -> host.spawnHeavy(what, task));
-      last = done.handle((_, _) -> waiting.decrementAndGet());
-      return done;
+  private void requireAgreement(Checkpoint next, String signer, Checkpoint earlier) {
+    Checkpoint older = next.size() < earlier.size() ? next : earlier;
+    Checkpoint newer = next.size() < earlier.size() ? earlier : next;
+    List<Hash> proof = tree.consistency(older.size(), newer.size());
+    if (!Proofs.consistent(older.root(), older.size(), newer.root(), newer.size(), proof)) {
+      LOG.error("The log no longer agrees with this checkpoint:\n{}", earlier);
+      throw VarveException.corrupt(
+          "the log no longer agrees with the checkpoint that %s signed at t = %d: run varve verify. If this is known and accepted, varve rekey lets signing go on"
+              .formatted(signer, earlier.size()));
     }
   }
 }

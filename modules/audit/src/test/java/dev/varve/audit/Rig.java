@@ -69,7 +69,7 @@ final class Rig {
 
   final SimWorld world;
   final Cluster cluster;
-  final SigningKey key;
+  SigningKey key;
   final SimHost admin;
   final QuorumClient quorum;
   private final String name;
@@ -125,7 +125,7 @@ final class Rig {
           SegmentNode.start(host, cluster, client.refs(), SegmentConfig.defaults());
         } else if (node.role() == Role.INDEXER) {
           Indexer.start(host, client.log(), client.refs(), segments, IndexerConfig.tiny());
-          Notary.start(host, cluster, () -> key);
+          Notary.start(host, cluster, () -> key, host.disk());
         } else {
           StoredReader stored =
               new StoredReader(host, client.log(), client.refs(), segments, RunConfig.defaults());

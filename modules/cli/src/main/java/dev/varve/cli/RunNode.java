@@ -135,7 +135,8 @@ class RunNode implements Callable<Integer> {
   @Option(
       names = "--data",
       paramLabel = "DIR",
-      description = "A storage node's data, or a transactor's cache. Default: D/NAME.")
+      description =
+          "A storage node's data, a transactor's cache, or what an indexer has signed. Default: D/NAME.")
   private @Nullable Path data;
 
   @Option(
@@ -249,7 +250,10 @@ class RunNode implements Callable<Integer> {
     AccessWatch access = AccessWatch.start(host, current, revoked);
     if (role != Role.PEER) {
       NodeConfig config =
-          configure(dataDir == null ? NodeConfig.defaults() : NodeConfig.withDisk());
+          configure(
+              dataDir == null || role == Role.INDEXER
+                  ? NodeConfig.defaults()
+                  : NodeConfig.withDisk());
       keep(
           Nodes.start(
               host,
@@ -263,10 +267,9 @@ class RunNode implements Callable<Integer> {
             () -> beside.unretired(ClusterFile.read(file)));
     if (role == Role.INDEXER) {
       Path key = pemFile.resolveSibling(KeyFiles.SECRET);
-      if (Files.exists(key)) {
-        Notary.start(host, cluster, () -> KeyFiles.load(key));
-      } else {
-        log().warn("{} signs no checkpoints: there is no {}", self, key);
+      Notary.start(host, cluster, () -> KeyFiles.load(key), dataDir == null ? null : host.disk());
+      if (!Files.exists(key)) {
+        log().warn("{} signs no checkpoints until there is a {}", self, key);
       }
     }
     if (role == Role.PEER) {
@@ -342,13 +345,18 @@ class RunNode implements Callable<Integer> {
     }
   }
 
-  /** A transactor can do without one, and then takes longer to warm up. */
+  /** A transactor or an indexer can do without one. */
   private @Nullable Path dataDir(String self) {
-    if (role != Role.STORAGE && role != Role.TRANSACTOR) {
+    if (role != Role.STORAGE && role != Role.TRANSACTOR && role != Role.INDEXER) {
       return null;
     }
-    if (data == null && role == Role.TRANSACTOR && (root == null || !Files.isWritable(root))) {
-      log().warn("{} has no --data, so a restart of every transactor will leave it cold", self);
+    if (data == null && role != Role.STORAGE && (root == null || !Files.isWritable(root))) {
+      log()
+          .warn(
+              "{} has no --data, so a restart of every {} will {}",
+              self,
+              role.label(),
+              role == Role.INDEXER ? "forget what was signed" : "leave it cold");
       return null;
     }
     return data != null ? data : dir("--data").data(self);

@@ -19,6 +19,7 @@ import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -28,6 +29,9 @@ final class Exports {
   private static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SIGN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HEDGE = Duration.ofMillis(500);
+
+  /** Refusals that no other notary may overrule. */
+  private static final Set<ErrorCode> FINAL = Set.of(ErrorCode.TOO_LARGE, ErrorCode.CORRUPT);
 
   private final Host host;
   private final List<Cluster.Node> notaries;
@@ -55,7 +59,7 @@ final class Exports {
               .whenComplete((reply, failure) -> {
                 if (failure == null) {
                   first.complete(reply);
-                } else if (VarveException.from(failure).code() == ErrorCode.TOO_LARGE) {
+                } else if (FINAL.contains(VarveException.from(failure).code())) {
                   first.completeExceptionally(failure);
                 }
               }));
@@ -66,9 +70,7 @@ final class Exports {
       List<VarveException> causes =
           calls.stream().map(call -> VarveException.from(call.exceptionNow())).toList();
       throw new VarveException(
-          causes.stream().anyMatch(e -> e.code() == ErrorCode.CORRUPT)
-              ? ErrorCode.CORRUPT
-              : ErrorCode.UNAVAILABLE,
+          ErrorCode.UNAVAILABLE,
           "no indexer signed "
               + what
               + ": "

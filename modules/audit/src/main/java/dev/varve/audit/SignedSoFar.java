@@ -1,0 +1,145 @@
+package dev.varve.audit;
+
+import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
+import dev.varve.model.merkle.PublicKey;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The largest checkpoint that each notary is known to have signed with the present key. They tell
+ * each other, and keep what they know on their own disks: storage that has been put back to an
+ * earlier state would have forgotten it too.
+ */
+final class SignedSoFar {
+  private static final Logger LOG = LoggerFactory.getLogger(SignedSoFar.class);
+  private static final String FOLDER = "signed";
+  private static final String SUFFIX = ".checkpoint";
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long a signature waits for a silent notary, which is less than a peer waits for it. */
+  private static final Duration PATIENCE = Duration.ofMillis(200);
+
+  private record Signed(String signer, Checkpoint checkpoint) {}
+
+  private record Known(List<Signed> all) {}
+
+  private static final Rpc<Known, Known> SWAP =
+      Rpc.restricted("notary.swap", Known.class, Known.class, Role.INDEXER);
+
+  private final Host host;
+  private final List<Cluster.Node> others;
+  private final @Nullable Disk disk;
+  private final Supplier<PublicKey> key;
+  private final Map<String, Checkpoint> largest = new ConcurrentHashMap<>();
+  private final Map<String, Checkpoint> saved = new ConcurrentHashMap<>();
+  private final Turns writes;
+
+  private SignedSoFar(Host host, Cluster cluster, @Nullable Disk disk, Supplier<PublicKey> key) {
+    this.host = host;
+    this.others =
+        cluster.nodes(Role.INDEXER).stream().filter(n -> !n.name().equals(host.name())).toList();
+    this.disk = disk;
+    this.key = key;
+    this.writes = new Turns(host, "checkpoints");
+  }
+
+  /** Reads the disk, if there is one, and answers the other notaries from then on. */
+  static SignedSoFar start(
+      Host host, Cluster cluster, @Nullable Disk disk, Supplier<PublicKey> key) {
+    SignedSoFar signed = new SignedSoFar(host, cluster, disk, key);
+    signed.writes.take(signed::load);
+    host.network().serve(SWAP, (_, theirs) -> signed.learn(theirs).thenApply(_ -> signed.known()));
+    return signed;
+  }
+
+  /** Asks the others, and returns the checkpoints by signer. Blocks. */
+  Map<String, Checkpoint> gather() {
+    host.await(learn(new Known(List.of())));
+    swap();
+    return new TreeMap<>(largest);
+  }
+
+  /** Keeps a checkpoint that this notary is about to give out, and tells the others. Blocks. */
+  void add(Checkpoint own) {
+    host.await(learn(new Known(List.of(new Signed(host.name(), own)))));
+    swap();
+  }
+
+  private void swap() {
+    List<CompletableFuture<Unit>> calls =
+        others.stream()
+            .map(other ->
+                host.network()
+                    .call(other.address(), SWAP, known(), TIMEOUT)
+                    .thenCompose(this::learn)
+                    .exceptionally(_ -> Unit.UNIT))
+            .toList();
+    host.awaitAtMost(PATIENCE, Unit.all(calls));
+  }
+
+  private Known known() {
+    return new Known(
+        new TreeMap<>(largest)
+            .entrySet().stream().map(one -> new Signed(one.getKey(), one.getValue())).toList());
+  }
+
+  private CompletableFuture<Unit> learn(Known news) {
+    return writes.take(() -> {
+      PublicKey present = key.get();
+      largest.values().removeIf(checkpoint -> !present.signed(checkpoint));
+      for (Signed one : news.all) {
+        if (!one.checkpoint.equals(largest.get(one.signer)) && present.signed(one.checkpoint)) {
+          largest.merge(one.signer, one.checkpoint, (a, b) -> b.size() > a.size() ? b : a);
+        }
+      }
+      new TreeMap<>(largest).forEach(this::save);
+      return Unit.UNIT;
+    });
+  }
+
+  private void save(String signer, Checkpoint checkpoint) {
+    if (disk == null || checkpoint.equals(saved.get(signer))) {
+      return;
+    }
+    try {
+      disk.replace(
+          FOLDER + "/" + signer + SUFFIX, checkpoint.toString().getBytes(StandardCharsets.UTF_8));
+      saved.put(signer, checkpoint);
+    } catch (IOException e) {
+      LOG.warn("Cannot keep the checkpoint that {} signed: {}", signer, e.toString());
+    }
+  }
+
+  private Unit load() throws IOException {
+    if (disk == null) {
+      return Unit.UNIT;
+    }
+    for (String file : disk.list(FOLDER).stream().filter(f -> f.endsWith(SUFFIX)).toList()) {
+      try {
+        String text = new String(disk.readAll(FOLDER + "/" + file), StandardCharsets.UTF_8);
+        largest.put(file.substring(0, file.length() - SUFFIX.length()), Checkpoint.parse(text));
+      } catch (IOException | VarveException e) {
+        LOG.warn("Passing over {}/{}: {}", FOLDER, file, e.toString());
+      }
+    }
+    saved.putAll(largest);
+    return Unit.UNIT;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.varve.audit;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Runs a notary's tasks one at a time, and refuses more once too many wait. */
+final class Turns {
+  private static final int MAX_WAITING = 64;
+
+  private final Host host;
+  private final String what;
+  private final AtomicInteger waiting = new AtomicInteger();
+  private CompletableFuture<?> last = Unit.done();
+
+  Turns(Host host, String what) {
+    this.host = host;
+    this.what = what;
+  }
+
+  synchronized <T> CompletableFuture<T> take(Callable<T> task) {
+    if (waiting.get() >= MAX_WAITING) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, host.name() + " has too many " + what + " to sign");
+    }
+    waiting.incrementAndGet();
+    CompletableFuture<T> done = last.thenCompose(_ -> host.spawnHeavy(what, task));
+    last = done.handle((_, _) -> waiting.decrementAndGet());
+    return done;
+  }
+}
