@@ -84,10 +84,21 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public MemorySegment map(String path) throws IOException {
-    try (FileChannel channel = FileChannel.open(resolve(path), READ)) {
-      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-    }
+  public Contents contents(String path) throws IOException {
+    // The JDK closes a channel that has become unreachable.
+    Channel file = new Channel(FileChannel.open(resolve(path), READ));
+    long size = file.size();
+    return new Contents() {
+      @Override
+      public long size() {
+        return size;
+      }
+
+      @Override
+      public byte[] read(long position, int length) throws IOException {
+        return file.read(position, length);
+      }
+    };
   }
 
   @Override

@@ -79,11 +79,11 @@ public interface Disk {
   }
 
   /**
-   * Returns a whole file as memory that is paged in on demand, and freed once it is unreachable.
-   * The file may be deleted or replaced meanwhile, but not changed.
+   * Returns a whole file, which is read on demand and freed once it is unreachable. The file may be
+   * deleted or replaced meanwhile.
    */
-  default MemorySegment map(String path) throws IOException {
-    return MemorySegment.ofArray(readAll(path));
+  default Contents contents(String path) throws IOException {
+    return Contents.of(readAll(path));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.runtime.Contents;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Disk;
 import dev.varve.tx.present.PresentFile;
@@ -53,8 +54,8 @@ final class PresentFolder {
       }
 
       @Override
-      public MemorySegment chunk(String name, int bytes) throws IOException {
-        return disk.map(chunkPath(name));
+      public Contents chunk(String name, int bytes) throws IOException {
+        return disk.contents(chunkPath(name));
       }
 
       @Override

@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.runtime.Contents;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -236,16 +237,16 @@ final class PresentStore {
     }
 
     @Override
-    public MemorySegment chunk(String name, int bytes) throws IOException {
+    public Contents chunk(String name, int bytes) throws IOException {
       byte[] whole = new byte[bytes];
       for (int at = 0; at < bytes; at += COPIED_AT_ONCE) {
         byte[] part = host.await(fetch(new Part(name, at, Math.min(COPIED_AT_ONCE, bytes - at))));
         if (part.length == 0) {
-          return MemorySegment.NULL;
+          return Contents.NONE;
         }
         System.arraycopy(part, 0, whole, at, part.length);
       }
-      return MemorySegment.ofArray(whole);
+      return Contents.of(whole);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import dev.varve.runtime.Contents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +47,11 @@ class PresentFileTest {
   private final Map<String, ByteWriter> chunks = new HashMap<>();
   private int claims = 1000;
   private boolean own = true;
+  private Fault beforeRead = () -> {};
+
+  private interface Fault {
+    void call() throws IOException;
+  }
 
   @BeforeEach
   void write() throws IOException {
@@ -137,6 +143,31 @@ class PresentFileTest {
     assertThat(unknown).isBetween(50, claims / 2);
   }
 
+  @Test
+  void aRecordThatCannotBeReadIsUnknownAndNotEmpty() throws IOException {
+    beforeRead =
+        () -> {
+          throw new IOException("Input/output error");
+        };
+    restore();
+    int tags = Objects.requireNonNull(ledger.db().attribute("claim/tags")).id();
+    assertThat(copy.facts(Ids.of(1, 0), tags)).isNull();
+    assertThat(copy.nextMember(1)).isNegative();
+  }
+
+  @Test
+  void anErrorInTheMiddleOfAReadLeavesItsFamilyWhole() throws IOException {
+    restore();
+    beforeRead =
+        () -> {
+          throw new StackOverflowError();
+        };
+    assertThatThrownBy(() -> copy.facts(Ids.of(1, 0), Scan.ANY))
+        .isInstanceOf(StackOverflowError.class);
+    beforeRead = () -> {};
+    assertLevel();
+  }
+
   /** Lets the last transactions arrive while the file is read. */
   private void restore() throws IOException {
     int arrived = log.size() - 100;
@@ -180,9 +211,20 @@ class PresentFileTest {
           }
 
           @Override
-          public MemorySegment chunk(String name, int bytes) {
-            return MemorySegment.ofArray(Objects.requireNonNull(chunks.get(name)).buffer())
-                .asSlice(0, bytes);
+          public Contents chunk(String name, int bytes) {
+            ByteWriter chunk = Objects.requireNonNull(chunks.get(name));
+            return new Contents() {
+              @Override
+              public long size() {
+                return bytes;
+              }
+
+              @Override
+              public byte[] read(long at, int length) throws IOException {
+                beforeRead.call();
+                return Arrays.copyOfRange(chunk.buffer(), (int) at, (int) at + length);
+              }
+            };
           }
 
           @Override

@@ -1,5 +1,7 @@
 package dev.varve.tx.present;
 
+import java.io.IOException;
+import dev.varve.runtime.Contents;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.zip.CRC32C;
@@ -10,15 +12,14 @@ final class Chunk {
   /** Where one family's record is, and the hashes of the unique values that name that family. */
   @SuppressWarnings("ArrayRecordComponent")
   record Place(Chunk chunk, int offset, int length, int checksum, long[] names) {
-    /** Returns the record, or null if it is damaged. */
+    /** Returns the record, or null if it is damaged or cannot be read. */
     byte @Nullable [] read() {
-      MemorySegment contents = chunk.contents;
-      if (offset + (long) length > contents.byteSize()) {
+      try {
+        byte[] record = chunk.contents.read(offset, length);
+        return checksumOf(record, 0, length) == checksum ? record : null;
+      } catch (IOException _) {
         return null;
       }
-      byte[] record = new byte[length];
-      MemorySegment.copy(contents, ValueLayout.JAVA_BYTE, offset, record, 0, length);
-      return checksumOf(record, 0, length) == checksum ? record : null;
     }
   }
 
@@ -31,7 +32,7 @@ final class Chunk {
   int usedBytes;
 
   /** Is empty unless families are still to be read from it. */
-  volatile MemorySegment contents = MemorySegment.NULL;
+  volatile Contents contents = Contents.NONE;
 
   Chunk(long number) {
     this.number = number;

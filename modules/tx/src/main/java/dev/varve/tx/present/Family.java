@@ -226,25 +226,25 @@ final class Family {
     out.writeRaw(bytes, 0, start(Math.max(members, 0)));
   }
 
-  /** Brings its records into the heap, if they are only in a chunk. */
+  /** Brings its records into the heap, if they are only in a chunk. If it throws, they still are. */
   synchronized void read() {
     if (!unread) {
       return;
     }
-    unread = false;
     byte[] saved = Objects.requireNonNull(savedAt).read();
     if (saved == null) {
+      giveUp();
       lost = true;
       savedAt = null;
-      giveUp();
-      return;
+    } else {
+      ByteReader in = new ByteReader(saved);
+      ends = new int[Math.max(members, 0)];
+      for (int member = 0; member < members; member++) {
+        ends[member] = start(member) + in.readVarInt();
+      }
+      bytes = in.readRaw(start(ends.length));
     }
-    ByteReader in = new ByteReader(saved);
-    ends = new int[Math.max(members, 0)];
-    for (int member = 0; member < members; member++) {
-      ends[member] = start(member) + in.readVarInt();
-    }
-    bytes = in.readRaw(start(ends.length));
+    unread = false;
   }
 
   /** Readies it for a change, after which no chunk has it. */

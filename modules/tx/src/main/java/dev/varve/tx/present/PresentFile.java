@@ -1,5 +1,6 @@
 package dev.varve.tx.present;
 
+import dev.varve.runtime.Contents;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import java.io.IOException;
@@ -47,7 +48,7 @@ public final class PresentFile {
     byte[] index(long position, int length) throws IOException;
 
     /** Returns no bytes for a chunk that its owner has deleted since the index was read. */
-    MemorySegment chunk(String name, int bytes) throws IOException;
+    Contents chunk(String name, int bytes) throws IOException;
 
     /** Tells whether the chunks are on this transactor's disk, so that they can stay there. */
     boolean isOwn();
@@ -151,7 +152,7 @@ public final class PresentFile {
     for (Chunk chunk : byChunk.keySet().stream().sorted(Save.EMPTIEST_FIRST).toList()) {
       chunk.contents = source.chunk(chunk.name(), chunk.bytes);
       byChunk.getOrDefault(chunk, List.of()).forEach(Family::read);
-      chunk.contents = MemorySegment.NULL;
+      chunk.contents = Contents.NONE;
     }
   }
 }

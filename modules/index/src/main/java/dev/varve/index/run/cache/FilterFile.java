@@ -1,5 +1,6 @@
 package dev.varve.index.run.cache;
 
+import dev.varve.runtime.Contents;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.ValueFilter;
@@ -21,24 +22,24 @@ import java.nio.LongBuffer;
  * and no damage to it can hide a value.
  */
 final class FilterFile {
-  private static final ValueLayout.OfLong WORD =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
+  private static final int GROUPS_PER_READ = 1 << 11;
   private static final int GROUP_BYTES = (ValueFilter.GROUP_WORDS + 1) * Long.BYTES;
 
   /** A sync of everything at once would hold up any log on the same disk. */
   private static final int PAGES_PER_SYNC = 128;
 
-  private final MemorySegment words;
+  private final Contents words;
   private final int groups;
   private final long seed;
 
   /** Takes the contents of a file that {@link #write} made. */
-  FilterFile(RunRef run, AttributeStats stats, MemorySegment words) throws IOException {
+  FilterFile(RunRef run, AttributeStats stats, Contents words) throws IOException {
     this.words = words;
     this.groups = stats.filterWords() / ValueFilter.GROUP_WORDS;
     this.seed = seed(run, stats);
-    if (words.byteSize() != (long) groups * GROUP_BYTES) {
-      throw new IOException("it has " + words.byteSize() + " bytes");
+    if (words.size() != (long) groups * GROUP_BYTES) {
+      throw new IOException("it has " + words.size() + " bytes");
     }
   }
 
@@ -51,7 +52,7 @@ final class FilterFile {
       long position = group * GROUP_BYTES;
       ByteBuffer out =
           ByteBuffer.allocate(page.remaining() / ValueFilter.GROUP_WORDS * GROUP_BYTES)
-              .order(WORD.order());
+              .order(ORDER);
       while (page.hasRemaining()) {
         long check = mix(seed, group++);
         for (int i = 0; i < ValueFilter.GROUP_WORDS; i++) {
@@ -74,15 +75,16 @@ final class FilterFile {
   }
 
   long bytes() {
-    return words.byteSize();
+    return words.size();
   }
 
-  boolean mayHold(long hash) {
+  boolean mayHold(long hash) throws IOException {
     int group = ValueFilter.group(hash, groups);
+    LongBuffer read = read(group, 1);
     long bits = ValueFilter.bits(hash);
     for (int i = 0; i < ValueFilter.GROUP_WORDS; i++, bits >>>= 6) {
-      if ((word(group, i) & (1L << bits)) == 0) {
-        return !isIntact(group, i, 1L << bits);
+      if ((read.get(i) & (1L << bits)) == 0) {
+        return !isIntact(group, read);
       }
     }
     return true;
@@ -90,25 +92,33 @@ final class FilterFile {
 
   /** Reads all of the file, which also brings it into memory. */
   boolean isIntact() {
-    for (int group = 0; group < groups; group++) {
-      if (!isIntact(group, 0, 0)) {
-        return false;
+    try {
+      for (int group = 0; group < groups; ) {
+        LongBuffer read = read(group, Math.min(GROUPS_PER_READ, groups - group));
+        while (read.hasRemaining()) {
+          if (!isIntact(group++, read)) {
+            return false;
+          }
+        }
       }
+      return true;
+    } catch (IOException _) {
+      return false;
     }
-    return true;
   }
 
-  /** Tells whether a group passes its check with some bits of one word clear. */
-  private boolean isIntact(int group, int index, long clear) {
+  /** Takes a group and its check from a buffer. */
+  private boolean isIntact(int group, LongBuffer read) {
     long check = mix(seed, group);
     for (int i = 0; i < ValueFilter.GROUP_WORDS; i++) {
-      check = mix(check, word(group, i) & ~(i == index ? clear : 0));
+      check = mix(check, read.get());
     }
-    return check == word(group, ValueFilter.GROUP_WORDS);
+    return check == read.get();
   }
 
-  private long word(int group, int index) {
-    return words.get(WORD, (long) group * GROUP_BYTES + (long) index * Long.BYTES);
+  private LongBuffer read(int group, int count) throws IOException {
+    byte[] bytes = words.read((long) group * GROUP_BYTES, count * GROUP_BYTES);
+    return ByteBuffer.wrap(bytes).order(ORDER).asLongBuffer();
   }
 
   private static long seed(RunRef run, AttributeStats stats) {

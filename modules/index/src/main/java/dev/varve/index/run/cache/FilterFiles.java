@@ -141,7 +141,7 @@ final class FilterFiles {
     if (!isKept(slot) || (known != null && known.isIntact())) {
       return;
     }
-    // A file that is mapped must not be cut short, so each copy has a name of its own.
+    // A file that is in use must not be cut short, so each copy has a name of its own.
     String copy = "%s.%016x.tmp".formatted(path(slot), host.random().nextLong());
     try {
       try (Disk.OpenFile file = host.disk().create(copy)) {
@@ -175,7 +175,7 @@ final class FilterFiles {
 
   /** Returns false if the filter is no longer wanted. */
   private boolean install(FilterSlot slot) throws IOException {
-    FilterFile file = new FilterFile(slot.run.ref, slot.stats, host.disk().map(path(slot)));
+    FilterFile file = new FilterFile(slot.run.ref, slot.stats, host.disk().contents(path(slot)));
     synchronized (this) {
       slot.file = isKept(slot) ? file : null;
       return isKept(slot);

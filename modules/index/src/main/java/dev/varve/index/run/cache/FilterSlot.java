@@ -1,5 +1,8 @@
 package dev.varve.index.run.cache;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.io.IOException;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.OpenRun;
@@ -7,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The place of one attribute's filter in one run. */
 public final class FilterSlot extends Residents.Slot<ValueFilter> {
+  private static final Logger LOG = LoggerFactory.getLogger(FilterSlot.class);
+
   final AttributeStats stats;
   volatile @Nullable ValueFilter preloaded;
   volatile @Nullable FilterFile file;
 
-  /** Whether its file could not be written, so that it has to be kept in the heap. */
+  /** Whether its file could not be written or read, so that it has to be kept in the heap. */
   volatile boolean diskFailed;
 
   public FilterSlot(OpenRun run, AttributeStats stats) {
@@ -23,7 +28,13 @@ public final class FilterSlot extends Residents.Slot<ValueFilter> {
   public boolean rulesOut(long hash, long nowNs) {
     FilterFile filed = file;
     if (filed != null) {
-      return !filed.mayHold(hash);
+      try {
+        return !filed.mayHold(hash);
+      } catch (IOException e) {
+        LOG.warn("The file of {} cannot be read, and is passed over: {}", this, e.toString());
+        diskFailed = true;
+        file = null;
+      }
     }
     ValueFilter loaded = held(nowNs);
     return loaded != null && !loaded.mayHold(hash);

@@ -1,5 +1,11 @@
 package dev.varve.index.run.cache;
 
+import dev.varve.runtime.DirectoryDisk;
+import dev.varve.runtime.Host;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.lang.reflect.Proxy;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.index.run.History;
@@ -92,6 +98,29 @@ final class FilterFilesTest {
     settled(shelf.host.await(opener.open(shelf.runs)));
     assertFiltered(shelf.host.await(opener.open(shelf.runs)));
     assertThat(disk.files()).isEmpty();
+  }
+
+  @Test
+  void aFileThatCannotBeReadHidesNoValueAndGivesWayToTheHeap(@TempDir Path folder)
+      throws IOException {
+    try (DirectoryDisk real = DirectoryDisk.forWriting(folder)) {
+      Host host =
+          (Host)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {Host.class},
+                  (_, method, arguments) ->
+                      method.getName().equals("disk") ? real : method.invoke(shelf.host, arguments));
+      RunOpener opener = new RunOpener(host, shelf.store, CONFIG);
+      Runs runs = settled(shelf.host.await(opener.open(shelf.runs)));
+      assertThat(real.list("filters")).hasSize(2);
+      for (String name : real.list("filters")) {
+        real.create("filters/" + name).close();
+      }
+      assertThat(passing(runs, "C-")).isEqualTo(CLAIMS);
+      assertThat(passing(runs, "D-")).isEqualTo(CLAIMS);
+      assertFiltered(settled(shelf.host.await(opener.open(shelf.runs))));
+    }
   }
 
   private Runs settled(Runs runs) {
