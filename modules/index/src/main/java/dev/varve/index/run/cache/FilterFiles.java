@@ -1,5 +1,7 @@
 package dev.varve.index.run.cache;
 
+import dev.varve.model.ErrorCode;
+import java.time.Duration;
 import dev.varve.index.run.read.OpenRun;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Disk;
@@ -23,13 +25,14 @@ import org.slf4j.LoggerFactory;
  * Keeps a writer's larger filters as {@link FilterFile files}. They take no heap, and a process
  * that starts again has them at once. Thread-safe.
  *
- * <p>A new root waits for its new filters, unless they are so large that copying them could hold up
+ * <p>A new root waits briefly for its new filters, unless they are so large that copying them could hold up
  * writes. Those are copied a few at a time, and meanwhile their runs are asked.
  */
 final class FilterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(FilterFiles.class);
   private static final String DIRECTORY = "filters";
   private static final long MOST_AWAITED_BYTES = 32 << 20;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
   private static final int MOST_LANES = 8;
 
   private final Host host;
@@ -74,12 +77,12 @@ final class FilterFiles {
             .toList();
     if (!serving) {
       serving = true;
-      CompletableFuture<Unit> reopened = spawn(() -> reopen(fresh));
+      CompletableFuture<Unit> reopened = briefly(() -> reopen(fresh));
       fresh.forEach(slot -> kept.put(slot, reopened));
     } else {
       for (FilterSlot slot : fresh) {
         boolean awaited = slot.wholeBytes() <= MOST_AWAITED_BYTES;
-        kept.put(slot, awaited ? spawn(() -> provide(slot)) : Unit.done());
+        kept.put(slot, awaited ? briefly(() -> provide(slot)) : Unit.done());
         if (!awaited) {
           enqueue(slot);
         }
@@ -192,6 +195,18 @@ final class FilterFiles {
     } catch (IOException e) {
       LOG.warn("{} cannot delete {}: {}", host.name(), path, e.toString());
     }
+  }
+
+  /** Starts a task that a root waits for, but not for long: the disk may hang. */
+  private CompletableFuture<Unit> briefly(Runnable task) {
+    return host.within(
+            LONGEST_WAIT,
+            spawn(task),
+            () -> new VarveException(ErrorCode.TIMEOUT, "its disk or storage is slow"))
+        .exceptionally(late -> {
+          LOG.warn("{} goes on without the file of a filter: {}", host.name(), VarveException.from(late).getMessage());
+          return Unit.UNIT;
+        });
   }
 
   private CompletableFuture<Unit> spawn(Runnable task) {

@@ -1,5 +1,6 @@
 package dev.varve.index.run.cache;
 
+import java.util.concurrent.CompletableFuture;
 import dev.varve.runtime.DirectoryDisk;
 import dev.varve.runtime.Host;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,6 +122,17 @@ final class FilterFilesTest {
       assertThat(passing(runs, "D-")).isEqualTo(CLAIMS);
       assertFiltered(settled(shelf.host.await(opener.open(shelf.runs))));
     }
+  }
+
+  @Test
+  void aRootDoesNotWaitForADiskThatHangs() {
+    RunOpener opener = shelf.opener(CONFIG);
+    shelf.host.await(opener.open(List.of()));
+    disk.slow(100_000_000);
+    CompletableFuture<Runs> opening = opener.open(shelf.runs);
+    shelf.world.runFor(Duration.ofSeconds(3));
+    assertThat(opening).isCompleted();
+    assertThat(passing(opening.join(), "C-")).isEqualTo(CLAIMS);
   }
 
   private Runs settled(Runs runs) {
