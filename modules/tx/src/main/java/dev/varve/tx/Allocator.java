@@ -52,6 +52,7 @@ final class Allocator {
         named.set(resolver.root(unique.slot()));
       }
     }
+    checkTempids(plan);
     plan.links.forEach(this::link);
     for (int root = 0; (root = fresh.nextSetBit(root)) >= 0; root++) {
       allocateWithOwners(root);
@@ -67,18 +68,26 @@ final class Allocator {
     return fresh.get(root);
   }
 
+  /** A string of which nothing is asserted is a mistaken ident or id, wherever it stands. */
+  private static void checkTempids(Plan plan) {
+    for (Ref ref : plan.refs) {
+      if (ref instanceof Ref.Temp(int slot, String name, Place place)
+          && name != null
+          && !plan.subjects.get(slot)) {
+        throw place.invalid(
+            "the tempid "
+                + Coercion.describe(name)
+                + " is given no fact of its own. An ident is written with its colon, and an id as a"
+                + " number");
+      }
+    }
+  }
+
   private void link(Plan.Assert link) {
     for (Ref target : Ref.within(link.value())) {
       if (target instanceof Ref.Temp temp && resolver.id(temp) == Ids.NONE) {
         if (!isNew(temp)) {
-          throw link.place()
-              .invalid(
-                  temp.name() == null
-                      ? "a new entity needs at least one fact of its own"
-                      : "the tempid "
-                          + Coercion.describe(temp.name())
-                          + " is used only as a value. An ident is written with its colon, and an"
-                          + " id as a number");
+          throw link.place().invalid("a new entity needs at least one fact of its own");
         }
         int root = resolver.root(temp.slot());
         if (link.attribute().component() && owners[root] == null) {

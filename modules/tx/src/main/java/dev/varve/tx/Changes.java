@@ -33,6 +33,9 @@ final class Changes {
   private final List<Change> asked;
   private final List<Change> net;
 
+  /** The identity values of tempids, by root, once a check has needed them. */
+  private final Map<Integer, List<Scan>> identities = new HashMap<>();
+
   private Changes(Reads reads, Plan plan, Resolver resolver) {
     this.db = reads.db;
     this.reads = reads;
@@ -95,13 +98,15 @@ final class Changes {
     if (check.t() > db.t()) {
       throw check.place().invalid("there is no transaction " + check.t() + " yet");
     }
-    if (!existed(check.entity())) {
-      return;
-    }
+    List<Scan> watched =
+        existed(check.entity())
+            ? withComponents(resolver.id(check.entity()), seen).stream()
+                .map(e -> Scan.entity(e, Scan.ANY))
+                .toList()
+            : identities(check);
     Datom last = null;
-    for (long e : withComponents(resolver.id(check.entity()), seen)) {
-      for (Iterator<Datom> since = db.history(Scan.entity(e, Scan.ANY), check.t());
-          since.hasNext(); ) {
+    for (Scan scan : watched) {
+      for (Iterator<Datom> since = db.history(scan, check.t()); since.hasNext(); ) {
         Datom datom = since.next();
         last = last == null || datom.t() > last.t() ? datom : last;
       }
@@ -117,6 +122,31 @@ final class Changes {
               check.t(),
               last.t());
     }
+  }
+
+  /**
+   * Returns the values by which an upsert found nothing. Its entity may have been deleted or
+   * renumbered since the check's t.
+   */
+  private List<Scan> identities(Plan.UnchangedSince check) {
+    if (identities.isEmpty()) {
+      for (Plan.Assert unique : plan.uniques) {
+        if (unique.upserts()) {
+          identities
+              .computeIfAbsent(resolver.root(unique.slot()), _ -> new ArrayList<>())
+              .add(Scan.value(unique.attribute().id(), resolver.value(unique.value())));
+        }
+      }
+    }
+    List<Scan> values = identities.get(resolver.root(check.entity().slot()));
+    if (values == null) {
+      throw check
+          .place()
+          .invalid(
+              "db/unchangedSince is asked of an entity that this transaction creates. An id is"
+                  + " written as a number");
+    }
+    return values;
   }
 
   /** Returns an entity and its components at any depth, leaving out those already seen. */
@@ -172,6 +202,12 @@ final class Changes {
         }
       } else if (retract.entity() instanceof Ref.Tx) {
         throw retract.place().invalid("a transaction cannot be retracted");
+      } else {
+        throw retract
+            .place()
+            .invalid(
+                "db/retractEntity is asked of an entity that this transaction creates. An id is"
+                    + " written as a number");
       }
     }
   }

@@ -90,4 +90,41 @@ class BadInputTest {
   private static long digest(String operations) {
     return EncodedRequest.of(Ledger.request(operations)).digest();
   }
+
+  @Test
+  void aStringThatMakesNoEntityIsRefusedWhereverItStands() {
+    ledger.tx("{:db/ident :flag/fraud}");
+    for (String attempt :
+        List.of(
+            "[:db/retract 1048576 :claim/related \"flag/fraud\"]",
+            "[:db/retract \"1048576\" :claim/number]",
+            "[:db/retract \"1048576\" :claim/number \"C-1\"]",
+            "[:db/retractEntity \"1048576\"]",
+            "[:db/unchangedSince \"1048576\" 1]",
+            "[:db/cas 1048576 :review/of \"flag/fraud\" 1048576]",
+            "{:db/id \"1048576\"}")) {
+      assertThat(ledger.refusal(attempt))
+          .startsWith("invalid data[0]")
+          .contains("is given no fact of its own");
+    }
+  }
+
+  @Test
+  void aGuardOrADeletionOfANewEntityIsRefused() {
+    String write = "[:db/add \"1048576\" :claim/amount 1]";
+    for (String attempt :
+        List.of("[:db/unchangedSince \"1048576\" 1]", "[:db/retractEntity \"1048576\"]")) {
+      assertThat(ledger.refusal(attempt + write))
+          .startsWith("invalid data[0]")
+          .contains("an entity that this transaction creates");
+    }
+  }
+
+  @Test
+  void aGuardOnAnUpsertSeesThatItsEntityWasDeleted() {
+    ledger.tx("[:db/retractEntity 1048576]");
+    String upsert = "{:db/id \"c\" :claim/number \"C-1\"}";
+    assertThat(ledger.refusal("[:db/unchangedSince \"c\" 2]" + upsert)).startsWith("changed");
+    assertThat(ledger.tx("[:db/unchangedSince \"c\" 3]" + upsert)).hasSize(1);
+  }
 }
