@@ -73,7 +73,7 @@ final class Allocator {
     for (Ref ref : plan.refs) {
       if (ref instanceof Ref.Temp(int slot, String name, Place place)
           && name != null
-          && !plan.subjects.get(slot)) {
+          && !plan.described.get(slot)) {
         throw place.invalid(
             "the tempid "
                 + Coercion.describe(name)

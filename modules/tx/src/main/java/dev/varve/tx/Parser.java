@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import java.util.Collections;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -202,13 +203,14 @@ final class Parser {
     if (!attribute.isRef()) {
       throw place.invalid(attribute.ident() + " is not a ref, so it has no reverse");
     }
+    boolean isOne = given instanceof List<?> pair && reader.leadingAttribute(pair) != null;
     each(
-        given,
-        true,
+        isOne ? Collections.singletonList(given) : given,
+        false,
         place,
         (source, at) -> {
           Ref entity = source instanceof Map<?, ?> map ? map(map, at) : reader.entity(source, at);
-          add(entity, attribute, target, at);
+          link(entity, attribute, target, at);
         });
   }
 
@@ -219,6 +221,12 @@ final class Parser {
   }
 
   private void add(Ref entity, Attribute attribute, Object value, Place place) {
+    plan.described.set(entity.slot());
+    link(entity, attribute, value, place);
+  }
+
+  /** Asserts a fact that is not enough to show that its entity was meant to be made. */
+  private void link(Ref entity, Attribute attribute, Object value, Place place) {
     if (attribute.id() == BuiltIns.TX_INSTANT && entity instanceof Ref.Tx) {
       explicitInstant((Instant) value, place);
       return;

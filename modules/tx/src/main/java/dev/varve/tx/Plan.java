@@ -88,6 +88,9 @@ public final class Plan {
   /** The slots of the entities that something is asserted of. */
   final BitSet subjects = new BitSet();
 
+  /** Those of them that have a fact besides what a reverse key gives them. */
+  final BitSet described = new BitSet();
+
   /** The names of the predicates of each asserted attribute that has any. */
   final Map<Integer, List<Symbol>> predicates = new HashMap<>();
 

@@ -58,13 +58,20 @@ final class ValueReader {
     return attribute;
   }
 
-  /** Tells a lookup ref from a list of two entities. */
+  /**
+   * Tells a lookup ref from a list of two entities. An attribute beside a number is meant as one
+   * even if it is not unique, and is refused as one.
+   */
   boolean isLookupRef(List<?> list) {
-    if (list.size() != 2 || list.getFirst() instanceof Long) {
-      return false;
-    }
-    Attribute attribute = findAttribute(list.getFirst());
-    return attribute != null && attribute.isUnique();
+    Attribute attribute = leadingAttribute(list);
+    return attribute != null && (attribute.isUnique() || list.get(1) instanceof Long);
+  }
+
+  /** Returns the attribute that the first of two items names. */
+  @Nullable Attribute leadingAttribute(List<?> list) {
+    return list.size() != 2 || list.getFirst() instanceof Long
+        ? null
+        : findAttribute(list.getFirst());
   }
 
   Ref entity(@Nullable Object given, Place place) {

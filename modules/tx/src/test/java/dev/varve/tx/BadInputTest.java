@@ -127,4 +127,24 @@ class BadInputTest {
     assertThat(ledger.refusal("[:db/unchangedSince \"c\" 2]" + upsert)).startsWith("changed");
     assertThat(ledger.tx("[:db/unchangedSince \"c\" 3]" + upsert)).hasSize(1);
   }
+
+  @Test
+  void aLookupRefThatCannotBeOneInventsNoParents() {
+    ledger.tx("{:db/ident :status/open}");
+    for (String parent :
+        List.of(
+            "[\"claim/numbr\" \"C-1\"]",
+            "[\"note/body\" \"C-1\"]",
+            "[:note/body \"C-1\"]",
+            "[:claim/status :status/open]",
+            "\"1048576\"")) {
+      assertThat(ledger.refusal("{:note/body \"a\" :claim/_notes " + parent + "}"))
+          .startsWith("invalid data[0].claim/_notes");
+    }
+    assertThat(ledger.refusal("{:claim/related [:claim/amount 1048576]}")).contains("not unique");
+    assertThat(ledger.tx("{:note/body \"a\" :claim/_notes [:claim/number \"C-1\"]}"))
+        .contains("+1.0 claim/notes 1.1");
+    assertThat(ledger.tx("{:note/body \"b\" :claim/_notes \"c\"} {:db/id \"c\" :claim/code 1}"))
+        .contains("+2.0 claim/notes 2.1");
+  }
 }
