@@ -1,5 +1,9 @@
 package dev.varve.tx;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -15,8 +19,34 @@ import java.util.Objects;
 final class Checks {
   private Checks() {}
 
-  /** Checks a newly asserted value against its attribute's predicates. */
-  static void value(Extensions extensions, List<Symbol> predicates, Change change) {
+  /** Returns the predicates of each attribute that has any, and that some changes assert. */
+  static Map<Integer, List<Symbol>> predicates(Db db, List<Change> changes) {
+    Map<Integer, List<Symbol>> predicates = new HashMap<>();
+    BitSet seen = new BitSet();
+    for (Change change : changes) {
+      if (change.added() && !seen.get(change.a())) {
+        seen.set(change.a());
+        for (Datom named : db.facts(change.a(), BuiltIns.ATTR_PREDS)) {
+          predicates.computeIfAbsent(change.a(), _ -> new ArrayList<>()).add((Symbol) named.v());
+        }
+      }
+    }
+    return predicates;
+  }
+
+  /** Checks each newly asserted value, derived or not, against its attribute's predicates. */
+  static void values(Extensions extensions, Db db, List<Change> changes) {
+    Map<Integer, List<Symbol>> predicates = predicates(db, changes);
+    if (!predicates.isEmpty()) {
+      for (Change change : changes) {
+        if (change.added()) {
+          value(extensions, predicates.getOrDefault(change.a(), List.of()), change);
+        }
+      }
+    }
+  }
+
+  private static void value(Extensions extensions, List<Symbol> predicates, Change change) {
     for (Symbol name : predicates) {
       AttributePredicate predicate = extensions.attributePredicate(name, change.place());
       if (!Extensions.guarded(name.text(), change.place(), () -> predicate.test(change.v()))) {

@@ -71,7 +71,7 @@ public final class Draft {
     if (!plan.retractEntities.isEmpty()
         || !plan.unchanged.isEmpty()
         || !plan.ensures.isEmpty()
-        || !plan.predicates.isEmpty()) {
+        || !Checks.predicates(db, changes).isEmpty()) {
       return false;
     }
     long firstNew = Ids.of(db.nextFamily(), 0);

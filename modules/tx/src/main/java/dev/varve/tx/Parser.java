@@ -35,7 +35,6 @@ final class Parser {
   private final Extensions extensions;
   private final Plan plan;
   private final ValueReader reader;
-  private final BitSet assertedAttributes = new BitSet();
   private int callDepth;
   private int calls;
 
@@ -240,14 +239,6 @@ final class Parser {
     }
     if (value instanceof Ref.Temp || attribute.type() == ValueType.TUPLE) {
       plan.links.add(assertion);
-    }
-    if (!assertedAttributes.get(attribute.id())) {
-      assertedAttributes.set(attribute.id());
-      for (Datom named : db.facts(attribute.id(), BuiltIns.ATTR_PREDS)) {
-        plan.predicates
-            .computeIfAbsent(attribute.id(), _ -> new ArrayList<>())
-            .add((Symbol) named.v());
-      }
     }
   }
 

@@ -91,9 +91,6 @@ public final class Plan {
   /** Those of them that have a fact besides what a reverse key gives them. */
   final BitSet described = new BitSet();
 
-  /** The names of the predicates of each asserted attribute that has any. */
-  final Map<Integer, List<Symbol>> predicates = new HashMap<>();
-
   final Reads.Notes notes;
 
   @Nullable Draft draft;

@@ -208,10 +208,8 @@ public final class TxRules {
       if (SchemaRules.covers(change)) {
         toSchema.add(change);
       }
-      if (change.added() && !plan.predicates.isEmpty()) {
-        Checks.value(extensions, plan.predicates.getOrDefault(change.a(), List.of()), change);
-      }
     }
+    Checks.values(extensions, db, changes);
     Map<String, Long> tempids = tempids(plan, resolver);
     // Data may describe its own transaction, and those facts sort among the built-in ones.
     long own = Ids.transaction(t);

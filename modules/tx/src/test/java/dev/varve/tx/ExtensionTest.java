@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.Db;
@@ -79,6 +80,20 @@ public class ExtensionTest {
     @Override
     public boolean test(Object value) {
       return ((BigDecimal) value).signum() > 0;
+    }
+  }
+
+  /** Accepts a pair whose first is not above its second. */
+  public static final class InOrder implements AttributePredicate {
+    @Override
+    public String name() {
+      return "pair/in-order";
+    }
+
+    @Override
+    public boolean test(Object value) {
+      List<?> pair = (List<?>) value;
+      return pair.get(0) instanceof Long from && pair.get(1) instanceof Long to && from <= to;
     }
   }
 
@@ -171,5 +186,26 @@ public class ExtensionTest {
     assertThat(ledger.tx("{:claim/amount 1}")).containsExactly("+2.0 claim/amount 1");
     assertThat(ledger.refusal("[:db/add :claim/amount :db.attr/preds no/such]"))
         .endsWith("no AttributePredicate named no/such is on the class path");
+  }
+
+  @Test
+  void aCompositeIsCheckedWhenOnlyItsSourcesAreWritten() {
+    ledger.tx(
+        """
+        {:db/ident :cover/from :db/valueType :long :db/cardinality :one}
+        {:db/ident :cover/to :db/valueType :long :db/cardinality :one}
+        {:db/ident :cover/period :db/valueType :tuple :db/cardinality :one
+         :db/tupleAttrs [:cover/from :cover/to] :db.attr/preds pair/in-order}
+        """);
+    ledger.tx("{:db/id 1048576 :cover/from 2024 :cover/to 2025}");
+    for (String bad :
+        List.of(
+            "{:cover/from 2025 :cover/to 2024}",
+            "[:db/add 1048576 :cover/to 1999]",
+            "[:db/retract 1048576 :cover/to]")) {
+      Plan plan = ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(bad)));
+      ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+      assertThatThrownBy(() -> ledger.commit(plan)).hasMessageEndingWith("fails pair/in-order");
+    }
   }
 }
