@@ -177,7 +177,7 @@ final class Applier implements AutoCloseable {
   private void drain() {
     long startNs = host.nowNs();
     Group group = new Group(position);
-    for (int left = BURST; left > 0 && group.bytes < config.groupBytes() / 4; left--) {
+    for (int left = BURST; left > 0 && !isFull(group); left--) {
       Work work = ready.poll();
       if (work instanceof Attempt attempt) {
         refuseIfAbandoned(attempt);
@@ -185,7 +185,7 @@ final class Applier implements AutoCloseable {
         attempt.judgedNs = OptionalLong.of(host.nowNs());
         attempt.judged.complete(Unit.UNIT);
       } else if (work instanceof Load.Slice slice) {
-        apply(slice, group);
+        group = apply(slice, group);
         // That starts several tasks, and waking a thread for each is slow.
         host.spawn(() -> slice.judged.complete(Unit.UNIT));
       } else {
@@ -240,8 +240,19 @@ final class Applier implements AutoCloseable {
     group.onCommit.add(() -> reply.complete(outcome.result()));
   }
 
-  private void apply(Load.Slice slice, Group group) {
+  private boolean isFull(Group group) {
+    return group.bytes >= config.groupBytes() / 4;
+  }
+
+  /** Returns the group that is open afterwards: short requests can become long frames. */
+  private Group apply(Load.Slice slice, Group open) {
+    Group group = open;
     for (Attempt attempt : slice.attempts) {
+      if (isFull(group)) {
+        Group full = group;
+        group = new Group(full.end);
+        committer.commit(full);
+      }
       if (slice.isStopped()) {
         slice.refuse(Load.startAgain());
         break;
@@ -268,6 +279,7 @@ final class Applier implements AutoCloseable {
       Load.Call call = slice.call;
       group.onConfirm.add(_ -> once(call.binding.get(), call::answer, call.reply));
     }
+    return group;
   }
 
   /**

@@ -125,6 +125,18 @@ class ImportTest {
   }
 
   @Test
+  void shortRequestsThatBecomeLongFramesAreNotAppendedTogether() {
+    List<String> retractions = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      rig.a.commit(
+          "k" + i, "{:claim/number \"C-%d\" :claim/text \"%s\"}".formatted(i, "x".repeat(1 << 20)));
+      retractions.add("[:db/retract [:claim/number \"C-%d\"] :claim/text]".formatted(i));
+    }
+    assertThat(run(rig, job(retractions)).t()).isEqualTo(17);
+    assertThat(rig.a.link.groupSizes).allMatch(transactions -> transactions <= 1);
+  }
+
+  @Test
   void aKeyThatRepeatsIsSavedOnce() {
     ImportItem twice = () -> request("{:claim/count 1}").withKey("twice");
     ImportItem plain = () -> request("");
