@@ -38,6 +38,9 @@ final class Attempt implements Applier.Work {
   /** Completes once it has been applied or refused, which is before it commits. */
   final CompletableFuture<Unit> judged = new CompletableFuture<>();
 
+  /** The attempt with the same key that came before, until that is answered. */
+  volatile @Nullable Attempt earlier;
+
   /** The request as it was read against a recent database, unless that failed. */
   @Nullable Plan plan;
 

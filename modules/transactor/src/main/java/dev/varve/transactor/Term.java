@@ -175,10 +175,14 @@ final class Term {
           case Admission.Drop _ ->
               throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
         };
-    Attempt earlier = enter(attempt);
+    enter(attempt);
+    Attempt earlier = attempt.earlier;
     long delayNs = verdict instanceof Admission.Admit admit ? admit.delayNs() : 0;
     if (earlier != null) {
-      earlier.reply.whenComplete((_, _) -> start(attempt, delayNs));
+      earlier.reply.whenComplete((_, _) -> {
+        attempt.earlier = null;
+        start(attempt, delayNs);
+      });
     } else {
       start(attempt, delayNs);
     }
@@ -291,8 +295,8 @@ final class Term {
     return reply;
   }
 
-  /** Returns the unanswered attempt that came last with the same key. */
-  private synchronized @Nullable Attempt enter(Attempt attempt) {
+  /** Puts an attempt behind the unanswered one that came last with the same key. */
+  private synchronized void enter(Attempt attempt) {
     String key = attempt.request.key();
     if (!open) {
       throw key != null && lastByKey.containsKey(key)
@@ -300,7 +304,7 @@ final class Term {
           : unavailable(stopped());
     }
     unanswered.put(attempt.reply, Retries::unknown);
-    return key == null ? null : lastByKey.put(key, attempt);
+    attempt.earlier = key == null ? null : lastByKey.put(key, attempt);
   }
 
   /** The key of an abandoned attempt stays, so that it is not called unsaved. */
@@ -319,7 +323,10 @@ final class Term {
     List<CompletableFuture<Unit>> awaited = new ArrayList<>();
     for (String key : keys) {
       Attempt named = lastByKey.get(key);
-      if (named != null && named.number < before) {
+      while (named != null && named.number >= before) {
+        named = named.earlier;
+      }
+      if (named != null) {
         awaited.add(named.judged);
       }
     }

@@ -110,6 +110,18 @@ class PipelineTest {
   }
 
   @Test
+  void thatOrderHoldsWhenTheEarlierRequestIsSentAgain() {
+    rig.world.network().delay(Duration.ZERO, Duration.ZERO);
+    for (int i = 0; i < 50; i++) {
+      rig.a.send("a" + i, "{:claim/count 1}");
+      CompletableFuture<TxResult> next = rig.a.send("b" + i, "{:db/id [:db/txKey \"a" + i + "\"]}");
+      rig.a.send("a" + i, "{:claim/count 1}");
+      assertThat(rig.outcome(next)).isEqualTo("t=" + (2 * i + 3));
+    }
+    assertThat(rig.outcome(rig.a.send("c", "{:db/id [:db/txKey \"unsent\"]}"))).isEqualTo("lookup");
+  }
+
+  @Test
   void thatOrderHoldsWhenTheEarlierRequestDefinesWhatTheLaterUses() {
     rig.world.network().delay(Duration.ZERO, Duration.ZERO);
     for (int i = 0; i < 50; i++) {
