@@ -105,7 +105,9 @@ final class Preparation {
   void fetch(List<Attempt> attempts, Consumer<TxRequest> decoded) {
     Db db = latest.get();
     List<Scan> first = new ArrayList<>();
-    for (Attempt attempt : attempts) {
+    List<Attempt> unsaved =
+        attempts.stream().filter(attempt -> !isLongAndSaved(attempt, db)).toList();
+    for (Attempt attempt : unsaved) {
       tentatively(
           attempt,
           () -> {
@@ -120,11 +122,10 @@ final class Preparation {
         first.add(Scan.value(BuiltIns.TX_KEY, key));
       }
     }
-    host.await(db.prefetch(first));
-    rules.keep(first);
+    rules.fetch(host, db, first);
 
     List<Scan> second = new ArrayList<>();
-    for (Attempt attempt : attempts) {
+    for (Attempt attempt : unsaved) {
       Plan plan = attempt.plan;
       String key = attempt.request.key();
       if (key != null) {
@@ -134,14 +135,20 @@ final class Preparation {
         tentatively(attempt, () -> second.addAll(rules.secondReads(db, plan)));
       }
     }
-    if (second.isEmpty()) {
-      return;
+    try {
+      rules.fetch(host, db, second);
+    } catch (VarveException e) {
+      attempts.forEach(attempt -> failed(attempt, e));
     }
-    CompletableFuture<Unit> fetched = db.prefetch(second);
-    attempts.forEach(attempt -> tentatively(attempt, () -> host.await(fetched)));
-    if (!fetched.isCompletedExceptionally()) {
-      rules.keep(second);
+  }
+
+  /** Only a short request's key is worth looking up in one trip with all else that it reads. */
+  private boolean isLongAndSaved(Attempt attempt, Db db) {
+    String key = attempt.request.key();
+    if (key != null && attempt.request.body().length > LIGHT_BYTES) {
+      attempt.saved = rules.savedAs(db, key);
     }
+    return attempt.saved != Ids.NONE;
   }
 
   /**
@@ -201,20 +208,24 @@ final class Preparation {
     rules.rehearse(db, plan, recent);
   }
 
-  /**
-   * A verdict on an older database counts for nothing. But what cannot be read here would only hold
-   * up the serial stage, so that refuses the attempt.
-   */
   private static void tentatively(Attempt attempt, Runnable step) {
     if (attempt.refusal != null) {
       return;
     }
     try {
       step.run();
-    } catch (VarveException e) {
-      attempt.refusal = Applier.isVerdict(e) ? null : e;
     } catch (RuntimeException | StackOverflowError e) {
-      attempt.refusal = VarveException.from(e);
+      failed(attempt, VarveException.from(e));
+    }
+  }
+
+  /**
+   * A verdict on an older database counts for nothing. But what cannot be read here would only hold
+   * up the serial stage, so that refuses the attempt.
+   */
+  private static void failed(Attempt attempt, VarveException e) {
+    if (attempt.refusal == null && !Applier.isVerdict(e)) {
+      attempt.refusal = e;
     }
   }
 }

@@ -131,8 +131,7 @@ final class Understudy implements LiveDb {
         unknown.add(Scan.entity(e, Scan.ANY));
       }
     }
-    host.await(live.latest().prefetch(unknown));
-    rules.keep(unknown);
+    rules.fetch(host, live.latest(), unknown);
     entities.forEach(e -> names.computeIfAbsent(e, _ -> name(e, schema)));
 
     List<Object> data = new ArrayList<>();

@@ -60,7 +60,7 @@ final class WarmUp implements AutoCloseable {
   private static final int MOST_STRETCH_BYTES = 16 << 20;
 
   private static final int READ_BYTES = 1 << 20;
-  private static final int FETCHED_TOGETHER = 64;
+  private static final int FETCHED_TOGETHER = 32;
   private static final int HINTS_AT_ONCE = 1 << 12;
 
   /** The rest of the hints are left to the members of the families that are kept. */

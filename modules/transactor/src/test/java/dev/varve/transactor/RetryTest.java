@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.BuiltIns;
@@ -85,6 +86,39 @@ class RetryTest {
           .isEqualTo(first.stream().map(CompletableFuture::join).toList());
     }
     assertThat(rig.b.figure("transactor_retry_reads")).isLessThan(30);
+  }
+
+  @Test
+  void aLongRequestThatIsSavedFetchesOnlyItsKey() {
+    String idents =
+        IntStream.range(0, 2000).mapToObj(i -> "{:db/ident :code/n" + i + "}").collect(joining());
+    TxResult first = rig.a.commit("k", idents);
+    rig.startIndexer();
+    rig.world.runUntil(() -> rig.a.figure("indexed_t") == 2 && rig.log.trimmedT() == 2);
+    rig.b.host.kill();
+    rig.a.host.kill();
+    rig.log.expireLease();
+    Rig.Node again = rig.restart("a");
+    again.awaitWriting();
+    assertThat(again.commit("k", idents)).isEqualTo(first);
+    assertThat(again.figure("db_fetched_keys")).isLessThan(10);
+  }
+
+  @Test
+  void aWideRequestIsFetchedForInSlices() {
+    String claims =
+        IntStream.range(0, 2000).mapToObj(i -> "{:claim/number \"C" + i + "\"}").collect(joining());
+    rig.a.commit("k", claims);
+    rig.startIndexer();
+    rig.world.runUntil(() -> rig.a.figure("indexed_t") == 2 && rig.log.trimmedT() == 2);
+    rig.b.host.kill();
+    rig.a.host.kill();
+    rig.log.expireLease();
+    Rig.Node again = rig.restart("a");
+    again.awaitWriting();
+    again.commit("wide", claims.replace("}", " :claim/count 1}"));
+    assertThat(again.figure("db_fetched_keys")).isGreaterThan(2000);
+    assertThat(again.figure("db_fetches")).isGreaterThan(2000 / 40);
   }
 
   @Test

@@ -20,8 +20,10 @@ public record SavedKeys(List<String> keys) {
     return host.spawnHeavy(
         "keys",
         () -> {
-          host.await(
-              db.prefetch(keys.stream().map(key -> Scan.value(BuiltIns.TX_KEY, key)).toList()));
+          for (List<Scan> slice :
+              Slices.of(keys.stream().map(key -> Scan.value(BuiltIns.TX_KEY, key)).toList())) {
+            host.await(db.prefetch(slice));
+          }
           return keys.stream()
               .mapToLong(key -> db.lookup(BuiltIns.TX_KEY, key))
               .map(e -> e == Ids.NONE ? 0 : Ids.t(e))

@@ -15,6 +15,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import dev.varve.runtime.Host;
 import dev.varve.tx.present.Present;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -130,6 +131,14 @@ public final class TxRules {
   /** Returns the entities that a plan reads. Call it once its {@link #firstReads} are cached. */
   public List<Scan> secondReads(Db db, Plan plan) {
     return new Needs(db, plan, present).second();
+  }
+
+  /** Fetches some short scans a slice at a time, and {@link #keep keeps} what they bring. */
+  public void fetch(Host host, Db db, List<Scan> scans) {
+    for (List<Scan> slice : Slices.of(scans)) {
+      host.await(db.prefetch(slice));
+      keep(slice);
+    }
   }
 
   /** Keeps the current values of the entities that some scans have just fetched. */
