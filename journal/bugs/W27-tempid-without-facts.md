@@ -14,7 +14,7 @@ Such a string is a tempid, and only the values of assertions were searched for t
 
 ## Fix
 
-Every named tempid must be the subject of an assertion. `db/retractEntity` of a new entity is refused, and so is `db/unchangedSince` of one that has no identity value, which covers a quoted id in both the guard and the write. If it has one, the guard looks at the history of that value, so it sees a deletion (a row of W52).
+A named tempid must be the subject of an assertion, unless it is only the id of a map, whose lists may be empty. `db/retractEntity` of a new entity is refused, and so is `db/unchangedSince` of one that has no identity value, which covers a quoted id in both the guard and the write. If it has one, the guard looks at the history of that value, so it sees a deletion (a row of W52).
 
 ## Cost
 

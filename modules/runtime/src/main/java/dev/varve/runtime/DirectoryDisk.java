@@ -9,8 +9,6 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -1,7 +1,6 @@
 package dev.varve.runtime;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,10 @@
 package dev.varve.transactor;
 
-import dev.varve.runtime.Contents;
 import dev.varve.model.codec.ByteWriter;
+import dev.varve.runtime.Contents;
 import dev.varve.runtime.Disk;
 import dev.varve.tx.present.PresentFile;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

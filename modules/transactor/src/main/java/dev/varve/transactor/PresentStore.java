@@ -1,11 +1,11 @@
 package dev.varve.transactor;
 
-import dev.varve.runtime.Contents;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Contents;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
@@ -14,7 +14,6 @@ import dev.varve.tx.present.PresentFile;
 import dev.varve.tx.present.Replay;
 import dev.varve.tx.present.Save;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;

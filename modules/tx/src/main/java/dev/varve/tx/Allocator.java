@@ -73,6 +73,7 @@ final class Allocator {
     for (Ref ref : plan.refs) {
       if (ref instanceof Ref.Temp(int slot, String name, Place place)
           && name != null
+          && plan.needed.get(slot)
           && !plan.described.get(slot)) {
         throw place.invalid(
             "the tempid "

@@ -1,9 +1,5 @@
 package dev.varve.tx;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -12,7 +8,11 @@ import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Attribute predicates and entity specs. */

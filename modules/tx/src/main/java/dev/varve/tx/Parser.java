@@ -1,20 +1,16 @@
 package dev.varve.tx;
 
-import java.util.Collections;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
-import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
-import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -129,7 +125,7 @@ final class Parser {
         if (entity != null) {
           throw place.invalid("a map gives db/id twice");
         }
-        entity = reader.entity(entry.getValue(), place.at("db/id"));
+        entity = reader.subject(entry.getValue(), place.at("db/id"));
       }
     }
     Ref subject = entity == null ? reader.anonymous(place) : entity;
@@ -209,6 +205,7 @@ final class Parser {
         place,
         (source, at) -> {
           Ref entity = source instanceof Map<?, ?> map ? map(map, at) : reader.entity(source, at);
+          plan.needed.set(entity.slot());
           link(entity, attribute, target, at);
         });
   }

@@ -1,7 +1,6 @@
 package dev.varve.tx;
 
 import dev.varve.model.Attribute;
-import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -90,6 +89,9 @@ public final class Plan {
 
   /** Those of them that have a fact besides what a reverse key gives them. */
   final BitSet described = new BitSet();
+
+  /** The slots of the entities that are named anywhere but as the id of a map. */
+  final BitSet needed = new BitSet();
 
   final Reads.Notes notes;
 

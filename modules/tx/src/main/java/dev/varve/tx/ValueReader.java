@@ -74,7 +74,15 @@ final class ValueReader {
         : findAttribute(list.getFirst());
   }
 
+  /** Reads an entity that has to exist, or to be given a fact. */
   Ref entity(@Nullable Object given, Place place) {
+    Ref entity = subject(given, place);
+    plan.needed.set(entity.slot());
+    return entity;
+  }
+
+  /** Reads the id of a map, which may turn out to assert nothing. */
+  Ref subject(@Nullable Object given, Place place) {
     return switch (given) {
       case String text when !text.startsWith(":") -> tempid(text, place);
       case String _, Keyword _ -> ident(name(given), place);

@@ -101,8 +101,7 @@ class BadInputTest {
             "[:db/retract \"1048576\" :claim/number \"C-1\"]",
             "[:db/retractEntity \"1048576\"]",
             "[:db/unchangedSince \"1048576\" 1]",
-            "[:db/cas 1048576 :review/of \"flag/fraud\" 1048576]",
-            "{:db/id \"1048576\"}")) {
+            "[:db/cas 1048576 :review/of \"flag/fraud\" 1048576]")) {
       assertThat(ledger.refusal(attempt))
           .startsWith("invalid data[0]")
           .contains("is given no fact of its own");

@@ -1,7 +1,7 @@
 package dev.varve.tx;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;

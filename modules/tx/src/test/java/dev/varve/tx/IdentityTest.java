@@ -150,7 +150,8 @@ class IdentityTest {
           .contains("never existed");
     }
     assertThat(ledger.refusal("{:claim/number \"C-1\" :claim/related \"typo\"}"))
-        .startsWith("invalid data[0].claim/related: the tempid \"typo\" is used only as a value");
+        .startsWith(
+            "invalid data[0].claim/related: the tempid \"typo\" is given no fact of its own");
   }
 
   @Test

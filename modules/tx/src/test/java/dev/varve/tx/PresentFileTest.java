@@ -1,6 +1,5 @@
 package dev.varve.tx;
 
-import dev.varve.runtime.Contents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,12 +12,12 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.codec.ByteWriter;
+import dev.varve.runtime.Contents;
 import dev.varve.tx.present.Present;
 import dev.varve.tx.present.PresentFile;
 import dev.varve.tx.present.Replay;
 import dev.varve.tx.present.Save;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

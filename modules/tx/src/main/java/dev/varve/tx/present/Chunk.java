@@ -1,9 +1,7 @@
 package dev.varve.tx.present;
 
-import java.io.IOException;
 import dev.varve.runtime.Contents;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.io.IOException;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 

@@ -226,7 +226,9 @@ final class Family {
     out.writeRaw(bytes, 0, start(Math.max(members, 0)));
   }
 
-  /** Brings its records into the heap, if they are only in a chunk. If it throws, they still are. */
+  /**
+   * Brings its records into the heap, if they are only in a chunk. If it throws, they still are.
+   */
   synchronized void read() {
     if (!unread) {
       return;

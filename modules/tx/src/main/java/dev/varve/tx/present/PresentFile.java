@@ -1,10 +1,9 @@
 package dev.varve.tx.present;
 
-import dev.varve.runtime.Contents;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
+import dev.varve.runtime.Contents;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;

@@ -1,14 +1,12 @@
 package dev.varve.index.run.cache;
 
-import dev.varve.runtime.Contents;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.OpenRun;
+import dev.varve.runtime.Contents;
 import dev.varve.runtime.Disk;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;

@@ -1,14 +1,14 @@
 package dev.varve.index.run.cache;
 
-import dev.varve.model.ErrorCode;
-import java.time.Duration;
 import dev.varve.index.run.read.OpenRun;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Keeps a writer's larger filters as {@link FilterFile files}. They take no heap, and a process
  * that starts again has them at once. Thread-safe.
  *
- * <p>A new root waits briefly for its new filters, unless they are so large that copying them could hold up
- * writes. Those are copied a few at a time, and meanwhile their runs are asked.
+ * <p>A new root waits briefly for its new filters, unless they are so large that copying them could
+ * hold up writes. Those are copied a few at a time, and meanwhile their runs are asked.
  */
 final class FilterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(FilterFiles.class);
@@ -204,7 +204,10 @@ final class FilterFiles {
             spawn(task),
             () -> new VarveException(ErrorCode.TIMEOUT, "its disk or storage is slow"))
         .exceptionally(late -> {
-          LOG.warn("{} goes on without the file of a filter: {}", host.name(), VarveException.from(late).getMessage());
+          LOG.warn(
+              "{} goes on without the file of a filter: {}",
+              host.name(),
+              VarveException.from(late).getMessage());
           return Unit.UNIT;
         });
   }

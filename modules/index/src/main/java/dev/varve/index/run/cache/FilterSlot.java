@@ -1,12 +1,12 @@
 package dev.varve.index.run.cache;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.io.IOException;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.ValueFilter;
 import dev.varve.index.run.read.OpenRun;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The place of one attribute's filter in one run. */
 public final class FilterSlot extends Residents.Slot<ValueFilter> {

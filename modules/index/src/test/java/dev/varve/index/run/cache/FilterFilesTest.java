@@ -1,12 +1,5 @@
 package dev.varve.index.run.cache;
 
-import java.util.concurrent.CompletableFuture;
-import dev.varve.runtime.DirectoryDisk;
-import dev.varve.runtime.Host;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.lang.reflect.Proxy;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.index.run.History;
@@ -17,12 +10,19 @@ import dev.varve.index.run.read.RunOpener;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Ids;
 import dev.varve.model.ValueType;
+import dev.varve.runtime.DirectoryDisk;
+import dev.varve.runtime.Host;
 import dev.varve.simhost.SimDisk;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Two runs, each with one filter that is large enough for a file. */
 final class FilterFilesTest {
@@ -111,7 +111,9 @@ final class FilterFilesTest {
                   getClass().getClassLoader(),
                   new Class<?>[] {Host.class},
                   (_, method, arguments) ->
-                      method.getName().equals("disk") ? real : method.invoke(shelf.host, arguments));
+                      method.getName().equals("disk")
+                          ? real
+                          : method.invoke(shelf.host, arguments));
       RunOpener opener = new RunOpener(host, shelf.store, CONFIG);
       Runs runs = settled(shelf.host.await(opener.open(shelf.runs)));
       assertThat(real.list("filters")).hasSize(2);
@@ -120,6 +122,9 @@ final class FilterFilesTest {
       }
       assertThat(passing(runs, "C-")).isEqualTo(CLAIMS);
       assertThat(passing(runs, "D-")).isEqualTo(CLAIMS);
+      // A probe stops at the first run that may hold a value, so each root finds out one file.
+      assertThat(passing(settled(shelf.host.await(opener.open(shelf.runs))), "C-"))
+          .isEqualTo(CLAIMS);
       assertFiltered(settled(shelf.host.await(opener.open(shelf.runs))));
     }
   }
