@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import dev.varve.model.ConflictException;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import java.util.Comparator;
@@ -19,7 +20,17 @@ record Change(
     boolean newEntity,
     boolean newValue,
     boolean unheld,
+    Cause cause,
     Place place) {
+  enum Cause {
+    /** An operation names its attribute. */
+    NAMED,
+    /** Its entity is retracted. */
+    ENTITY,
+    /** The entity that it refers to is retracted. */
+    TARGET
+  }
+
   /** By entity and attribute. */
   static final Comparator<Change> FIELD_ORDER =
       (x, y) -> x.e != y.e ? Long.compare(x.e, y.e) : Integer.compare(x.a(), y.a());
@@ -28,8 +39,45 @@ record Change(
     return new Change(e, attribute, v, false, false, false, false, place);
   }
 
+  Change(
+      long e,
+      Attribute attribute,
+      Object v,
+      boolean added,
+      boolean newEntity,
+      boolean newValue,
+      boolean unheld,
+      Place place) {
+    this(e, attribute, v, added, newEntity, newValue, unheld, Cause.NAMED, place);
+  }
+
   int a() {
     return attribute.id();
+  }
+
+  /** Returns the conflict between this change and another, at the later of their places. */
+  ConflictException contradiction(Change other, String how) {
+    boolean inOrder = place.operation() <= other.place.operation();
+    Change earlier = inOrder ? this : other;
+    Change later = inOrder ? other : this;
+    return later.place.conflict(
+        ConflictException.Reason.CONTRADICTION,
+        later.describe() + how + ": see " + earlier.place,
+        earlier.v,
+        later.v);
+  }
+
+  /**
+   * Every call and swap sees the state before, so two that agree on a value would each count on
+   * having changed it, as two payments from one reserve do. But two retractions of entities may
+   * reach one ref from its two ends.
+   */
+  void checkSameReader(Change other) {
+    boolean twoEnds = cause != other.cause && cause != Cause.NAMED && other.cause != Cause.NAMED;
+    if (place.isRead() && other.place.isRead() && !place.hasSameReader(other.place) && !twoEnds) {
+      throw contradiction(
+          other, " is changed by a second call or swap, which has not seen the first");
+    }
   }
 
   String describe() {

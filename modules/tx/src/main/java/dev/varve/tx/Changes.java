@@ -177,13 +177,16 @@ final class Changes {
       asked.add(
           new Change(e, add.attribute(), v, true, isNew, newValue, add.upserts(), add.place()));
     }
+    Retractions retractions = new Retractions(reads, asked);
     for (Plan.Retract retract : plan.retracts) {
       long e = resolver.id(retract.entity());
       Attribute attribute = retract.attribute();
       if (!attribute.tupleAttributes().isEmpty()) {
         throw retract.place().invalid(attribute.ident() + " is derived: retract its sources");
       } else if (retract.value() == null) {
-        held(retract.entity(), attribute).forEach(fact -> retract(fact, retract.place()));
+        if (existed(retract.entity())) {
+          retractions.field(e, attribute, retract.place());
+        }
       } else if (e != Ids.NONE) {
         Object v = resolver.value(retract.value());
         asked.add(
@@ -191,47 +194,24 @@ final class Changes {
                 e, attribute, v, false, !existed(retract.entity()), false, false, retract.place()));
       }
     }
-    Set<Long> seen = new HashSet<>();
     for (Plan.RetractEntity retract : plan.retractEntities) {
-      if (existed(retract.entity())) {
-        long e = resolver.id(retract.entity());
-        // Two calls may reach one fact from its two ends. They clash only on the entity named.
-        retractEntities(withComponents(e, seen), retract.place().unread());
-        if (retract.place().isRead()) {
-          db.facts(e).forEach(fact -> retract(fact, retract.place()));
-        }
-      } else if (retract.entity() instanceof Ref.Tx) {
-        throw retract.place().invalid("a transaction cannot be retracted");
-      } else {
+      if (!existed(retract.entity())) {
         throw retract
             .place()
             .invalid(
-                "db/retractEntity is asked of an entity that this transaction creates. An id is"
-                    + " written as a number");
+                retract.entity() instanceof Ref.Tx
+                    ? "a transaction cannot be retracted"
+                    : "db/retractEntity is asked of an entity that this transaction creates. An id is written as a number");
       }
     }
-  }
-
-  private void retractEntities(List<Long> entities, Place place) {
-    // Starts all the fetches at once. The scans below wait for them.
-    db.prefetch(entities.stream().map(e -> Scan.refsTo(e, Scan.ANY)).toList());
-    for (long e : entities) {
-      if (Ids.isTransaction(e)) {
-        throw place.invalid("entity " + e + " is a transaction, which cannot be retracted");
-      }
-      db.facts(e).forEach(fact -> retract(fact, place));
-      db.scan(Scan.refsTo(e, Scan.ANY)).forEachRemaining(fact -> retract(fact, place));
+    if (!plan.retractEntities.isEmpty()) {
+      retractions.entities(plan.retractEntities, resolver);
     }
-  }
-
-  private void retract(Datom fact, Place place) {
-    asked.add(Change.retraction(fact.e(), db.schema().attributeOf(fact.a()), fact.v(), place));
-    // A component's link is reached from both of its ends, so it may be here twice.
-    Limits.check("the number of facts to change", asked.size() / 2, Limits.FACTS);
   }
 
   private void reduce(Composites composites) {
     asked.sort(Change.FIELD_ORDER);
+    Limits.Tally tally = new Limits.Tally();
     for (int start = 0, end = 0; start < asked.size(); start = end) {
       int netStart = net.size();
       long e = asked.get(start).e();
@@ -254,8 +234,10 @@ final class Changes {
         net.addAll(
             composites.derive(reads, asked.subList(start, end), net.subList(netStart, net.size())));
       }
+      for (Change change : net.subList(netStart, net.size())) {
+        tally.add(change.v());
+      }
     }
-    Limits.check("the number of facts to change", net.size(), Limits.FACTS);
   }
 
   /** Reduces what is asked of one attribute of one entity. */
@@ -275,7 +257,7 @@ final class Changes {
     for (Change change : field) {
       if (previous != null && VALUE_ORDER.compare(previous, change) == 0) {
         if (previous.added() != change.added()) {
-          throw contradiction(previous, change, " is both asserted and retracted");
+          throw previous.contradiction(change, " is both asserted and retracted");
         }
         continue;
       }
@@ -284,7 +266,7 @@ final class Changes {
       int found = Collections.binarySearch(held, probe, (x, y) -> Values.compare(x.v(), y.v()));
       if (change.added()) {
         if (single && asserted != null) {
-          throw contradiction(asserted, change, " is a second value for a single-valued attribute");
+          throw asserted.contradiction(change, " is a second value for a single-valued attribute");
         }
         asserted = change;
         if (found < 0) {
@@ -307,36 +289,21 @@ final class Changes {
     }
   }
 
-  /**
-   * Every call and swap sees the state before, so two that agree on a value would each count on
-   * having changed it, as two payments from one reserve do. An upsert's identity only names its
-   * entity.
-   */
+  /** An upsert's identity only names its entity. */
   private static void checkOneReader(List<Change> field) {
-    Change first = null;
+    List<Change> firstOfCauses = new ArrayList<>(0);
     for (Change change : field) {
-      if (!change.place().isRead() || change.unheld()) {
-        continue;
+      if (change.place().isRead() && !change.unheld()) {
+        boolean isFirst = true;
+        for (Change first : firstOfCauses) {
+          first.checkSameReader(change);
+          isFirst &= first.cause() != change.cause();
+        }
+        if (isFirst) {
+          firstOfCauses.add(change);
+        }
       }
-      if (first != null && !first.place().hasSameReader(change.place())) {
-        throw contradiction(
-            first, change, " is changed by a second call or swap, which has not seen the first");
-      }
-      first = change;
     }
-  }
-
-  private static ConflictException contradiction(Change one, Change other, String how) {
-    boolean inOrder = one.place().operation() <= other.place().operation();
-    Change earlier = inOrder ? one : other;
-    Change later = inOrder ? other : one;
-    return later
-        .place()
-        .conflict(
-            ConflictException.Reason.CONTRADICTION,
-            later.describe() + how + ": see " + earlier.place(),
-            earlier.v(),
-            later.v());
   }
 
   /** Judges the state after, so a value may move from one entity to another. */

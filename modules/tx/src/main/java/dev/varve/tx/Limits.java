@@ -1,5 +1,11 @@
 package dev.varve.tx;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.net.URI;
+import dev.varve.model.Symbol;
+import dev.varve.model.Keyword;
+import dev.varve.model.Bytes;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Schema;
@@ -43,6 +49,30 @@ public final class Limits {
 
   /** The most bytes of names in the history of a schema. */
   public static final int NAME_BYTES = 32 << 20;
+
+  /** Counts distinct facts that a transaction changes, long before they are encoded. */
+  static final class Tally {
+    private long facts;
+    private long atLeastBytes;
+
+    void add(Object value) {
+      atLeastBytes += length(value);
+      check("the number of facts to change", ++facts, FACTS);
+      check("the size of the transaction in bytes", atLeastBytes, TRANSACTION_BYTES);
+    }
+
+    private static long length(@Nullable Object value) {
+      return switch (value) {
+        case String text -> text.length();
+        case Bytes bytes -> bytes.length();
+        case URI uri -> uri.toString().length();
+        case Keyword keyword -> keyword.text().length();
+        case Symbol symbol -> symbol.text().length();
+        case List<?> tuple -> tuple.stream().mapToLong(Tally::length).sum();
+        case null, default -> 0;
+      };
+    }
+  }
 
   private Limits() {}
 

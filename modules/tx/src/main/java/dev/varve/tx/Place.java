@@ -31,11 +31,6 @@ final class Place {
     return new Place(parent, step, true);
   }
 
-  /** Returns this place as if it lay in no call or swap. */
-  Place unread() {
-    return reader == null ? this : new Place(parent == null ? null : parent.unread(), step, false);
-  }
-
   boolean isRead() {
     return reader != null;
   }

@@ -53,7 +53,7 @@ final class Reads {
     }
   }
 
-  private record Field(long e, int a) {
+  record Field(long e, int a) {
     int familyHash() {
       return RecentChanges.hashOfFamily(Ids.family(e));
     }

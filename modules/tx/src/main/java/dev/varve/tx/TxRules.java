@@ -279,14 +279,7 @@ public final class TxRules {
   }
 
   private static Frame.Body body(List<Change> changes) {
-    List<Datom> datoms = datoms(changes, 0);
-    // A short request can retract more long values than fit in memory, so count before encoding.
-    long atLeast = 0;
-    for (Datom datom : datoms) {
-      atLeast += length(datom.v());
-    }
-    Limits.check("the size of the transaction in bytes", atLeast, Limits.TRANSACTION_BYTES);
-    return new Frame.Body(datoms);
+    return new Frame.Body(datoms(changes, 0));
   }
 
   /** Adds the built-in facts to those about the transaction itself, and completes its frame. */
@@ -313,17 +306,6 @@ public final class TxRules {
     describe(described, t, BuiltIns.TX_USER, plan.user);
     describe(described, t, BuiltIns.TX_REASON, plan.reason);
     return described;
-  }
-
-  private static long length(@Nullable Object value) {
-    if (value instanceof String text) {
-      return text.length();
-    } else if (value instanceof Bytes bytes) {
-      return bytes.length();
-    }
-    return value instanceof ArrayList<?> tuple
-        ? tuple.stream().mapToLong(TxRules::length).sum()
-        : 0;
   }
 
   private static void describe(List<Datom> datoms, long t, int a, @Nullable Object v) {

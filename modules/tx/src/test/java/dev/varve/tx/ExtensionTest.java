@@ -132,6 +132,23 @@ public class ExtensionTest {
   }
 
   @Test
+  void aCallThatRetractsAnEntityConflictsWithOneThatChangesWhatThatReaches() {
+    ledger.tx("{:db/id 1048576 :claim/notes [{:claim/amount 600}]} {:review/of 1048576}");
+    String delete = "[does [:db/retractEntity 1048576]]";
+    for (String other :
+        List.of(
+            "[claim/raise 1048577 50]",
+            "[:db/cas 1048577 :claim/amount 600 650]",
+            "[does [:db/retractEntity 1048577]]",
+            "[:db/cas 2097152 :review/of 1048576 2097152]")) {
+      for (String both :
+          List.of(delete + other, other + delete, "[:db/retractEntity 1048576]" + delete + other)) {
+        assertThat(ledger.refusal(both)).as(both).contains("is changed by a second call or swap");
+      }
+    }
+  }
+
+  @Test
   void callsMayShareAnEntityAndAManyValuedAttribute() {
     String tag = "[does {:claim/number \"C-1\" :claim/tags \"b\"}]";
     assertThat(ledger.tx(tag + tag + "[claim/raise 1048576 5] [:db/add 1048576 :claim/amount 15]"))
