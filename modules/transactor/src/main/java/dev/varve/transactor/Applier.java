@@ -351,7 +351,7 @@ final class Applier implements AutoCloseable {
       if (saved != Ids.NONE) {
         throw new KeyIsSaved(Ids.t(saved));
       }
-      plan = rules.plan(db, attempt.request);
+      plan = rules.plan(db, attempt.request, plan);
     }
     return rules.apply(db, plan, stamp, recent);
   }

@@ -202,7 +202,7 @@ final class Preparation {
     if (plan == null || !plan.hasRulesOf(rulesT)) {
       // What it uses may have been defined since it was fetched for.
       attempt.plan = null;
-      plan = rules.plan(db, attempt.request);
+      plan = rules.plan(db, attempt.request, plan);
       attempt.plan = plan;
     }
     rules.rehearse(db, plan, recent);

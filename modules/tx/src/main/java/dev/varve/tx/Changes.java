@@ -205,7 +205,7 @@ final class Changes {
       }
     }
     if (!plan.retractEntities.isEmpty()) {
-      retractions.entities(plan.retractEntities, resolver);
+      retractions.entities(plan, resolver);
     }
   }
 

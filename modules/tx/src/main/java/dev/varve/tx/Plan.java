@@ -96,6 +96,7 @@ public final class Plan {
   final Reads.Notes notes;
 
   @Nullable Draft draft;
+  Surveys surveys = new Surveys();
 
   /** The new constraints that the data already met at {@code basisT}. */
   final List<Constraint> surveyed = new ArrayList<>(0);

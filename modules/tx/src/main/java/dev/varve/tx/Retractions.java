@@ -45,8 +45,14 @@ final class Retractions {
   }
 
   /** Retracts entities that exist, with their components and every ref to any of them. */
-  void entities(List<Plan.RetractEntity> named, Resolver resolver) {
-    Map<Long, Place> doomed = withComponents(named, resolver);
+  void entities(Plan plan, Resolver resolver) {
+    Map<Long, Place> doomed = withComponents(plan.retractEntities, resolver);
+    Limits.Tally ofTuples = new Limits.Tally();
+    new TupleRefs(db, doomed.keySet(), plan.surveys)
+        .forEach((fact, target) -> {
+          ofTuples.add(fact.v());
+          retract(fact, Change.Cause.TARGET, requireNonNull(doomed.get(target)));
+        });
     List<Scan> refs = doomed.keySet().stream().map(e -> Scan.refsTo(e, Scan.ANY)).toList();
     doomed.forEach((e, place) -> db.facts(e).forEach(fact -> retract(fact, Change.Cause.ENTITY, place)));
     for (List<Scan> slice : Slices.of(refs)) {

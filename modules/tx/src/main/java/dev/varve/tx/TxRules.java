@@ -94,6 +94,15 @@ public final class TxRules {
     return plan(db, encoded.decode(), encoded.digest());
   }
 
+  /** Plans a request again on a later database, keeping what an earlier plan of it surveyed. */
+  public Plan plan(Db db, EncodedRequest encoded, @Nullable Plan earlier) {
+    Plan plan = plan(db, encoded);
+    if (earlier != null) {
+      plan.surveys = earlier.surveys;
+    }
+    return plan;
+  }
+
   /** Plans a request that {@link EncodedRequest#decode} returned. */
   public Plan plan(Db db, TxRequest request, long digest) {
     Plan plan = new Plan(db.t(), request, digest);

@@ -44,6 +44,20 @@ class TupleTest {
   }
 
   @Test
+  void retractingAnEntityRetractsTheTuplesThatReferToIt() {
+    ledger.tx("{:db/id 2097152 :pay/split [1048576 \"0.4\"]} {:pay/split [2097152 1048576]}");
+    ledger.tx("{:pay/split [1048576 \"0.1\"]}");
+    Plan plan =
+        ledger.rules.plan(
+            ledger.db(), EncodedRequest.of(Ledger.request("[:db/retractEntity 1048576]")));
+    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+    ledger.tx("{:pay/split [1048576 \"0.6\"]} {:db/id 4194304 :pay/split [2097152 \"0.1\"]}");
+    assertThat(ledger.show(ledger.commit(plan).datoms()))
+        .filteredOn(fact -> fact.contains("pay/split"))
+        .containsExactly("-2.0 pay/split [1048576, 0.4]", "-5.0 pay/split [1048576, 0.6]");
+  }
+
+  @Test
   void retractingAnEntityRetractsItsComposite() {
     assertThat(ledger.tx("[:db/retractEntity 2097152]"))
         .containsExactly("-2.0 pay/key [1048576, 1]", "-2.0 pay/claim 1.0", "-2.0 pay/seq 1");

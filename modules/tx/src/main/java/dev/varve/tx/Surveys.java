@@ -1,0 +1,18 @@
+package dev.varve.tx;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What was found by reading whole attributes for a request. That can take long, so a rehearsal does
+ * it, and the serial stage looks only at what has happened since. It rests on facts alone, and so
+ * outlasts its plan. One thread at a time may use it.
+ */
+final class Surveys {
+  /** Where, at t, a tuple referred to any of some entities. */
+  record Holders(long t, Set<Long> targets, Set<Reads.Field> fields) {}
+
+  @Nullable Holders holders;
+}
