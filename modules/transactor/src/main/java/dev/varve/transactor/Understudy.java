@@ -46,6 +46,8 @@ final class Understudy implements LiveDb {
   /** A larger transaction is a bulk load, which says little about what comes next. */
   private static final int MOST_DATOMS = 1000;
 
+  private static final int MOST_BYTES = 256 << 10;
+
   private final Host host;
   private final Present live;
   private final TxRules rules;
@@ -76,7 +78,7 @@ final class Understudy implements LiveDb {
   }
 
   static boolean isWorthPlaying(Frame frame) {
-    return frame.datomCount() <= MOST_DATOMS;
+    return frame.datomCount() <= MOST_DATOMS && frame.bytes().length <= MOST_BYTES;
   }
 
   /**

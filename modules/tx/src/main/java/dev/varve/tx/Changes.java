@@ -236,6 +236,9 @@ final class Changes {
       }
       for (Change change : net.subList(netStart, net.size())) {
         tally.add(change.v());
+        if (!change.added()) {
+          reads.retracting(change.v());
+        }
       }
     }
   }

@@ -1,5 +1,8 @@
 package dev.varve.tx;
 
+import dev.varve.db.novelty.Views;
+import java.util.HashSet;
+import java.util.Set;
 import dev.varve.db.Db;
 import dev.varve.model.Datom;
 import dev.varve.model.IdRanges;
@@ -20,6 +23,11 @@ final class Reads {
     private final Map<UniqueValue, Long> holders = new HashMap<>();
     private final Map<Field, List<Datom>> facts = new HashMap<>();
     private final Map<Long, Integer> nextMembers = new HashMap<>();
+
+    /** Those that were read, and would have taken more than the room that was left. */
+    private final Set<Field> unkept = new HashSet<>();
+
+    private long keptBytes;
     private long basisT;
 
     Notes(long basisT) {
@@ -38,12 +46,15 @@ final class Reads {
 
     /** Returns the {@link RecentChanges} hashes of their subjects. */
     int[] hashes() {
-      int[] hashes = new int[holders.size() + facts.size() + nextMembers.size()];
+      int[] hashes = new int[holders.size() + facts.size() + unkept.size() + nextMembers.size()];
       int size = 0;
       for (UniqueValue value : holders.keySet()) {
         hashes[size++] = RecentChanges.hash(value);
       }
       for (Field field : facts.keySet()) {
+        hashes[size++] = field.familyHash();
+      }
+      for (Field field : unkept) {
         hashes[size++] = field.familyHash();
       }
       for (long family : nextMembers.keySet()) {
@@ -59,10 +70,25 @@ final class Reads {
     }
   }
 
+  /** Ends a rehearsal that would hold too much. The serial stage takes those one at a time. */
+  static final class TooHeavy extends RuntimeException {
+    TooHeavy() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** What a plan may hold of stored values is in proportion to its request, which is admitted. */
+  private static final int LEAST_ROOM_BYTES = 128 << 10;
+
+  private static final int ROOM_BYTES_PER_OPERATION = 192;
+  private static final int CHANGE_BYTES = 48;
+
   final Db db;
   final IdRanges ranges;
   private final Notes notes;
   private final @Nullable Present present;
+  private final long roomBytes;
+  private long retractableBytes = Long.MAX_VALUE;
 
   /**
    * Takes the database at which the plan's notes stand. The summary may be ahead of it, but then
@@ -76,6 +102,7 @@ final class Reads {
     this.db = db;
     this.notes = plan.notes;
     this.present = present;
+    this.roomBytes = LEAST_ROOM_BYTES + (long) ROOM_BYTES_PER_OPERATION * plan.size();
   }
 
   /**
@@ -132,9 +159,36 @@ final class Reads {
           present.load(e, a);
         }
       }
-      notes.facts.put(field, facts);
+      note(field, facts);
     }
     return facts;
+  }
+
+  private void note(Field field, List<Datom> facts) {
+    long bytes = notes.keptBytes;
+    for (int i = 0; i < facts.size() && bytes <= roomBytes; i++) {
+      bytes += Views.heapBytesOf(facts.get(i));
+    }
+    if (bytes <= roomBytes) {
+      notes.keptBytes = bytes;
+      notes.facts.put(field, facts);
+    } else {
+      notes.unkept.add(field);
+    }
+  }
+
+  /** Makes these the reads of a rehearsal, of which many run at once. */
+  Reads rehearsing() {
+    retractableBytes = roomBytes;
+    return this;
+  }
+
+  /** Counts a stored value that the transaction holds in order to retract it. */
+  void retracting(Object v) {
+    retractableBytes -= CHANGE_BYTES + Views.heapBytes(v);
+    if (retractableBytes < 0) {
+      throw new TooHeavy();
+    }
   }
 
   int nextMember(long family) {

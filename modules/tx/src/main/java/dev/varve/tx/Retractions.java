@@ -98,6 +98,7 @@ final class Retractions {
   }
 
   private void retract(Datom fact, Change.Cause cause, Place place) {
+    reads.retracting(fact.v());
     asked.add(change(fact, cause, place));
     // A component's link is reached from both of its ends, so it may be here twice.
     Limits.check("the number of facts to change", asked.size() / 2, Limits.FACTS);

@@ -171,9 +171,14 @@ public final class TxRules {
     if (savedAs(db, plan) != Ids.NONE) {
       return;
     }
-    Reads reads = new Reads(db, plan, present, ranges);
+    Reads reads = new Reads(db, plan, present, ranges).rehearsing();
     Resolver resolver = new Resolver(reads, plan);
-    List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()));
+    List<Change> changes;
+    try {
+      changes = Changes.of(reads, plan, resolver, composites(db.schema()));
+    } catch (Reads.TooHeavy _) {
+      return;
+    }
     List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions);

@@ -1,0 +1,64 @@
+package dev.varve.tx;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.TxRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How much a transaction reads and holds, above all while others wait for it. */
+class EffortTest {
+  private final Ledger ledger = new Ledger(Ledger.CLAIMS);
+  private final Counting serial = new Counting();
+
+  @Test
+  void retractionsAreTooLargeBeforeAllOfThemHaveBeenRead() {
+    int documents = 100;
+    for (int i = 0; i < documents; i++) {
+      ledger.commit(TxRequest.of(List.of(Map.of("note/body", "x".repeat(1 << 20)))));
+    }
+    for (String operation :
+        List.of(
+            "[:db/retractEntity %d]", "[:db/retract %d :note/body]", "[:db/add %d :note/body \"\"]")) {
+      Plan plan = plan(many(documents, i -> operation.formatted(Ids.of(i + 1, 0))));
+      serial.facts = 0;
+      assertThatThrownBy(() -> apply(plan)).hasMessageContaining("size of the transaction");
+      assertThat(serial.facts).as(operation).isLessThan(40);
+    }
+  }
+
+  @Test
+  void aShortRequestDoesNotWaitForItsTurnWithLongValuesInHand() {
+    ledger.commit(TxRequest.of(List.of(Map.of("note/body", "x".repeat(1 << 20)))));
+    Plan plan = rehearsed("[:db/add 1048576 :note/body \"\"]");
+    assertThat(plan.draft()).isNull();
+    assertThat(apply(plan).bytes().length).isGreaterThan(1 << 20);
+    assertThat(serial.facts).isEqualTo(1);
+  }
+
+  private static String many(int count, IntFunction<String> operation) {
+    return IntStream.range(0, count).mapToObj(operation).collect(Collectors.joining());
+  }
+
+  private Plan plan(String operations) {
+    return ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(operations)));
+  }
+
+  private Plan rehearsed(String operations) {
+    Plan plan = plan(operations);
+    ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
+    return plan;
+  }
+
+  private Frame apply(Plan plan) {
+    Stamp stamp = new Stamp(ledger.author, ledger.position, Ledger.NOW_MICROS);
+    return ledger.rules.apply(serial.of(ledger.db()), plan, stamp, ledger.recent).frame();
+  }
+}
