@@ -1,5 +1,8 @@
 package dev.varve.db;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import dev.varve.model.Search;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.novelty.Links;
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Imagined {
   static final Imagined NONE = new Imagined(List.of(), Schema.BUILT_IN);
 
+  private static final int MOST_JOINED = 4;
+
   private record Joined(Key key, History history) {}
 
   final List<Frame> frames;
@@ -24,8 +29,11 @@ final class Imagined {
   private final Schema schema;
   private final Novelty novelty;
 
-  /** Reads tend to stay in one family, and joining it again for each entity would be quadratic. */
-  private volatile @Nullable Joined lastJoined;
+  /** Reads tend to stay in a few families, and joining one again for each entity would be quadratic. */
+  private volatile List<Joined> lastJoined = List.of();
+
+  /** The frames' datoms by entity, once a single one has been asked for. */
+  private volatile @Nullable List<Datom> byEntity;
 
   /** Links the frames, under the schema that follows the last. */
   Imagined(List<Frame> frames, Schema schema) {
@@ -53,25 +61,47 @@ final class Imagined {
     if (frames.isEmpty() || real.isGiant()) {
       return real;
     }
-    Joined joined = lastJoined;
-    if (joined == null || !joined.key().equals(key)) {
-      long baseT = frames.getFirst().t() - 1;
-      joined =
-          new Joined(key, real.upTo(baseT).plus(novelty.read(key, baseT, frames.getLast().t())));
-      lastJoined = joined;
+    List<Joined> recent = lastJoined;
+    for (Joined joined : recent) {
+      if (joined.key().equals(key)) {
+        return joined.history();
+      }
     }
+    long baseT = frames.getFirst().t() - 1;
+    List<Datom> later = novelty.read(key, baseT, frames.getLast().t());
+    Joined joined = new Joined(key, real.upTo(baseT).plus(later));
+    // A family that these frames leave alone is quick to join, so it only takes the last place.
+    lastJoined =
+        later.isEmpty()
+            ? Stream.concat(recent.stream().limit(MOST_JOINED - 1), Stream.of(joined)).toList()
+            : Stream.concat(Stream.of(joined), recent.stream().limit(MOST_JOINED - 1)).toList();
     return joined.history();
   }
 
   /** Returns the datoms of a scan after t, in its history order. */
   List<Datom> select(Scan scan, long afterT) {
-    List<Datom> datoms = new ArrayList<>();
-    for (Frame frame : frames) {
-      if (frame.t() > afterT) {
-        datoms.addAll(frame.datoms());
-      }
+    if (frames.isEmpty()) {
+      return List.of();
     }
-    return Datoms.select(datoms, scan, schema);
+    List<Datom> datoms = scan.firstE() == scan.lastE() ? about(scan.firstE()) : datoms();
+    return Datoms.select(
+        datoms.stream().filter(datom -> datom.t() > afterT).toList(), scan, schema);
+  }
+
+  private List<Datom> about(long e) {
+    List<Datom> known = byEntity;
+    List<Datom> sorted =
+        known != null ? known : datoms().stream().sorted(Comparator.comparingLong(Datom::e)).toList();
+    byEntity = sorted;
+    return sorted.subList(
+        Search.first(sorted.size(), i -> sorted.get(i).e() >= e),
+        Search.first(sorted.size(), i -> sorted.get(i).e() > e));
+  }
+
+  private List<Datom> datoms() {
+    List<Datom> datoms = new ArrayList<>();
+    frames.forEach(frame -> datoms.addAll(frame.datoms()));
+    return datoms;
   }
 
   /** Returns the last transaction at or before an instant, or -1. */

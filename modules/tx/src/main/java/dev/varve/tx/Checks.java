@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import java.util.Comparator;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -61,9 +62,21 @@ final class Checks {
     }
   }
 
+  /** Goes a family at a time, since each has to be joined with the transaction to be read. */
+  static void entities(Extensions extensions, Db after, List<Plan.Ensure> ensures, Resolver resolver) {
+    Map<Long, List<Datom>> specs = new HashMap<>(Map.of(Ids.NONE, List.of()));
+    for (Plan.Ensure ensure :
+        ensures.stream()
+            .sorted(Comparator.comparingLong(one -> Ids.family(resolver.id(one.entity()))))
+            .toList()) {
+      long spec = resolver.id(ensure.spec());
+      List<Datom> rules = specs.computeIfAbsent(spec, after::facts);
+      entity(extensions, after, resolver.id(ensure.entity()), spec, rules, ensure.place());
+    }
+  }
+
   /** Checks an entity against a spec. Either may be {@link Ids#NONE}: a tempid with no facts. */
-  static void entity(Extensions extensions, Db after, long e, long spec, Place place) {
-    List<Datom> rules = spec == Ids.NONE ? List.of() : after.facts(spec);
+  private static void entity(Extensions extensions, Db after, long e, long spec, List<Datom> rules, Place place) {
     if (rules.stream()
         .noneMatch(
             rule -> rule.a() == BuiltIns.ENTITY_ATTRS || rule.a() == BuiltIns.ENTITY_PREDS)) {

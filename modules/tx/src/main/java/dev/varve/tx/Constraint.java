@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * A rule that a schema change puts on an attribute's existing data.
  *
- * <p>Reading a whole attribute can take long, so a rehearsal does that, and the serial stage looks
- * only at what has been asserted since.
- *
  * @param attribute as it was before the change
  */
 record Constraint(Attribute attribute, Kind kind, Place place) {
@@ -24,19 +21,41 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
     UNIQUE
   }
 
-  boolean holdsIn(Db db) {
-    return firstClash(db, everything()) == null;
+  /** Two facts that cannot both hold. */
+  record Clash(Datom one, Datom other) {}
+
+  /** Reads the whole attribute, ahead of the serial stage. */
+  void survey(Db db, Surveys surveys) {
+    surveys.findings.put(subject(), new Surveys.Finding(db.t(), firstClash(db, everything())));
   }
 
-  void check(Db after) {
-    check(after, everything());
+  /** Reads the whole attribute only if there was no survey, or what that found has been mended. */
+  void check(Db after, Surveys surveys) {
+    Surveys.Finding found = surveys.findings.get(subject());
+    Clash known = found == null ? null : found.clash();
+    if (found != null && known == null) {
+      checkSince(after, found.t());
+    } else if (known != null && holds(after, known.one()) && holds(after, known.other())) {
+      throw conflict(known);
+    } else {
+      check(after, everything());
+    }
+  }
+
+  private Surveys.Subject subject() {
+    return new Surveys.Subject(attribute.id(), kind);
+  }
+
+  private static boolean holds(Db db, Datom fact) {
+    return db.facts(fact.e(), fact.a()).stream()
+        .anyMatch(held -> Values.compare(held.v(), fact.v()) == 0);
   }
 
   /** Checks a database in which the constraint is known to have held at t. */
-  void checkSince(Db after, long t) {
+  private void checkSince(Db after, long t) {
     int a = attribute.id();
     if (kind == Kind.UNIQUE && !attribute.indexed()) {
-      check(after); // Without an index, finding one value costs as much as reading them all.
+      check(after, everything()); // Without an index, finding one value costs as much as all.
       return;
     }
     after
@@ -56,38 +75,49 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
   }
 
   private void check(Db db, Scan scan) {
-    ConflictException clash = firstClash(db, scan);
+    Clash clash = firstClash(db, scan);
     if (clash != null) {
-      throw clash;
+      throw conflict(clash);
     }
   }
 
-  private @Nullable ConflictException firstClash(Db db, Scan scan) {
+  private @Nullable Clash firstClash(Db db, Scan scan) {
     Datom previous = null;
     for (Iterator<Datom> facts = db.scan(scan); facts.hasNext(); ) {
       Datom fact = facts.next();
-      if (previous != null && kind == Kind.SINGLE && previous.e() == fact.e()) {
-        return place.conflict(
-            ConflictException.Reason.CONTRADICTION,
-            "%s cannot become single-valued: entity %s has both %s and %s"
-                .formatted(
-                    attribute.ident(),
-                    fact.e(),
-                    Coercion.describe(previous.v()),
-                    Coercion.describe(fact.v())),
-            previous.v(),
-            fact.v());
-      }
-      if (previous != null && kind == Kind.UNIQUE && Values.compare(previous.v(), fact.v()) == 0) {
-        return place.conflict(
-            ConflictException.Reason.UNIQUE,
-            "%s cannot become unique: entities %s and %s both have %s"
-                .formatted(attribute.ident(), previous.e(), fact.e(), Coercion.describe(fact.v())),
-            fact.v(),
-            previous.e());
+      if (previous != null
+          && (kind == Kind.SINGLE
+              ? previous.e() == fact.e()
+              : Values.compare(previous.v(), fact.v()) == 0)) {
+        return new Clash(previous, fact);
       }
       previous = fact;
     }
     return null;
+  }
+
+  private ConflictException conflict(Clash clash) {
+    Datom one = clash.one();
+    Datom other = clash.other();
+    return switch (kind) {
+      case SINGLE ->
+          place.conflict(
+              ConflictException.Reason.CONTRADICTION,
+              "%s cannot become single-valued: entity %s has both %s and %s"
+                  .formatted(
+                      attribute.ident(),
+                      one.e(),
+                      Coercion.describe(one.v()),
+                      Coercion.describe(other.v())),
+              one.v(),
+              other.v());
+      case UNIQUE ->
+          place.conflict(
+              ConflictException.Reason.UNIQUE,
+              "%s cannot become unique: entities %s and %s both have %s"
+                  .formatted(attribute.ident(), one.e(), other.e(), Coercion.describe(other.v())),
+              other.v(),
+              one.e());
+    };
   }
 }

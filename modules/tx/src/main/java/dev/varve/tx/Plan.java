@@ -98,9 +98,6 @@ public final class Plan {
   @Nullable Draft draft;
   Surveys surveys = new Surveys();
 
-  /** The new constraints that the data already met at {@code basisT}. */
-  final List<Constraint> surveyed = new ArrayList<>(0);
-
   @Nullable ExplicitInstant instant;
   boolean calledFunctions;
 

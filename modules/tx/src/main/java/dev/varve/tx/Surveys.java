@@ -14,5 +14,15 @@ final class Surveys {
   /** Where, at t, a tuple referred to any of some entities. */
   record Holders(long t, Set<Long> targets, Set<Reads.Field> fields) {}
 
+  /**
+   * How the data stood against a constraint at t.
+   *
+   * @param clash two facts that break it, if any do
+   */
+  record Finding(long t, Constraint.@Nullable Clash clash) {}
+
+  record Subject(int a, Constraint.Kind kind) {}
+
+  final Map<Subject, Finding> findings = new HashMap<>();
   @Nullable Holders holders;
 }

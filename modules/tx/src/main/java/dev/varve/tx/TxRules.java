@@ -184,9 +184,7 @@ public final class TxRules {
       SchemaRules rules = new SchemaRules(db, extensions);
       rules.check(toSchema);
       for (Constraint constraint : rules.newConstraints()) {
-        if (constraint.holdsIn(db)) {
-          plan.surveyed.add(constraint);
-        }
+        constraint.survey(db, plan.surveys);
       }
     } else if (Draft.isPossible(db, plan, changes)) {
       FrameTemplate frame =
@@ -256,19 +254,11 @@ public final class TxRules {
       // Every node will fold these facts into its schema. If that can fail, it must fail here.
       Limits.check(db.schema().size(), db.schema().with(datoms(changes, t)).size());
       for (Constraint constraint : rules.newConstraints()) {
-        if (plan.surveyed.contains(constraint)) {
-          constraint.checkSince(db.with(frame), plan.basisT);
-        } else {
-          constraint.check(db.with(frame));
-        }
+        constraint.check(db.with(frame), plan.surveys);
       }
     }
     if (!plan.ensures.isEmpty()) {
-      Db after = db.with(frame);
-      for (Plan.Ensure ensure : plan.ensures) {
-        long e = resolver.id(ensure.entity());
-        Checks.entity(extensions, after, e, resolver.id(ensure.spec()), ensure.place());
-      }
+      Checks.entities(extensions, db.with(frame), plan.ensures, resolver);
     }
     recent.changed(RecentChanges.hashes(changes, plan.key, Long.MAX_VALUE), t);
     return new Outcome(frame, !toSchema.isEmpty(), false);

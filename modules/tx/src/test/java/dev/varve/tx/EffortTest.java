@@ -43,6 +43,28 @@ class EffortTest {
     assertThat(serial.facts).isEqualTo(1);
   }
 
+  @Test
+  void aConstraintThatTheDataBreaksIsNotReadAgainInItsTurn() {
+    ledger.tx("[:db/add :note/body :db/index true]");
+    ledger.tx(many(1000, i -> "{:note/body \"" + i + "\"}") + "{:note/body \"999\"}");
+    String change = "[:db/add :note/body :db/unique :value]";
+    Plan early = rehearsed(change);
+    ledger.tx("{:db/ident :made/meanwhile}");
+    Plan plan = ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(change)), early);
+    assertThatThrownBy(() -> apply(plan)).hasMessageContaining("cannot become unique");
+    assertThat(serial.facts).isLessThan(20);
+    ledger.tx("[:db/retractEntity " + Ids.of(1001, 0) + "]");
+    assertThat(apply(plan).datomCount()).isPositive();
+  }
+
+  @Test
+  void aSpecIsReadOnceForAllItsEntities() {
+    ledger.tx("{:db/ident :note/valid :db.entity/attrs [:note/body :claim/status]}");
+    String note = "{:note/body \"a\" :claim/status :open :db/ensure :note/valid}";
+    apply(plan("{:claim/notes [" + note.repeat(1000) + "]}"));
+    assertThat(serial.facts).isLessThan(2020);
+  }
+
   private static String many(int count, IntFunction<String> operation) {
     return IntStream.range(0, count).mapToObj(operation).collect(Collectors.joining());
   }
