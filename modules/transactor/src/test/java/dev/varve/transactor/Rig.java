@@ -146,9 +146,10 @@ final class Rig {
     return new Node(name);
   }
 
-  void startIndexer() {
-    Host host = world.host("indexer", Role.INDEXER);
+  SimHost startIndexer() {
+    SimHost host = world.host("indexer", Role.INDEXER);
     Indexer.start(host, log, refs, segments, IndexerConfig.defaults().withFlushAfterFacts(50));
+    return host;
   }
 
   void run(long millis) {

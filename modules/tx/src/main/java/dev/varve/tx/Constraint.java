@@ -1,5 +1,11 @@
 package dev.varve.tx;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
@@ -21,20 +27,35 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
     UNIQUE
   }
 
+  /** Until its index is built, each write of a unique attribute reads all its values. */
+  private static final int MOST_UNINDEXED = 1_000_000;
+
   /** Two facts that cannot both hold. */
   record Clash(Datom one, Datom other) {}
 
   /** Reads the whole attribute, ahead of the serial stage. */
-  void survey(Db db, Surveys surveys) {
+  void survey(Reads reads, Surveys surveys) {
+    Db db = reads.db;
+    if (kind == Kind.UNIQUE
+        && reads.isBeingIndexed(attribute.id())
+        && db.estimate(Scan.attribute(attribute.id())) > MOST_UNINDEXED) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED,
+          "the index of " + attribute.ident() + " is still being built: add db/unique once it is");
+    }
     surveys.findings.put(subject(), new Surveys.Finding(db.t(), firstClash(db, everything())));
   }
 
   /** Reads the whole attribute only if there was no survey, or what that found has been mended. */
-  void check(Db after, Surveys surveys) {
+  void check(Reads before, Db after, Surveys surveys) {
     Surveys.Finding found = surveys.findings.get(subject());
     Clash known = found == null ? null : found.clash();
     if (found != null && known == null) {
-      checkSince(after, found.t());
+      if (kind == Kind.UNIQUE && (!attribute.indexed() || before.isBeingIndexed(attribute.id()))) {
+        sweepSince(after, found.t());
+      } else {
+        checkSince(after, found.t());
+      }
     } else if (known != null && holds(after, known.one()) && holds(after, known.other())) {
       throw conflict(known);
     } else {
@@ -54,15 +75,33 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
   /** Checks a database in which the constraint is known to have held at t. */
   private void checkSince(Db after, long t) {
     int a = attribute.id();
-    if (kind == Kind.UNIQUE && !attribute.indexed()) {
-      check(after, everything()); // Without an index, finding one value costs as much as all.
-      return;
-    }
     after
         .history(Scan.attribute(a), t)
         .forEachRemaining(fact -> {
           if (fact.added()) {
             check(after, kind == Kind.SINGLE ? Scan.entity(fact.e(), a) : Scan.value(a, fact.v()));
+          }
+        });
+  }
+
+  /** As {@link #checkSince}, in one pass: with no index, finding one value costs as much. */
+  private void sweepSince(Db after, long t) {
+    int a = attribute.id();
+    Set<UniqueValue> asserted = new HashSet<>();
+    after
+        .history(Scan.attribute(a), t)
+        .forEachRemaining(fact -> asserted.add(new UniqueValue(a, fact.v())));
+    if (asserted.isEmpty()) {
+      return;
+    }
+    Map<UniqueValue, Datom> met = new HashMap<>();
+    after
+        .scan(Scan.attribute(a))
+        .forEachRemaining(fact -> {
+          UniqueValue value = new UniqueValue(a, fact.v());
+          Datom earlier = asserted.contains(value) ? met.put(value, fact) : null;
+          if (earlier != null) {
+            throw conflict(new Clash(earlier, fact));
           }
         });
   }

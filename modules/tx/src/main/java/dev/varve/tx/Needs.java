@@ -58,6 +58,7 @@ final class Needs {
 
   /** Returns the entities. What is not found may be in flight, and is passed over. */
   List<Scan> second() {
+    reads.sweep(plan);
     long[] ids = new long[plan.refs.size()];
     for (Ref ref : plan.refs) {
       ids[ref.slot()] =
@@ -108,11 +109,15 @@ final class Needs {
       }
     }
     long suspect = present == null ? Ids.NONE : present.suspect(a, v);
-    scans.add(suspect == Ids.NONE ? Scan.value(a, v) : Scan.entity(suspect, Scan.ANY));
+    if (suspect != Ids.NONE) {
+      scans.add(Scan.entity(suspect, Scan.ANY));
+    } else if (!reads.isBeingIndexed(a)) {
+      scans.add(Scan.value(a, v));
+    }
   }
 
   private void newValue(int a, Object v) {
-    if (reads.recall(a, v, false) == Present.UNKNOWN) {
+    if (reads.recall(a, v, false) == Present.UNKNOWN && !reads.isBeingIndexed(a)) {
       scans.add(Scan.value(a, v));
     }
   }

@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import dev.varve.model.Scan;
 import dev.varve.db.novelty.Views;
 import java.util.HashSet;
 import java.util.Set;
@@ -87,6 +88,7 @@ final class Reads {
   final IdRanges ranges;
   private final Notes notes;
   private final @Nullable Present present;
+  private final Map<Integer, Map<UniqueValue, Long>> unindexed = new HashMap<>();
   private final long roomBytes;
   private long retractableBytes = Long.MAX_VALUE;
 
@@ -125,6 +127,45 @@ final class Reads {
       notes.holders.put(new UniqueValue(a, v), holder);
     }
     return holder;
+  }
+
+  boolean isBeingIndexed(int a) {
+    return present != null && present.isBeingIndexed(a);
+  }
+
+  /** Says that a value's holder will be asked for. {@link #sweep} finds those that have no index. */
+  void expect(int a, Object v) {
+    if (isBeingIndexed(a)) {
+      UniqueValue value = new UniqueValue(a, v);
+      if (!notes.holders.containsKey(value) && recall(a, v, false) == Present.UNKNOWN) {
+        unindexed.computeIfAbsent(a, _ -> new HashMap<>()).put(value, Ids.NONE);
+      }
+    }
+  }
+
+  /** As {@link #expect} and {@link #sweep}, for the unique values that a plan spells out. */
+  void sweep(Plan plan) {
+    for (Ref ref : plan.refs) {
+      if (ref instanceof Ref.Lookup lookup && Ref.within(lookup.value()).isEmpty()) {
+        expect(lookup.attribute().id(), lookup.value());
+      }
+    }
+    for (Plan.Assert unique : plan.uniques) {
+      if (unique.plain()) {
+        expect(unique.attribute().id(), unique.value());
+      }
+    }
+    sweep();
+  }
+
+  /** Notes the holders of the expected values, in one pass over each attribute. */
+  void sweep() {
+    unindexed.forEach((a, holders) -> {
+      db.scan(Scan.attribute(a))
+          .forEachRemaining(fact -> holders.replace(new UniqueValue(a, fact.v()), fact.e()));
+      notes.holders.putAll(holders);
+    });
+    unindexed.clear();
   }
 
   long holder(int a, Object v) {

@@ -41,6 +41,7 @@ final class Resolver {
     this.claimed = HashMap.newHashMap(plan.uniques.size());
     this.ids = new long[plan.refs.size()];
     this.parents = new int[ids.length];
+    reads.sweep(plan);
     for (Ref ref : plan.refs) {
       parents[ref.slot()] = ref.slot();
       ids[ref.slot()] =

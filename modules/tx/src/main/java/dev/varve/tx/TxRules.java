@@ -184,7 +184,7 @@ public final class TxRules {
       SchemaRules rules = new SchemaRules(db, extensions);
       rules.check(toSchema);
       for (Constraint constraint : rules.newConstraints()) {
-        constraint.survey(db, plan.surveys);
+        constraint.survey(reads, plan.surveys);
       }
     } else if (Draft.isPossible(db, plan, changes)) {
       FrameTemplate frame =
@@ -254,7 +254,7 @@ public final class TxRules {
       // Every node will fold these facts into its schema. If that can fail, it must fail here.
       Limits.check(db.schema().size(), db.schema().with(datoms(changes, t)).size());
       for (Constraint constraint : rules.newConstraints()) {
-        constraint.check(db.with(frame), plan.surveys);
+        constraint.check(reads, db.with(frame), plan.surveys);
       }
     }
     if (!plan.ensures.isEmpty()) {

@@ -37,6 +37,11 @@ public interface Runs {
   /** As {@link #mayHoldFamily}, for an attribute's value, by the filters that are loaded. */
   boolean mayHoldValue(int a, Object value, long afterT, long upToT);
 
+  /** Tells whether some run has an attribute in no order by value, so that a look-up scans it. */
+  default boolean lacksIndex(int a) {
+    return false;
+  }
+
   /**
    * Tells, from memory, how far back from {@code upToT} a read of an entity's attribute can go and
    * meet at most so many runs that may hold its datoms.

@@ -71,6 +71,7 @@ public final class Present implements LiveDb {
   private volatile BitSet wanted = new BitSet();
 
   private volatile Runs runs;
+  private volatile BitSet beingIndexed = new BitSet();
   private volatile Summary summary;
   private volatile long startT;
 
@@ -151,6 +152,7 @@ public final class Present implements LiveDb {
                 });
     this.heap = host.heap();
     this.summary = start();
+    noteIndexes();
     Metrics metrics = host.metrics();
     loads = metrics.counter("present_loads", "Families whose current values had to be read");
     metrics.gauge(
@@ -226,6 +228,14 @@ public final class Present implements LiveDb {
     ValueCodec.write(value, v);
     long holder = family.holder(a, value);
     return holder == Ids.NONE ? UNKNOWN : holder;
+  }
+
+  /**
+   * Tells whether an attribute's index is still being built, so that looking up one value takes as
+   * long as reading them all.
+   */
+  public boolean isBeingIndexed(int a) {
+    return beingIndexed.get(a);
   }
 
   /** Returns the t at which the summary last started empty, which it does again at each jump. */
@@ -369,6 +379,7 @@ public final class Present implements LiveDb {
     Schema schema = live.latest().schema();
     if (schema.t() == frame.t()) {
       summary = under(schema, before.schema(), summary, frame.t());
+      noteIndexes();
     }
     reportHeld(summary);
   }
@@ -421,6 +432,18 @@ public final class Present implements LiveDb {
       Arrays.fill(changedT, newer.indexedT());
       summary = start();
     }
+    noteIndexes();
+  }
+
+  /** A ref is found by its target meanwhile. */
+  private void noteIndexes() {
+    BitSet lacking = new BitSet();
+    for (Attribute attribute : live.latest().schema().attributes()) {
+      if (attribute.indexed() && !attribute.isRef() && runs.lacksIndex(attribute.id())) {
+        lacking.set(attribute.id());
+      }
+    }
+    beingIndexed = lacking;
   }
 
   @Override

@@ -128,6 +128,11 @@ final class TiledRuns implements Runs {
   }
 
   @Override
+  public boolean lacksIndex(int a) {
+    return runs.stream().anyMatch(run -> run.lacksInAvet(a));
+  }
+
+  @Override
   public long reachBack(long e, int a, long upToT, int count) {
     int met = 0;
     for (int i = runs.size() - 1; i >= 0; i--) {
