@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import dev.varve.model.Keyword;
 import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
@@ -25,18 +26,28 @@ final class SchemaRights {
       if (e >= Ids.FIRST_USER_MEMBER
           && !change.newEntity()
           && (db.schema().attribute(e) != null || isSpec(db, e))) {
-        throw change
-            .place()
-            .locate(
-                new VarveException(
-                    ErrorCode.FORBIDDEN,
-                    "changing the %s of %s needs the admin role, which %s does not have"
-                        .formatted(
-                            change.attribute().ident(),
-                            Objects.requireNonNullElse(db.schema().ident(e), "spec " + e),
-                            author.name())));
+        Object name = Objects.requireNonNullElse(db.schema().ident(e), "spec " + e);
+        throw forbidden(
+            change, "changing the %s of %s".formatted(change.attribute().ident(), name), author);
+      }
+      if (change.a() == BuiltIns.TUPLE_ATTRS) {
+        // A composite can constrain its sources, and keeps them single-valued for good.
+        for (Object source : (List<?>) change.v()) {
+          if (source instanceof Keyword ident && db.schema().attribute(ident) != null) {
+            throw forbidden(change, "a composite of the existing attribute " + ident, author);
+          }
+        }
       }
     }
+  }
+
+  private static VarveException forbidden(Change change, String what, Author author) {
+    return change
+        .place()
+        .locate(
+            new VarveException(
+                ErrorCode.FORBIDDEN,
+                what + " needs the admin role, which " + author.name() + " does not have"));
   }
 
   private static boolean isSpec(Db db, long e) {

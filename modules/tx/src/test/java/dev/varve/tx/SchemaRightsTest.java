@@ -27,7 +27,8 @@ class SchemaRightsTest {
         "[:db/add :claim/valid :db.entity/attrs :claim/status]",
         "[:db/retract :claim/valid :db.entity/preds claim/few-tags]",
         "[:db/add :claim/valid :db/ident :claim/sound]",
-        "[:db/retractEntity :claim/valid]"
+        "[:db/retractEntity :claim/valid]",
+        "{:db/ident :claim/pair :db/valueType :tuple :db/cardinality :one :db/tupleAttrs [:claim/status :claim/code]}"
       })
   void onlyAnAdminChangesAnAttributeOrACheck(String change) {
     ledger.author = new Author("app", false);
