@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import dev.varve.model.Schema;
 import dev.varve.model.Keyword;
 import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
@@ -39,6 +40,37 @@ final class SchemaRights {
         }
       }
     }
+  }
+
+  /**
+   * Keeps the last sixteenth of each of a schema's lifelong limits for admins.
+   *
+   * @param after the schema with these changes
+   */
+  static void checkShare(Schema before, Schema after, List<Change> changes, Author author) {
+    if (author.admin()) {
+      return;
+    }
+    Schema.Size was = before.size();
+    Schema.Size size = after.size();
+    long lastNamed =
+        changes.stream()
+            .filter(change -> change.newEntity() && Ids.family(change.e()) == Ids.SCHEMA_FAMILY)
+            .mapToLong(Change::e)
+            .max()
+            .orElse(0);
+    checkShare("entities with an ident", 0, lastNamed, Ids.MEMBERS_PER_FAMILY);
+    checkShare("attributes", before.attributes().size(), after.attributes().size(), Limits.ATTRIBUTES);
+    checkShare("idents given or retracted", was.identFacts(), size.identFacts(), Limits.IDENT_FACTS);
+    checkShare("attributes created or changed", was.definitions(), size.definitions(), Limits.DEFINITIONS);
+    checkShare("bytes of names", was.nameBytes(), size.nameBytes(), Limits.NAME_BYTES);
+  }
+
+  private static void checkShare(String what, long before, long after, long limit) {
+    Limits.check(
+        "without the admin role, the number of " + what + " in the history of the schema",
+        after,
+        Math.max(before, limit - limit / 16));
   }
 
   private static VarveException forbidden(Change change, String what, Author author) {

@@ -252,7 +252,9 @@ public final class TxRules {
       SchemaRights.check(db, toSchema, stamp.author());
       rules.check(toSchema);
       // Every node will fold these facts into its schema. If that can fail, it must fail here.
-      Limits.check(db.schema().size(), db.schema().with(datoms(changes, t)).size());
+      Schema schema = db.schema().with(datoms(changes, t));
+      Limits.check(db.schema().size(), schema.size());
+      SchemaRights.checkShare(db.schema(), schema, toSchema, stamp.author());
       for (Constraint constraint : rules.newConstraints()) {
         constraint.check(reads, db.with(frame), plan.surveys);
       }

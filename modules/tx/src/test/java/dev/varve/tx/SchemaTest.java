@@ -132,6 +132,20 @@ class SchemaTest {
   }
 
   @Test
+  void aWriterCannotUseUpTheSchemaForAdmins() {
+    ledger.author = new Author("app", false);
+    ledger.commit(longIdents(0));
+    assertThat(ledger.failure(longIdents(4000)))
+        .hasMessageStartingWith("without the admin role")
+        .hasMessageEndingWith("the limit is 31457280");
+    ledger.author = new Author("chief", true);
+    ledger.commit(longIdents(4000));
+    ledger.author = new Author("app", false);
+    assertThat(ledger.refusal("{:db/ident :one/more}")).startsWith("too-large");
+    assertThat(ledger.tx("{:note/body \"a\"}")).hasSize(1);
+  }
+
+  @Test
   void eachLimitOnHistoryRefusesOnlyWhatAddsToIt() {
     Schema.Size full = new Schema.Size(Limits.IDENT_FACTS, Limits.DEFINITIONS, 0);
     Limits.check(new Schema.Size(0, 0, 0), full);
