@@ -32,6 +32,8 @@ final class Changes {
   private final Allocator allocator;
   private final List<Change> asked;
   private final List<Change> net;
+  private final Limits.Tally tally = new Limits.Tally();
+  private int counted;
 
   /** The identity values of tempids, by root, once a check has needed them. */
   private final Map<Integer, List<Scan>> identities = new HashMap<>();
@@ -211,7 +213,6 @@ final class Changes {
 
   private void reduce(Composites composites) {
     asked.sort(Change.FIELD_ORDER);
-    Limits.Tally tally = new Limits.Tally();
     for (int start = 0, end = 0; start < asked.size(); start = end) {
       int netStart = net.size();
       long e = asked.get(start).e();
@@ -228,17 +229,24 @@ final class Changes {
           net.add(first);
         } else {
           reduceField(asked.subList(from, end));
+          count();
         }
       }
       if (!composites.isEmpty()) {
         net.addAll(
             composites.derive(reads, asked.subList(start, end), net.subList(netStart, net.size())));
       }
-      for (Change change : net.subList(netStart, net.size())) {
-        tally.add(change.v());
-        if (!change.added()) {
-          reads.retracting(change.v());
-        }
+      count();
+    }
+  }
+
+  /** Counts the net changes that are new since the last call. */
+  private void count() {
+    while (counted < net.size()) {
+      Change change = net.get(counted++);
+      tally.add(change.v());
+      if (!change.added()) {
+        reads.retracting(change.v());
       }
     }
   }
