@@ -287,7 +287,7 @@ final class Applier implements AutoCloseable {
    * otherwise hand its successor verdicts on a state that had passed.
    */
   private CompletableFuture<Unit> binding(Attempt attempt, VarveException refusal) {
-    return isVerdict(refusal) ? tickets.binding(attempt) : Unit.done();
+    return TxRules.isVerdict(refusal) ? tickets.binding(attempt) : Unit.done();
   }
 
   /** A refusal that could not be stored is no answer, so its sender is left to ask again. */
@@ -323,7 +323,7 @@ final class Applier implements AutoCloseable {
         // An HTTP peer of release 0.3.0 answers this with an admin's call that passes for new.
         tickets.requireNoRefusalSince(attempt);
       }
-      if (isVerdict(e)) {
+      if (TxRules.isVerdict(e)) {
         tickets.refused(attempt, e.code());
       }
       throw e;
@@ -356,17 +356,9 @@ final class Applier implements AutoCloseable {
     return rules.apply(db, plan, stamp, recent);
   }
 
-  /** Tells whether a failure is the rules' verdict on a request, rather than trouble in reading. */
-  static boolean isVerdict(VarveException e) {
-    return switch (e.code()) {
-      case INVALID, CONFLICT, TOO_LARGE, FORBIDDEN -> true;
-      default -> false;
-    };
-  }
-
   private static VarveException refusal(Attempt attempt, Throwable thrown) {
     VarveException e = VarveException.from(thrown);
-    if (isVerdict(e)
+    if (TxRules.isVerdict(e)
         || attempt.fate != Attempt.Fate.PLAIN
         || e.code() == ErrorCode.OVERLOADED
         || e.code() == ErrorCode.INTERNAL) {

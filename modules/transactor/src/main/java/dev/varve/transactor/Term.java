@@ -141,7 +141,7 @@ final class Term {
     if (attempt.fate == Attempt.Fate.HANDED_BACK) {
       return new TxProtocol.Answer(tickets.issue(), null, null);
     }
-    if (attempt.fate == Attempt.Fate.OVERTAKEN || Applier.isVerdict(failure)) {
+    if (attempt.fate == Attempt.Fate.OVERTAKEN || TxRules.isVerdict(failure)) {
       return new TxProtocol.Answer(tickets.issue(), null, TxProtocol.Refusal.of(failure));
     }
     throw failure;

@@ -317,7 +317,7 @@ public final class Transactor implements AutoCloseable {
             config.db());
     tiered.skipFamiliesTo(ranges.firstFamily());
     Present live = new Present(tiered, opened.runs(), config.presentBytes(), host);
-    TxRules rules = new TxRules(live, ranges);
+    TxRules rules = new TxRules(live, ranges, host);
     AtomicReference<Supplier<Position>> progress = new AtomicReference<>();
     WarmUp warming = new WarmUp(host, stored, files, live, rules, () -> positionOf(progress));
     Follower follower =

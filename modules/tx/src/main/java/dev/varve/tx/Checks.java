@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import dev.varve.runtime.Unit;
 import java.util.Comparator;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
@@ -36,21 +37,24 @@ final class Checks {
   }
 
   /** Checks each newly asserted value, derived or not, against its attribute's predicates. */
-  static void values(Extensions extensions, Db db, List<Change> changes) {
+  static void values(Minder minder, Db db, List<Change> changes) {
     Map<Integer, List<Symbol>> predicates = predicates(db, changes);
     if (!predicates.isEmpty()) {
-      for (Change change : changes) {
-        if (change.added()) {
-          value(extensions, predicates.getOrDefault(change.a(), List.of()), change);
+      minder.run(calls -> {
+        for (Change change : changes) {
+          if (change.added()) {
+            value(calls, predicates.getOrDefault(change.a(), List.of()), change);
+          }
         }
-      }
+        return Unit.UNIT;
+      });
     }
   }
 
-  private static void value(Extensions extensions, List<Symbol> predicates, Change change) {
+  private static void value(Calls calls, List<Symbol> predicates, Change change) {
     for (Symbol name : predicates) {
-      AttributePredicate predicate = extensions.attributePredicate(name, change.place());
-      if (!Extensions.guarded(name.text(), change.place(), () -> predicate.test(change.v()))) {
+      AttributePredicate predicate = calls.extensions().attributePredicate(name, change.place());
+      if (!calls.guarded(name.text(), change.place(), () -> predicate.test(change.v()))) {
         throw change
             .place()
             .conflict(
@@ -63,7 +67,7 @@ final class Checks {
   }
 
   /** Goes a family at a time, since each has to be joined with the transaction to be read. */
-  static void entities(Extensions extensions, Db after, List<Plan.Ensure> ensures, Resolver resolver) {
+  static void entities(Calls calls, Db after, List<Plan.Ensure> ensures, Resolver resolver) {
     Map<Long, List<Datom>> specs = new HashMap<>(Map.of(Ids.NONE, List.of()));
     for (Plan.Ensure ensure :
         ensures.stream()
@@ -71,12 +75,12 @@ final class Checks {
             .toList()) {
       long spec = resolver.id(ensure.spec());
       List<Datom> rules = specs.computeIfAbsent(spec, after::facts);
-      entity(extensions, after, resolver.id(ensure.entity()), spec, rules, ensure.place());
+      entity(calls, after, resolver.id(ensure.entity()), spec, rules, ensure.place());
     }
   }
 
   /** Checks an entity against a spec. Either may be {@link Ids#NONE}: a tempid with no facts. */
-  private static void entity(Extensions extensions, Db after, long e, long spec, List<Datom> rules, Place place) {
+  private static void entity(Calls calls, Db after, long e, long spec, List<Datom> rules, Place place) {
     if (rules.stream()
         .noneMatch(
             rule -> rule.a() == BuiltIns.ENTITY_ATTRS || rule.a() == BuiltIns.ENTITY_PREDS)) {
@@ -93,8 +97,8 @@ final class Checks {
           throw failed(place, "lacks", rule.v(), specName);
         }
       } else if (rule.a() == BuiltIns.ENTITY_PREDS) {
-        EntityPredicate predicate = extensions.entityPredicate((Symbol) rule.v(), place);
-        if (!Extensions.guarded(predicate.name(), place, () -> predicate.test(after, e))) {
+        EntityPredicate predicate = calls.extensions().entityPredicate((Symbol) rule.v(), place);
+        if (!calls.guarded(predicate.name(), place, () -> predicate.test(calls.watched(after), e))) {
           throw failed(place, "fails", rule.v(), specName);
         }
       }

@@ -23,7 +23,7 @@ final class Extensions {
       load(AttributePredicate.class, AttributePredicate::name);
 
   /** Returns what a call expands to, in the form in which requests arrive. */
-  List<Object> call(Db db, List<?> call, Place place) {
+  List<Object> call(Calls calls, Db db, List<?> call, Place place) {
     String name = ValueReader.name(call.getFirst());
     TxFunction function = functions.get(name);
     if (function == null) {
@@ -33,11 +33,11 @@ final class Extensions {
               + ": use db/add, db/retract, db/retractEntity, db/cas, db/unchangedSince, or a"
               + " transaction function on the class path");
     }
-    return guarded(
+    return calls.guarded(
         name,
         place,
         () -> {
-          List<?> result = function.apply(db, call.subList(1, call.size()));
+          List<?> result = function.apply(calls.watched(db), call.subList(1, call.size()));
           return EncodedRequest.of(TxRequest.of(result)).decode().data();
         });
   }
@@ -56,24 +56,6 @@ final class Extensions {
 
   AttributePredicate attributePredicate(Symbol name, Place place) {
     return find(attributePredicates, "AttributePredicate", name, place);
-  }
-
-  /** Runs an extension's code, so that whatever it throws refuses only this transaction. */
-  static <T> T guarded(String name, Place place, Supplier<T> code) {
-    try {
-      return code.get();
-    } catch (ConflictException e) {
-      ConflictException.Detail detail = e.detail();
-      throw place.conflict(
-          detail.reason(),
-          name + " refused: " + e.getMessage(),
-          detail.expected(),
-          detail.actual());
-    } catch (VarveException e) {
-      throw place.at(name).locate(e);
-    } catch (Exception | StackOverflowError | LinkageError | AssertionError e) {
-      throw place.conflict(ConflictException.Reason.CHECK, name + " refused: " + e, null, null);
-    }
   }
 
   private static <T> T find(Map<String, T> found, String kind, Symbol name, Place place) {

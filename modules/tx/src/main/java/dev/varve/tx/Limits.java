@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.net.URI;
@@ -29,6 +30,9 @@ public final class Limits {
 
   /** How deep transaction functions may call one another. */
   public static final int CALL_DEPTH = 32;
+
+  /** How long a transaction's functions may take, as may each kind of its predicates. */
+  public static final Duration CALL_TIME = Duration.ofSeconds(30);
 
   /** The most lists and maps in a request, which bounds the memory that decoding it takes. */
   public static final int COLLECTIONS = 2 * FACTS;

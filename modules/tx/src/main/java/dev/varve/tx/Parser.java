@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import java.util.Set;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -27,18 +28,33 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Parser {
+  private static final Set<String> BUILT_IN =
+      Set.of("db/add", "db/retract", "db/retractEntity", "db.fn/retractEntity", "db/cas", "db.fn/cas", "db/unchangedSince");
+
   private final Db db;
-  private final Extensions extensions;
+  private final @Nullable Calls minded;
   private final Plan plan;
   private final ValueReader reader;
   private int callDepth;
   private int calls;
 
-  Parser(Db db, Extensions extensions, Plan plan) {
+  /** Takes what makes its calls, if the data {@link #callsFunctions}. */
+  Parser(Db db, @Nullable Calls minded, Plan plan) {
     this.db = db;
-    this.extensions = extensions;
+    this.minded = minded;
     this.plan = plan;
     this.reader = new ValueReader(db.schema(), plan);
+  }
+
+  static boolean callsFunctions(List<?> data) {
+    for (Object operation : data) {
+      if (operation instanceof List<?> list
+          && !list.isEmpty()
+          && !BUILT_IN.contains(ValueReader.name(list.getFirst()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void operations(List<?> data, Place parent) {
@@ -114,7 +130,8 @@ final class Parser {
     plan.calledFunctions = true;
     calls++;
     Limits.check(place + ": the depth of function calls", ++callDepth, Limits.CALL_DEPTH);
-    operations(extensions.call(db, op, place), place.reading());
+    Calls caller = Objects.requireNonNull(minded);
+    operations(caller.extensions().call(caller, db, op, place), place.reading());
     callDepth--;
   }
 

@@ -1,5 +1,9 @@
 package dev.varve.tx;
 
+import java.util.concurrent.TimeoutException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
 import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Bytes;
@@ -49,6 +53,7 @@ public final class TxRules {
   private final Extensions extensions = new Extensions();
   private final @Nullable Present present;
   private final IdRanges ranges;
+  private final Minder minder;
   private volatile Composites recentComposites = new Composites(Schema.BUILT_IN);
 
   /** Finds the transaction functions and predicates on the class path. */
@@ -58,13 +63,31 @@ public final class TxRules {
 
   /** Makes a writer's rules, which are given only values of this database. */
   public TxRules(@Nullable Present present) {
-    this(present, IdRanges.ALL);
+    this(present, IdRanges.ALL, null);
   }
 
-  /** As {@link #TxRules(Present)}, for a database whose next family lies in these ranges. */
-  public TxRules(@Nullable Present present, IdRanges ranges) {
+  /**
+   * As {@link #TxRules(Present)}, for a database whose next family lies in these ranges.
+   *
+   * @param host runs functions and predicates, within their time limit
+   */
+  public TxRules(@Nullable Present present, IdRanges ranges, @Nullable Host host) {
+    this.minder = new Minder(extensions, host);
     this.ranges = ranges;
     this.present = present;
+  }
+
+  /** Tells whether a failure is the rules' verdict on a request, rather than trouble in reading. */
+  public static boolean isVerdict(VarveException e) {
+    return switch (e.code()) {
+      case INVALID, CONFLICT, TOO_LARGE, FORBIDDEN -> true;
+      default -> false;
+    };
+  }
+
+  /** Tells whether a verdict is that functions took too long, which is not worth a second try. */
+  public static boolean isOverrun(VarveException e) {
+    return e.code() == ErrorCode.TOO_LARGE && e.getCause() instanceof TimeoutException;
   }
 
   /** Lists the transaction functions and predicates on the class path. */
@@ -106,7 +129,14 @@ public final class TxRules {
   /** Plans a request that {@link EncodedRequest#decode} returned. */
   public Plan plan(Db db, TxRequest request, long digest) {
     Plan plan = new Plan(db.t(), request, digest);
-    new Parser(db, extensions, plan).operations(request.data(), Place.DATA);
+    if (Parser.callsFunctions(request.data())) {
+      minder.run(calls -> {
+        new Parser(db, calls, plan).operations(request.data(), Place.DATA);
+        return Unit.UNIT;
+      });
+    } else {
+      new Parser(db, null, plan).operations(request.data(), Place.DATA);
+    }
     plan.asserts.sort(Plan.Assert.ORDER);
     return plan;
   }
@@ -230,7 +260,7 @@ public final class TxRules {
         toSchema.add(change);
       }
     }
-    Checks.values(extensions, db, changes);
+    Checks.values(minder, db, changes);
     Map<String, Long> tempids = tempids(plan, resolver);
     // Data may describe its own transaction, and those facts sort among the built-in ones.
     long own = Ids.transaction(t);
@@ -260,7 +290,10 @@ public final class TxRules {
       }
     }
     if (!plan.ensures.isEmpty()) {
-      Checks.entities(extensions, db.with(frame), plan.ensures, resolver);
+      minder.run(calls -> {
+        Checks.entities(calls, db.with(frame), plan.ensures, resolver);
+        return Unit.UNIT;
+      });
     }
     recent.changed(RecentChanges.hashes(changes, plan.key, Long.MAX_VALUE), t);
     return new Outcome(frame, !toSchema.isEmpty(), false);

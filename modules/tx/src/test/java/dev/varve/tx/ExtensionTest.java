@@ -1,5 +1,10 @@
 package dev.varve.tx;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import java.lang.reflect.Proxy;
+import java.util.ServiceConfigurationError;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,6 +59,26 @@ public class ExtensionTest {
     @Override
     public List<?> apply(Db before, List<?> arguments) {
       return List.of(List.of("again"));
+    }
+  }
+
+  /** Makes light of a read that fails, or throws an Error of its own. */
+  public static final class Careless implements TxFunction {
+    @Override
+    public String name() {
+      return "careless";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      if (!arguments.isEmpty()) {
+        throw new ServiceConfigurationError("no provider");
+      }
+      try {
+        return List.of(Map.of("claim/code", before.facts(1048576).size()));
+      } catch (RuntimeException e) {
+        return List.of(Map.of("claim/code", 0));
+      }
     }
   }
 
@@ -176,6 +201,25 @@ public class ExtensionTest {
                 + " be negative");
     assertThat(ledger.refusal("[:again]")).startsWith("too-large");
     assertThat(ledger.refusal("[java.lang.System/exit 1]")).startsWith("invalid data[0]: unknown");
+  }
+
+  @Test
+  void anErrorOfAFunctionsOwnIsARefusalButAFailedReadIsNoVerdict() {
+    assertThat(ledger.refusal("[careless 1]")).startsWith("check data[0]: careless refused");
+    Db failing =
+        (Db)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Db.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("facts")) {
+                    throw new VarveException(ErrorCode.UNAVAILABLE, "storage is away");
+                  }
+                  return method.invoke(ledger.db(), arguments);
+                });
+    assertThatThrownBy(
+            () -> ledger.rules.plan(failing, EncodedRequest.of(Ledger.request("[careless]"))))
+        .hasMessage("storage is away");
   }
 
   @Test

@@ -1,0 +1,89 @@
+package dev.varve.tx;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Hurry;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs functions and predicates on threads that can be preempted and left behind, so that one which
+ * never returns costs only its own transaction. Thread-safe.
+ *
+ * <p>Code that is left behind ends at its next read. Nothing can end a loop that reads nothing, so
+ * each name may have only a few calls that are slow, and is refused meanwhile.
+ */
+final class Minder {
+  private static final Duration SLOW = Duration.ofSeconds(1);
+
+  private final Extensions extensions;
+  private final @Nullable Host host;
+  private final int mostSlow;
+  private final Map<String, Integer> slow = new ConcurrentHashMap<>();
+
+  /** Without a host, the code runs on the caller's thread for as long as it takes. */
+  Minder(Extensions extensions, @Nullable Host host) {
+    this.extensions = extensions;
+    this.host = host;
+    this.mostSlow = host == null ? 1 : Math.max(2, host.cores());
+  }
+
+  <T> T run(Function<Calls, T> work) {
+    Calls calls = new Calls(extensions, this);
+    if (host == null) {
+      return work.apply(calls);
+    }
+    Hurry.beforeSlowWork();
+    CompletableFuture<T> done = host.spawnHeavy("function", () -> work.apply(calls));
+    try {
+      host.awaitAtMost(SLOW, done);
+      if (!done.isDone()) {
+        awaitSlow(host, calls, done);
+      }
+      return host.await(done);
+    } finally {
+      calls.stop();
+    }
+  }
+
+  private void awaitSlow(Host waiter, Calls calls, CompletableFuture<?> done) {
+    Calls.Current first = calls.current();
+    if (first != null) {
+      int count = slow.merge(first.name(), 1, Integer::sum);
+      done.whenComplete((_, _) -> slow.compute(first.name(), (_, n) -> n == null || n == 1 ? null : n - 1));
+      if (count > mostSlow) {
+        throw overloaded(first.name());
+      }
+    }
+    waiter.awaitAtMost(Limits.CALL_TIME.minus(SLOW), done);
+    if (!done.isDone()) {
+      Calls.Current last = calls.current();
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "%sthe functions or predicates of a transaction may take %s s"
+              .formatted(
+                  last == null ? "" : last.place() + ": " + last.name() + " has not returned, and ",
+                  Limits.CALL_TIME.toSeconds()),
+          new TimeoutException());
+    }
+  }
+
+  /** Throws if a name has too many slow calls for another to begin. */
+  void admit(String name) {
+    if (slow.getOrDefault(name, 0) > mostSlow) {
+      throw overloaded(name);
+    }
+  }
+
+  private VarveException overloaded(String name) {
+    return new VarveException(
+        ErrorCode.OVERLOADED,
+        "over " + mostSlow + " calls of " + name + " have run for more than a second");
+  }
+}
