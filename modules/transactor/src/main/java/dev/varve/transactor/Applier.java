@@ -134,6 +134,16 @@ final class Applier implements AutoCloseable {
     });
   }
 
+  /**
+   * Ends the term if a failure is an Error, which may have left shared state half changed. A stack
+   * overflow is its request's own doing.
+   */
+  void endIfBroken(VarveException failure) {
+    if (failure.getCause() instanceof Error error && !(error instanceof StackOverflowError)) {
+      fail.accept(failure);
+    }
+  }
+
   boolean isStalled() {
     return host.nowNs() - lastTickNs > config.stallLimit().toNanos();
   }
@@ -356,8 +366,9 @@ final class Applier implements AutoCloseable {
     return rules.apply(db, plan, stamp, recent);
   }
 
-  private static VarveException refusal(Attempt attempt, Throwable thrown) {
+  private VarveException refusal(Attempt attempt, Throwable thrown) {
     VarveException e = VarveException.from(thrown);
+    endIfBroken(e);
     if (TxRules.isVerdict(e)
         || attempt.fate != Attempt.Fate.PLAIN
         || e.code() == ErrorCode.OVERLOADED

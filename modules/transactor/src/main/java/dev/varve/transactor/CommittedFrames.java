@@ -60,8 +60,10 @@ final class CommittedFrames {
 
   private Unit sweep() {
     for (Long t = next(0); t != null; t = next(t + 1)) {
+      long first = t;
       try {
-        for (Frame frame : readFrom(t)) {
+        // In a task of its own, so that not even an Error ends the sweep.
+        for (Frame frame : host.await(host.spawn(() -> readFrom(first)))) {
           CompletableFuture<Frame> waiting = keep(frame);
           if (waiting != null) {
             waiting.complete(frame);

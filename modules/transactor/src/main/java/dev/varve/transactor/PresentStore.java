@@ -82,7 +82,7 @@ final class PresentStore {
    * @param committedT how far this very present's transactions have committed
    */
   void saveIfDue(Present present, LongSupplier committedT, BooleanSupplier mayGoOn) {
-    if (!hasDisk() || present.latest().t() < dueT || !present.hasFollowed() || !startSaving()) {
+    if (!isDue(present) || !startSaving()) {
       return;
     }
     long startNs = host.nowNs();
@@ -103,6 +103,10 @@ final class PresentStore {
     } finally {
       saving = false;
     }
+  }
+
+  boolean isDue(Present present) {
+    return hasDisk() && present.latest().t() >= dueT && present.hasFollowed();
   }
 
   boolean isSaving() {

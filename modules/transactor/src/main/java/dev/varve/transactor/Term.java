@@ -387,9 +387,10 @@ final class Term {
       return preparation
           .spawn(attempt.request.body().length, step)
           .exceptionally(failure -> {
-            String cause = VarveException.from(failure).getMessage();
+            VarveException e = VarveException.from(failure);
+            applier.endIfBroken(e);
             attempt.reply.completeExceptionally(
-                Retries.unknown("the transactor could not read from storage: " + cause));
+                Retries.unknown("the transactor could not read from storage: " + e.getMessage()));
             return Unit.UNIT;
           });
     });

@@ -279,9 +279,11 @@ public final class Transactor implements AutoCloseable {
     while (!closing.isDone()) {
       VarveException why;
       try {
-        why = followThenWrite(notBeforeNs);
-      } catch (RuntimeException e) {
-        why = VarveException.from(e);
+        // In a task of its own, so that an Error too ends only this round.
+        long fromNs = notBeforeNs;
+        why = host.await(host.spawn(() -> followThenWrite(fromNs)));
+      } catch (VarveException e) {
+        why = e;
       }
       refuseTakeOver(why);
       whyStandby = String.valueOf(why.getMessage());

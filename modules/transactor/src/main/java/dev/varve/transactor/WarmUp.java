@@ -123,10 +123,9 @@ final class WarmUp implements AutoCloseable {
     while (!closed) {
       Duration pause = LOOK_EVERY;
       try {
-        if (isWarm()) {
-          files.saveIfDue(present, () -> committed.get().t(), this::isWarm);
-        } else if (committed.get().live()) {
-          warm();
+        // In a task of its own, so that an Error too is logged, and tried again.
+        if (isWarm() ? files.isDue(present) : committed.get().live()) {
+          host.await(host.spawnHeavy("warm-up", this::step));
         }
       } catch (RuntimeException e) {
         LOG.info(
@@ -137,6 +136,15 @@ final class WarmUp implements AutoCloseable {
       if (!closed) {
         host.awaitAtMost(pause, wake);
       }
+    }
+    return Unit.UNIT;
+  }
+
+  private Unit step() {
+    if (isWarm()) {
+      files.saveIfDue(present, () -> committed.get().t(), this::isWarm);
+    } else {
+      warm();
     }
     return Unit.UNIT;
   }

@@ -72,7 +72,7 @@ final class Calls {
               e.detail().expected(),
               e.detail().actual());
       case VarveException e -> place.at(name).locate(e);
-      case OutOfMemoryError e -> VarveException.from(e);
+      case OutOfMemoryError e -> new VarveException(ErrorCode.OVERLOADED, name + " met " + e);
       default ->
           place.conflict(ConflictException.Reason.CHECK, name + " refused: " + thrown, null, null);
     };
