@@ -164,6 +164,7 @@ public final class TieredDb implements LiveDb, Backend {
     instants.append(frame.t(), frame.instantMicros());
     tiers =
         now.appended(schema, links.lastFamily, novelty.append(frame, links, config.chunkLinks()));
+    links.shrink();
     reportHeld();
   }
 

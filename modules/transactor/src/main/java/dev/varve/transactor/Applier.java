@@ -43,6 +43,9 @@ final class Applier implements AutoCloseable {
   /** The table takes 4 MiB, and ten thousand changes in flight spoil one note in a thousand. */
   private static final int RECENT_BITS = 18;
 
+  /** What the three links of a ref take, which is the most that any datom has. */
+  private static final int NOVELTY_BYTES_PER_DATOM = 128;
+
   private final Host host;
   private final LiveDb live;
   private final TxRules rules;
@@ -339,7 +342,21 @@ final class Applier implements AutoCloseable {
       throw e;
     }
     tickets.requireNoRefusalSince(attempt);
+    requireRoom(outcome.frame(), after);
     return outcome;
+  }
+
+  /**
+   * Followers have to hold whatever commits. A frame that is large enough to pass the limit goes in
+   * only beside little else. An import's followers move from root to root instead.
+   */
+  private void requireRoom(Frame frame, Position after) {
+    long held = live.noveltyBytes();
+    long limit = config.noveltyBytes();
+    long weight = frame.bytes().length + (long) frame.datomCount() * NOVELTY_BYTES_PER_DATOM;
+    if (after.live() && held + weight > limit && held > limit / 4) {
+      throw Admission.indexingIsBehind();
+    }
   }
 
   private TxRules.Outcome applyRules(Db db, Attempt attempt, Position after) {

@@ -71,6 +71,20 @@ class BackPressureTest {
   }
 
   @Test
+  void aTransactionThatWouldTakeTheBacklogFarPastItsLimitWaitsForTheIndexer() {
+    long limit = 8 << 20;
+    Rig rig = new Rig(1, false, TransactorConfig.defaults().withMemory(8 << 20, limit));
+    rig.a.commit("long", "{:claim/text \"" + "x".repeat(3 << 20) + "\"}");
+    String wide = "{:claim/notes [" + "{:claim/count 1}".repeat(40_000) + "]}";
+    assertThat(rig.outcome(rig.a.send("wide", wide))).isEqualTo("overloaded");
+    assertThat(rig.outcome(rig.a.send("short", ""))).isEqualTo("t=3");
+    rig.startIndexer();
+    rig.world.runUntil(() -> rig.a.figure("unindexed_facts") == 0);
+    rig.run(100);
+    assertThat(rig.outcome(rig.a.send("wide", wide))).isEqualTo("t=4");
+  }
+
+  @Test
   void withoutAnIndexerWritesSlowThenStopAndWithOneTheyResume() {
     long limit = 4 << 20;
     Rig rig = new Rig(1, false, TransactorConfig.defaults().withMemory(1 << 20, limit));

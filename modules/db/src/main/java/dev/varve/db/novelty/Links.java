@@ -19,6 +19,8 @@ public final class Links {
   /** Each link is its first value's offset, its attribute * 2 + added, and a count of datoms. */
   static final int NARROW = 3;
 
+  private static final int MOST_KEPT = 1 << 16;
+
   long[] wide = new long[64 * WIDE];
   int[] narrow = new int[64 * NARROW];
   int size;
@@ -69,6 +71,16 @@ public final class Links {
           add(Key.hash(Key.Kind.REFS, target), at, 1);
         }
       }
+    }
+  }
+
+  /** Lets go of what a large frame needed, which is in no budget. */
+  public void shrink() {
+    if (size > MOST_KEPT || attributes.size() > MOST_KEPT) {
+      wide = new long[64 * WIDE];
+      narrow = new int[64 * NARROW];
+      attributes.release();
+      size = 0;
     }
   }
 
