@@ -216,4 +216,14 @@ class FailoverTest {
       }
     }
   }
+
+  @Test
+  void anErrorInTheMainTaskEndsOnlyThatRound() {
+    Rig rig = new Rig();
+    rig.b.link.errors = 1;
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(rig.b.link.errors).isZero();
+    assertThat(rig.outcome(rig.b.send("k", ""))).isEqualTo("t=2");
+  }
 }
