@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * while is long if the standby is cold, since it would then do worse than a slow writer.
  *
  * <p>It also tells storage what storage cannot see: that the writer is gone, that no peer can reach
- * it, or that its clock is far behind.
+ * it, that it only has this one's name, or that its clock is far behind.
  */
 final class Lookout {
   private static final Logger LOG = LoggerFactory.getLogger(Lookout.class);
@@ -83,6 +83,8 @@ final class Lookout {
   private @Nullable Other writer;
   private boolean free;
   private long freeSinceNs;
+  private boolean namesake;
+  private long namesakeSinceNs;
   private long lastT;
   private long idleSinceNs;
   private long lookedNs;
@@ -126,6 +128,7 @@ final class Lookout {
   synchronized void acquired() {
     writer = null;
     free = false;
+    namesake = false;
     lacked = List.of();
     others.values().forEach(Lookout::forget);
   }
@@ -143,7 +146,23 @@ final class Lookout {
         revoke(other, Suspicion.UNREACHABLE);
       }
     }
+    if (isKeptFromPeers()) {
+      LOG.warn(
+          "{} asks storage to end the lease of another process that has its name, which peers do not call",
+          host.name());
+      log.suspect(host.name(), Suspicion.UNREACHABLE);
+    }
     return CompletableFuture.completedFuture(host.wallMicros());
+  }
+
+  /**
+   * Tells, when a peer has called this process by its name, whether another holds the lease under
+   * that name and saves nothing. It says so once in a while.
+   */
+  private synchronized boolean isKeptFromPeers() {
+    boolean kept = namesake && lookedNs - namesakeSinceNs > REVOKE_PACE_NS && isLogIdle();
+    namesake &= !kept;
+    return kept;
   }
 
   private synchronized @Nullable String judge(Tenure tenure, boolean warm) {
@@ -154,6 +173,8 @@ final class Lookout {
     lastT = Math.max(lastT, tenure.t());
     lookedNs = nowNs;
     String holder = tenure.holder();
+    namesakeSinceNs = namesake ? namesakeSinceNs : nowNs;
+    namesake = host.name().equals(holder);
     if (holder != null) {
       free = false;
       Other named = holder.isEmpty() ? writer : others.get(holder);
@@ -265,10 +286,11 @@ final class Lookout {
    */
   private synchronized boolean isIdle(Other other) {
     Standing standing = other.standing;
-    return !free
-        && lookedNs - idleSinceNs > IDLE_NS
-        && host.nowNs() - lookedNs < IDLE_NS
-        && !(standing != null && standing.busy() && isFresh(other));
+    return isLogIdle() && !(standing != null && standing.busy() && isFresh(other));
+  }
+
+  private synchronized boolean isLogIdle() {
+    return !free && lookedNs - idleSinceNs > IDLE_NS && host.nowNs() - lookedNs < IDLE_NS;
   }
 
   private synchronized boolean isFresh(Other other) {

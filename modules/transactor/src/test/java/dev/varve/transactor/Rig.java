@@ -183,7 +183,7 @@ final class Rig {
         .toList();
   }
 
-  private static Cluster.Node node(String name) {
+  static Cluster.Node node(String name) {
     return new Cluster.Node(
         name, Role.TRANSACTOR, new Address(name, 1), new Address(name, 2), false, false);
   }
