@@ -388,6 +388,7 @@ final class Applier implements AutoCloseable {
     endIfBroken(e);
     if (TxRules.isVerdict(e)
         || attempt.fate != Attempt.Fate.PLAIN
+        || e.getCause() instanceof ClassNotFoundException
         || e.code() == ErrorCode.OVERLOADED
         || e.code() == ErrorCode.INTERNAL) {
       return e;

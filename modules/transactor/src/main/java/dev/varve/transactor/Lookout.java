@@ -1,5 +1,7 @@
 package dev.varve.transactor;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Refusal;
@@ -53,6 +55,9 @@ final class Lookout {
   /** Peers that each reach another transactor must not keep both from writing. */
   private static final long REVOKE_PACE_NS = Duration.ofSeconds(3).toNanos();
 
+  /** A standby that cannot take over must not keep this writer stepping down. */
+  private static final long HAND_BACK_PACE_NS = Duration.ofSeconds(20).toNanos();
+
   /** What is known of another transactor. */
   private static final class Other {
     final Cluster.Node node;
@@ -63,6 +68,9 @@ final class Lookout {
 
     long answeredNs;
     boolean gone;
+
+    /** The functions and predicates that it has had as the writer, still has, and this one lacks. */
+    List<String> lacked = List.of();
 
     /** Why storage was last asked to end its lease. */
     @Nullable Suspicion revoked;
@@ -88,7 +96,8 @@ final class Lookout {
   private long lastT;
   private long idleSinceNs;
   private long lookedNs;
-  private List<String> lacked = List.of();
+  private boolean missed;
+  private long handedBackNs;
 
   Lookout(Host host, Cluster cluster, LogStore log, Supplier<Standing> own) {
     this.host = host;
@@ -101,21 +110,17 @@ final class Lookout {
     }
     this.idleSinceNs = host.nowNs();
     this.lookedNs = idleSinceNs;
+    this.handedBackNs = idleSinceNs - HAND_BACK_PACE_NS;
     host.metrics()
         .gauge(
             "transactor_missing_functions",
-            "Functions and predicates that the writer has and this standby lacks",
+            "Functions and predicates that another has had as the writer, and this transactor lacks",
             this::lackedCount);
   }
 
   /** Asks storage and the others how things stand, and returns the case for taking over, if any. */
   CompletableFuture<Optional<String>> look() {
-    List<Other> due;
-    synchronized (this) {
-      due = others.values().stream().filter(other -> !other.awaited).toList();
-      due.forEach(other -> other.awaited = true);
-    }
-    CompletableFuture<Unit> hailed = Unit.all(due.stream().map(this::hail).toList());
+    CompletableFuture<Unit> hailed = hailAll();
     return log.tenure()
         .thenCompose(tenure ->
             tenure.holder() != null
@@ -124,12 +129,59 @@ final class Lookout {
         .thenApply(tenure -> Optional.ofNullable(judge(tenure, own.get().warm())));
   }
 
+  private CompletableFuture<Unit> hailAll() {
+    List<Other> due;
+    synchronized (this) {
+      due = others.values().stream().filter(other -> !other.awaited).toList();
+      due.forEach(other -> other.awaited = true);
+    }
+    return Unit.all(due.stream().map(this::hail).toList());
+  }
+
+  /** Hears that a request needs what this transactor lacks, and throws if another would have it. */
+  synchronized void missing(String name) {
+    for (Other other : others.values()) {
+      if (other.lacked.contains(name)) {
+        missed = true;
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE,
+            "%s lacks %s, which is on the class path of %s".formatted(host.name(), name, other.node.name()),
+            new ClassNotFoundException(name));
+      }
+    }
+  }
+
+  /** Returns the case for this writer to step down: a standby can do all it does, and what it missed. */
+  Optional<String> betterWriter() {
+    if (lackedCount() == 0) {
+      return Optional.empty();
+    }
+    hailAll();
+    Standing mine = own.get();
+    synchronized (this) {
+      for (Other other : others.values()) {
+        Standing standing = other.standing;
+        if (missed
+            && host.nowNs() - handedBackNs >= HAND_BACK_PACE_NS
+            && !other.lacked.isEmpty()
+            && standing != null
+            && isFresh(other)
+            && !standing.writing()
+            && standing.lacksOf(mine).isEmpty()) {
+          handedBackNs = host.nowNs();
+          return Optional.of("it makes way for " + other.node.name() + ", which has " + other.lacked);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Forgets what it knows, since this transactor has become the writer. */
   synchronized void acquired() {
     writer = null;
     free = false;
     namesake = false;
-    lacked = List.of();
+    missed = false;
     others.values().forEach(Lookout::forget);
   }
 
@@ -253,8 +305,8 @@ final class Lookout {
   }
 
   private void note(Other other, @Nullable Standing standing, boolean gone) {
-    List<String> missing =
-        standing == null || !standing.writing() ? null : own.get().lacksOf(standing);
+    Standing mine = own.get();
+    List<String> missing = standing == null ? List.of() : mine.lacksOf(standing);
     synchronized (this) {
       other.awaited = false;
       if (gone || standing != null) {
@@ -262,14 +314,18 @@ final class Lookout {
         other.standing = standing;
         other.answeredNs = host.nowNs();
       }
-      if (missing == null) {
+      if (standing == null) {
         return;
       }
-      writer = writer == null ? other : writer;
-      if (missing.equals(lacked)) {
+      if (!standing.writing()) {
+        other.lacked = other.lacked.stream().filter(missing::contains).toList();
         return;
       }
-      lacked = missing;
+      writer = writer == null && !mine.writing() ? other : writer;
+      if (missing.equals(other.lacked)) {
+        return;
+      }
+      other.lacked = missing;
     }
     if (!missing.isEmpty()) {
       LOG.warn(
@@ -315,7 +371,7 @@ final class Lookout {
   }
 
   private synchronized double lackedCount() {
-    return lacked.size();
+    return (double) others.values().stream().flatMap(other -> other.lacked.stream()).distinct().count();
   }
 
   private long msSince(long thenNs) {

@@ -299,7 +299,7 @@ public final class Transactor implements AutoCloseable {
     return Unit.UNIT;
   }
 
-  /** A refused clock, a stall or a bug would probably recur, unlike trouble with storage. */
+  /** A refused clock, a missing function, a stall or a bug would probably recur, unlike trouble with storage. */
   private static boolean wasAtFault(VarveException why) {
     return why.code() == ErrorCode.INVALID || why.code() == ErrorCode.INTERNAL;
   }
@@ -319,7 +319,7 @@ public final class Transactor implements AutoCloseable {
             config.db());
     tiered.skipFamiliesTo(ranges.firstFamily());
     Present live = new Present(tiered, opened.runs(), config.presentBytes(), host);
-    TxRules rules = new TxRules(live, ranges, host);
+    TxRules rules = new TxRules(live, ranges, host, lookout::missing);
     AtomicReference<Supplier<Position>> progress = new AtomicReference<>();
     WarmUp warming = new WarmUp(host, stored, files, live, rules, () -> positionOf(progress));
     Follower follower =
@@ -448,6 +448,11 @@ public final class Transactor implements AutoCloseable {
         if (applier.isStalled()) {
           return new VarveException(
               ErrorCode.INTERNAL, "one transaction has run for more than " + config.stallLimit());
+        }
+        Optional<String> better = lookout.betterWriter();
+        if (better.isPresent()) {
+          host.await(atMost(DRAIN_LIMIT, CompletableFuture.anyOf(begun.drain(), ended)));
+          return VarveException.invalid(better.get());
         }
         host.await(CompletableFuture.anyOf(host.delay(config.rootEvery()), ended, closing));
       }

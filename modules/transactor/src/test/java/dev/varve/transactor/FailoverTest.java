@@ -1,5 +1,8 @@
 package dev.varve.transactor;
 
+import dev.varve.runtime.Host;
+import dev.varve.tx.TxRules;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.BuiltIns;
@@ -225,5 +228,30 @@ class FailoverTest {
     rig.failOver();
     assertThat(rig.b.link.errors).isZero();
     assertThat(rig.outcome(rig.b.send("k", ""))).isEqualTo("t=2");
+  }
+
+  @Test
+  void aWriterMakesWayForItsPredecessorIfItLacksAFunctionOfThats() {
+    Rig rig = new Rig();
+    rig.a.host.kill();
+    List<String> more = new ArrayList<>(new TxRules().extensions());
+    more.add("test/extra");
+    boolean[] writing = {true};
+    Host old = rig.world.host(rig.cluster.node("a"));
+    old.network()
+        .serve(
+            TxProtocol.STANDING,
+            (_, _) ->
+                CompletableFuture.completedFuture(
+                    new TxProtocol.Standing(old.wallMicros(), writing[0], true, false, false, more)));
+    rig.world.runUntil(() -> rig.b.figure("transactor_missing_functions") == 1);
+    rig.failOver();
+    writing[0] = false;
+    rig.run(1000);
+    assertThat(rig.b.figure("transactor_missing_functions")).isEqualTo(1);
+    assertThat(rig.outcome(rig.b.send("typo", "[test/unknown]"))).isEqualTo("invalid");
+    assertThat(rig.outcome(rig.b.send("call", "[test/extra]"))).isEqualTo("unavailable");
+    rig.run(1000);
+    assertThat(rig.b.transactor.active()).isFalse();
   }
 }

@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import java.util.function.Consumer;
 import dev.varve.db.Db;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
@@ -22,11 +23,19 @@ final class Extensions {
   private final Map<String, AttributePredicate> attributePredicates =
       load(AttributePredicate.class, AttributePredicate::name);
 
+  private final Consumer<String> missing;
+
+  /** Takes what hears of a name that a request needs and that is not here. It may throw. */
+  Extensions(Consumer<String> missing) {
+    this.missing = missing;
+  }
+
   /** Returns what a call expands to, in the form in which requests arrive. */
   List<Object> call(Calls calls, Db db, List<?> call, Place place) {
     String name = ValueReader.name(call.getFirst());
     TxFunction function = functions.get(name);
     if (function == null) {
+      missing.accept(name);
       throw place.invalid(
           "unknown operation "
               + Coercion.describe(call.getFirst())
@@ -58,9 +67,10 @@ final class Extensions {
     return find(attributePredicates, "AttributePredicate", name, place);
   }
 
-  private static <T> T find(Map<String, T> found, String kind, Symbol name, Place place) {
+  private <T> T find(Map<String, T> found, String kind, Symbol name, Place place) {
     T extension = found.get(name.text());
     if (extension == null) {
+      missing.accept(name.text());
       throw place.invalid("no " + kind + " named " + name + " is on the class path");
     }
     return extension;

@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import java.util.function.Consumer;
 import java.util.concurrent.TimeoutException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -50,7 +51,7 @@ public final class TxRules {
     }
   }
 
-  private final Extensions extensions = new Extensions();
+  private final Extensions extensions;
   private final @Nullable Present present;
   private final IdRanges ranges;
   private final Minder minder;
@@ -63,15 +64,17 @@ public final class TxRules {
 
   /** Makes a writer's rules, which are given only values of this database. */
   public TxRules(@Nullable Present present) {
-    this(present, IdRanges.ALL, null);
+    this(present, IdRanges.ALL, null, _ -> {});
   }
 
   /**
    * As {@link #TxRules(Present)}, for a database whose next family lies in these ranges.
    *
    * @param host runs functions and predicates, within their time limit
+   * @param missing hears the name of one that is needed and is not on the class path. It may throw
    */
-  public TxRules(@Nullable Present present, IdRanges ranges, @Nullable Host host) {
+  public TxRules(@Nullable Present present, IdRanges ranges, @Nullable Host host, Consumer<String> missing) {
+    this.extensions = new Extensions(missing);
     this.minder = new Minder(extensions, host);
     this.ranges = ranges;
     this.present = present;
