@@ -1,8 +1,5 @@
 package dev.varve.db;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import dev.varve.model.Search;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.novelty.Links;
@@ -11,8 +8,11 @@ import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.Search;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The transactions given to {@link Db#with}, which follow a real one. Thread-safe. */
@@ -29,7 +29,9 @@ final class Imagined {
   private final Schema schema;
   private final Novelty novelty;
 
-  /** Reads tend to stay in a few families, and joining one again for each entity would be quadratic. */
+  /**
+   * Reads tend to stay in a few families, and joining one again for each entity would be quadratic.
+   */
   private volatile List<Joined> lastJoined = List.of();
 
   /** The frames' datoms by entity, once a single one has been asked for. */
@@ -91,7 +93,9 @@ final class Imagined {
   private List<Datom> about(long e) {
     List<Datom> known = byEntity;
     List<Datom> sorted =
-        known != null ? known : datoms().stream().sorted(Comparator.comparingLong(Datom::e)).toList();
+        known != null
+            ? known
+            : datoms().stream().sorted(Comparator.comparingLong(Datom::e)).toList();
     byEntity = sorted;
     return sorted.subList(
         Search.first(sorted.size(), i -> sorted.get(i).e() >= e),

@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.model.Frame;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;

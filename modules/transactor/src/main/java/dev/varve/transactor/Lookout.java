@@ -69,7 +69,9 @@ final class Lookout {
     long answeredNs;
     boolean gone;
 
-    /** The functions and predicates that it has had as the writer, still has, and this one lacks. */
+    /**
+     * The functions and predicates that it has had as the writer, still has, and this one lacks.
+     */
     List<String> lacked = List.of();
 
     /** Why storage was last asked to end its lease. */
@@ -145,13 +147,17 @@ final class Lookout {
         missed = true;
         throw new VarveException(
             ErrorCode.UNAVAILABLE,
-            "%s lacks %s, which is on the class path of %s".formatted(host.name(), name, other.node.name()),
+            "%s lacks %s, which is on the class path of %s"
+                .formatted(host.name(), name, other.node.name()),
             new ClassNotFoundException(name));
       }
     }
   }
 
-  /** Returns the case for this writer to step down: a standby can do all it does, and what it missed. */
+  /**
+   * Returns the case for this writer to step down: a standby can do all it does, and what it
+   * missed.
+   */
   Optional<String> betterWriter() {
     if (lackedCount() == 0) {
       return Optional.empty();
@@ -169,7 +175,8 @@ final class Lookout {
             && !standing.writing()
             && standing.lacksOf(mine).isEmpty()) {
           handedBackNs = host.nowNs();
-          return Optional.of("it makes way for " + other.node.name() + ", which has " + other.lacked);
+          return Optional.of(
+              "it makes way for " + other.node.name() + ", which has " + other.lacked);
         }
       }
     }
@@ -371,7 +378,8 @@ final class Lookout {
   }
 
   private synchronized double lackedCount() {
-    return (double) others.values().stream().flatMap(other -> other.lacked.stream()).distinct().count();
+    return (double)
+        others.values().stream().flatMap(other -> other.lacked.stream()).distinct().count();
   }
 
   private long msSince(long thenNs) {

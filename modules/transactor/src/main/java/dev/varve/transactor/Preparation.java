@@ -220,8 +220,8 @@ final class Preparation {
   }
 
   /**
-   * A verdict on an older database counts for nothing. But what cannot be read here, or runs too long, would only hold
-   * up the serial stage, so that refuses the attempt.
+   * A verdict on an older database counts for nothing. But what cannot be read here, or runs too
+   * long, would only hold up the serial stage, so that refuses the attempt.
    */
   private static void failed(Attempt attempt, VarveException e) {
     if (attempt.refusal == null && (!TxRules.isVerdict(e) || TxRules.isOverrun(e))) {

@@ -299,7 +299,10 @@ public final class Transactor implements AutoCloseable {
     return Unit.UNIT;
   }
 
-  /** A refused clock, a missing function, a stall or a bug would probably recur, unlike trouble with storage. */
+  /**
+   * A refused clock, a missing function, a stall or a bug would probably recur, unlike trouble with
+   * storage.
+   */
   private static boolean wasAtFault(VarveException why) {
     return why.code() == ErrorCode.INVALID || why.code() == ErrorCode.INTERNAL;
   }

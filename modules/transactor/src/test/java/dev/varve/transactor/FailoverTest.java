@@ -1,8 +1,5 @@
 package dev.varve.transactor;
 
-import dev.varve.runtime.Host;
-import dev.varve.tx.TxRules;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.BuiltIns;
@@ -12,9 +9,12 @@ import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.TxProtocol;
+import dev.varve.tx.TxRules;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -243,7 +243,8 @@ class FailoverTest {
             TxProtocol.STANDING,
             (_, _) ->
                 CompletableFuture.completedFuture(
-                    new TxProtocol.Standing(old.wallMicros(), writing[0], true, false, false, more)));
+                    new TxProtocol.Standing(
+                        old.wallMicros(), writing[0], true, false, false, more)));
     rig.world.runUntil(() -> rig.b.figure("transactor_missing_functions") == 1);
     rig.failOver();
     writing[0] = false;

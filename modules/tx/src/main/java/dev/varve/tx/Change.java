@@ -1,8 +1,8 @@
 package dev.varve.tx;
 
-import dev.varve.model.ConflictException;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
+import dev.varve.model.ConflictException;
 import java.util.Comparator;
 
 /**

@@ -335,7 +335,9 @@ final class Changes {
     if (allUnheld) {
       return; // Upsert has merged the tempids that share a value, and looked each value up.
     }
-    taken.stream().filter(change -> !change.unheld()).forEach(change -> reads.expect(change.a(), change.v()));
+    taken.stream()
+        .filter(change -> !change.unheld())
+        .forEach(change -> reads.expect(change.a(), change.v()));
     reads.sweep();
     Map<UniqueValue, Long> takers = HashMap.newHashMap(taken.size());
     for (Change change : taken) {

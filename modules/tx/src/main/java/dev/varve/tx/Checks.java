@@ -1,7 +1,5 @@
 package dev.varve.tx;
 
-import dev.varve.runtime.Unit;
-import java.util.Comparator;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -10,8 +8,10 @@ import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
+import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +80,8 @@ final class Checks {
   }
 
   /** Checks an entity against a spec. Either may be {@link Ids#NONE}: a tempid with no facts. */
-  private static void entity(Calls calls, Db after, long e, long spec, List<Datom> rules, Place place) {
+  private static void entity(
+      Calls calls, Db after, long e, long spec, List<Datom> rules, Place place) {
     if (rules.stream()
         .noneMatch(
             rule -> rule.a() == BuiltIns.ENTITY_ATTRS || rule.a() == BuiltIns.ENTITY_PREDS)) {
@@ -98,7 +99,8 @@ final class Checks {
         }
       } else if (rule.a() == BuiltIns.ENTITY_PREDS) {
         EntityPredicate predicate = calls.extensions().entityPredicate((Symbol) rule.v(), place);
-        if (!calls.guarded(predicate.name(), place, () -> predicate.test(calls.watched(after), e))) {
+        if (!calls.guarded(
+            predicate.name(), place, () -> predicate.test(calls.watched(after), e))) {
           throw failed(place, "fails", rule.v(), specName);
         }
       }

@@ -1,19 +1,19 @@
 package dev.varve.tx;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
-import dev.varve.model.ErrorCode;
-import dev.varve.model.VarveException;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
+import dev.varve.model.VarveException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

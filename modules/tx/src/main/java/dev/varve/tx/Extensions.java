@@ -1,9 +1,7 @@
 package dev.varve.tx;
 
-import java.util.function.Consumer;
 import dev.varve.db.Db;
 import dev.varve.model.Coercion;
-import dev.varve.model.ConflictException;
 import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
@@ -11,8 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The functions and predicates on the class path. A request can name no other code. */

@@ -1,16 +1,16 @@
 package dev.varve.tx;
 
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.net.URI;
-import dev.varve.model.Symbol;
-import dev.varve.model.Keyword;
 import dev.varve.model.Bytes;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
+import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
+import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The stated limits on one transaction. Text is measured in UTF-16 units. */
 public final class Limits {

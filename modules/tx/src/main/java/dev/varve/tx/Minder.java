@@ -56,7 +56,8 @@ final class Minder {
     Calls.Current first = calls.current();
     if (first != null) {
       int count = slow.merge(first.name(), 1, Integer::sum);
-      done.whenComplete((_, _) -> slow.compute(first.name(), (_, n) -> n == null || n == 1 ? null : n - 1));
+      done.whenComplete(
+          (_, _) -> slow.compute(first.name(), (_, n) -> n == null || n == 1 ? null : n - 1));
       if (count > mostSlow) {
         throw overloaded(first.name());
       }

@@ -1,6 +1,5 @@
 package dev.varve.tx;
 
-import java.util.Set;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -15,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Parser {
   private static final Set<String> BUILT_IN =
-      Set.of("db/add", "db/retract", "db/retractEntity", "db.fn/retractEntity", "db/cas", "db.fn/cas", "db/unchangedSince");
+      Set.of(
+          "db/add",
+          "db/retract",
+          "db/retractEntity",
+          "db.fn/retractEntity",
+          "db/cas",
+          "db.fn/cas",
+          "db/unchangedSince");
 
   private final Db db;
   private final @Nullable Calls minded;

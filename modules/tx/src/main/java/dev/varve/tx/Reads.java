@@ -1,17 +1,17 @@
 package dev.varve.tx;
 
-import dev.varve.model.Scan;
-import dev.varve.db.novelty.Views;
-import java.util.HashSet;
-import java.util.Set;
 import dev.varve.db.Db;
+import dev.varve.db.novelty.Views;
 import dev.varve.model.Datom;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
+import dev.varve.model.Scan;
 import dev.varve.tx.present.Present;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +133,9 @@ final class Reads {
     return present != null && present.isBeingIndexed(a);
   }
 
-  /** Says that a value's holder will be asked for. {@link #sweep} finds those that have no index. */
+  /**
+   * Says that a value's holder will be asked for. {@link #sweep} finds those that have no index.
+   */
   void expect(int a, Object v) {
     if (isBeingIndexed(a)) {
       UniqueValue value = new UniqueValue(a, v);

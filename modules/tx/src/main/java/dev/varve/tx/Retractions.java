@@ -1,6 +1,7 @@
 package dev.varve.tx;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -8,10 +9,10 @@ import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 
 /**
  * Expands the retractions of whole attributes and entities into facts. A short request can reach
@@ -54,13 +55,15 @@ final class Retractions {
           retract(fact, Change.Cause.TARGET, requireNonNull(doomed.get(target)));
         });
     List<Scan> refs = doomed.keySet().stream().map(e -> Scan.refsTo(e, Scan.ANY)).toList();
-    doomed.forEach((e, place) -> db.facts(e).forEach(fact -> retract(fact, Change.Cause.ENTITY, place)));
+    doomed.forEach(
+        (e, place) -> db.facts(e).forEach(fact -> retract(fact, Change.Cause.ENTITY, place)));
     for (List<Scan> slice : Slices.of(refs)) {
       // Starts its fetches together. The scans below wait for them.
       db.prefetch(slice);
       for (Scan scan : slice) {
         db.scan(scan)
-            .forEachRemaining(fact -> retract(fact, Change.Cause.TARGET, requireNonNull(doomed.get((Long) fact.v()))));
+            .forEachRemaining(fact ->
+                retract(fact, Change.Cause.TARGET, requireNonNull(doomed.get((Long) fact.v()))));
       }
     }
   }

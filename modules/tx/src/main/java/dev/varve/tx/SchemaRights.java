@@ -1,11 +1,11 @@
 package dev.varve.tx;
 
-import dev.varve.model.Schema;
-import dev.varve.model.Keyword;
 import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import java.util.List;
 import java.util.Objects;
@@ -60,9 +60,12 @@ final class SchemaRights {
             .max()
             .orElse(0);
     checkShare("entities with an ident", 0, lastNamed, Ids.MEMBERS_PER_FAMILY);
-    checkShare("attributes", before.attributes().size(), after.attributes().size(), Limits.ATTRIBUTES);
-    checkShare("idents given or retracted", was.identFacts(), size.identFacts(), Limits.IDENT_FACTS);
-    checkShare("attributes created or changed", was.definitions(), size.definitions(), Limits.DEFINITIONS);
+    checkShare(
+        "attributes", before.attributes().size(), after.attributes().size(), Limits.ATTRIBUTES);
+    checkShare(
+        "idents given or retracted", was.identFacts(), size.identFacts(), Limits.IDENT_FACTS);
+    checkShare(
+        "attributes created or changed", was.definitions(), size.definitions(), Limits.DEFINITIONS);
     checkShare("bytes of names", was.nameBytes(), size.nameBytes(), Limits.NAME_BYTES);
   }
 

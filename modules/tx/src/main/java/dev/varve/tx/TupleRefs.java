@@ -26,7 +26,8 @@ final class TupleRefs {
     this.targets = targets;
     List<Attribute> attributes =
         db.schema().attributes().stream()
-            .filter(one -> one.tupleAttributes().isEmpty() && one.tupleTypes().contains(ValueType.REF))
+            .filter(
+                one -> one.tupleAttributes().isEmpty() && one.tupleTypes().contains(ValueType.REF))
             .toList();
     if (attributes.isEmpty()) {
       return;

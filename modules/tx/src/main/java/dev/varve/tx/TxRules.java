@@ -1,14 +1,9 @@
 package dev.varve.tx;
 
-import java.util.function.Consumer;
-import java.util.concurrent.TimeoutException;
-import dev.varve.model.ErrorCode;
-import dev.varve.model.VarveException;
-import dev.varve.runtime.Unit;
 import dev.varve.db.Db;
 import dev.varve.model.BuiltIns;
-import dev.varve.model.Bytes;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.FrameTemplate;
 import dev.varve.model.IdRanges;
@@ -20,13 +15,17 @@ import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.tx.present.Present;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +72,8 @@ public final class TxRules {
    * @param host runs functions and predicates, within their time limit
    * @param missing hears the name of one that is needed and is not on the class path. It may throw
    */
-  public TxRules(@Nullable Present present, IdRanges ranges, @Nullable Host host, Consumer<String> missing) {
+  public TxRules(
+      @Nullable Present present, IdRanges ranges, @Nullable Host host, Consumer<String> missing) {
     this.extensions = new Extensions(missing);
     this.minder = new Minder(extensions, host);
     this.ranges = ranges;

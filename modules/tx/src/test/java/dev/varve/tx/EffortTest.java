@@ -26,7 +26,8 @@ class EffortTest {
     }
     for (String operation :
         List.of(
-            "[:db/retractEntity %d]", "[:db/retract %d :note/body]", "[:db/add %d :note/body \"\"]")) {
+            "[:db/retractEntity %d]",
+            "[:db/retract %d :note/body]", "[:db/add %d :note/body \"\"]")) {
       Plan plan = plan(many(documents, i -> operation.formatted(Ids.of(i + 1, 0))));
       serial.facts = 0;
       assertThatThrownBy(() -> apply(plan)).hasMessageContaining("size of the transaction");

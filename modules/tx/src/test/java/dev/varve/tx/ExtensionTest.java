@@ -1,17 +1,17 @@
 package dev.varve.tx;
 
-import dev.varve.model.ErrorCode;
-import dev.varve.model.VarveException;
-import java.lang.reflect.Proxy;
-import java.util.ServiceConfigurationError;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
+import java.util.ServiceConfigurationError;
 import org.junit.jupiter.api.Test;
 
 /** Its nested classes are listed in META-INF/services. */

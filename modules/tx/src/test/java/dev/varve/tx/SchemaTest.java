@@ -102,7 +102,9 @@ class SchemaTest {
         .forEach((change, fact) -> {
           Plan plan = ledger.rules.plan(ledger.db(), EncodedRequest.of(Ledger.request(change)));
           ledger.rules.rehearse(ledger.db(), plan, ledger.recent);
-          assertThat(plan.surveys.findings.values()).singleElement().matches(found -> found.clash() == null);
+          assertThat(plan.surveys.findings.values())
+              .singleElement()
+              .matches(found -> found.clash() == null);
           ledger.tx("[:db/add 2097152 " + fact);
           assertThatThrownBy(() -> ledger.commit(plan)).hasMessageContaining("cannot become");
           ledger.tx("[:db/retract 2097152 " + fact);
