@@ -1,10 +1,10 @@
 package dev.varve.transactor;
 
-import dev.varve.model.Frame;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.model.TxResult;
