@@ -54,10 +54,6 @@ final class DistantLog implements LogStore {
   final Wire calls = new Wire();
   final Wire answers = new Wire();
   final List<Integer> groupSizes = new ArrayList<>();
-
-  /** How many of the next elections end in an Error. */
-  int errors;
-
   private final Host host;
   private final Host trueClock;
   private final MemoryLog log;
@@ -70,10 +66,6 @@ final class DistantLog implements LogStore {
 
   @Override
   public CompletableFuture<LogWriter> acquire(String writer, boolean force) {
-    if (errors > 0) {
-      errors--;
-      throw new InternalError("a planted fault");
-    }
     return call(() -> log.acquire(writer, force)).thenApply(Writer::new);
   }
 

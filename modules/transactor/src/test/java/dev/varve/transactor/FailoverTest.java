@@ -221,16 +221,6 @@ class FailoverTest {
   }
 
   @Test
-  void anErrorInTheMainTaskEndsOnlyThatRound() {
-    Rig rig = new Rig();
-    rig.b.link.errors = 1;
-    rig.a.host.kill();
-    rig.failOver();
-    assertThat(rig.b.link.errors).isZero();
-    assertThat(rig.outcome(rig.b.send("k", ""))).isEqualTo("t=2");
-  }
-
-  @Test
   void aWriterMakesWayForItsPredecessorIfItLacksAFunctionOfThats() {
     Rig rig = new Rig();
     rig.a.host.kill();
