@@ -5,6 +5,7 @@ import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.write.RunWriter;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
@@ -110,7 +111,17 @@ public final class Backup {
 
   private static @Nullable BackupManifest previous(Disk target, UUID database) throws IOException {
     checkTarget(target);
-    BackupManifest previous = BackupManifest.read(target);
+    BackupManifest previous;
+    try {
+      previous = BackupManifest.read(target);
+    } catch (VarveException e) {
+      throw e.code() != ErrorCode.CORRUPT
+          ? e
+          : VarveException.corrupt(
+              e.getMessage()
+                  + ", so the log cannot be compared with the earlier backup's. Use a new directory,"
+                  + " or delete that file to keep the sound pieces");
+    }
     if (previous != null && !previous.database().equals(database)) {
       throw VarveException.invalid(
           "the directory holds a backup of database "

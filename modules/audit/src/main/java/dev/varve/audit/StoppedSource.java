@@ -13,6 +13,7 @@ import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.Keepers;
+import dev.varve.storage.tail.Group;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -113,6 +114,11 @@ public final class StoppedSource extends Source {
 
   @Override
   Position acknowledged() {
+    if (!log.isWhole()) {
+      throw VarveException.corrupt(
+          "the folders end at t = %d, and more may have been acknowledged. %s"
+              .formatted(log.lastT(), String.join(". ", losses())));
+    }
     if (log.certain().t() < log.lastT()) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
@@ -121,6 +127,15 @@ public final class StoppedSource extends Source {
               + " was being saved: start it, so that it can settle that");
     }
     return log.certain();
+  }
+
+  private List<String> losses() {
+    return log.group().everyone().stream()
+        .map(Group.Member::name)
+        .filter(name -> !log.lost(name).isEmpty())
+        .map(name ->
+            "The folder of " + name + " has lost some of " + String.join(", ", log.lost(name)))
+        .toList();
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
+import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
@@ -266,6 +267,35 @@ class BackupTest {
         .isEqualTo(t);
     rig.start(Role.STORAGE, Role.TRANSACTOR);
     assertSamePast(rig, restore("b", "child-"), t);
+  }
+
+  @Test
+  void foldersThatMayLackAnAcknowledgedTransactionAreNotBackedUp() throws IOException {
+    long t = rig.write(3).t();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    List<String> names = rig.cluster.nodes(Role.STORAGE).stream().map(Cluster.Node::name).toList();
+    Disk empty = world.host("empty", Role.ADMIN).disk();
+    Disk target = world.host("b", Role.ADMIN).disk();
+
+    Source one = rig.stopped(disks -> names.subList(0, 2).forEach(name -> disks.put(name, empty)));
+    assertThatThrownBy(() -> Backup.run(one, target, _ -> {}))
+        .hasMessageContainingAll("more may have been acknowledged", names.get(0), names.get(1));
+    Source two = rig.stopped(disks -> disks.put(names.getFirst(), empty));
+    assertThat(Backup.run(two, target, _ -> {}).end().t()).isEqualTo(t);
+  }
+
+  @Test
+  void aBackupWhoseManifestIsDamagedGoesOnAsTheMessageSays() throws IOException {
+    rig.settle();
+    rig.stop(Role.INDEXER);
+    rig.write(2);
+    backUp(rig, "b");
+    long t = rig.write(3).t();
+    world.disk("b").flipByte(BackupManifest.FILE, 9);
+    assertThatThrownBy(() -> backUp(rig, "b")).hasMessageContaining("delete that file");
+    world.host("b", Role.ADMIN).disk().delete(BackupManifest.FILE);
+    assertThat(backUp(rig, "b").end().t()).isEqualTo(t);
+    assertThat(Rig.problems(open("b"))).isEmpty();
   }
 
   private Backup.Result backUp(Rig from, String disk) throws IOException {

@@ -86,6 +86,15 @@ public final class StoppedLog implements LogTail, RefReader {
         : member.held.damage().missing(member.chain().mark());
   }
 
+  /**
+   * Tells whether the greatest log must hold everything that was acknowledged: a quorum has lost
+   * nothing, and no member remembers a later commit.
+   */
+  public boolean isWhole() {
+    return group.isQuorum(name -> lost(name).isEmpty())
+        && members.values().stream().allMatch(m -> m.held.damage().committedT() <= lastT());
+  }
+
   /** Returns what one member knows to be committed. */
   public LogTail committedOn(String name) {
     Member member = Objects.requireNonNull(members.get(name));
@@ -93,7 +102,7 @@ public final class StoppedLog implements LogTail, RefReader {
         member.read(afterT, maxBytes, member.chain().committed().position());
   }
 
-  /** Returns the end of the greatest log, which holds everything that was acknowledged. */
+  /** Returns the end of the greatest log, committed or not. */
   public long lastT() {
     return longest.chain().mark().t();
   }
