@@ -1,7 +1,6 @@
 package dev.varve.audit;
 
 import dev.varve.api.Import.Mark;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
 import dev.varve.quorum.LogConfig;
@@ -13,31 +12,29 @@ import dev.varve.storage.Refs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How far each import of a file has got. It is a ref of the database, so every machine sees it and
- * none can lose it. Those that no longer fit become {@link OlderImports}.
+ * none can lose it. The oldest are dropped, which costs only time and a {@code --key}.
  */
 public final class ImportMarks {
   /**
    * One import.
    *
-   * @param head a digest of its first so many transactions, which does not depend on its name. A
-   *     restore reads it from the log, and so counts only those without keys of their own
+   * @param origin a digest that tells the file that it was read from
    */
-  public record Entry(String name, Mark saved, int headLength, long head) {}
+  public record Entry(String name, Mark saved, long origin) {}
 
-  private record Stored(int format, List<Entry> entries) {}
+  /** Releases up to 0.4.0 have a count there, and as the origin a digest that no file has. */
+  private record Row(String name, Mark saved, int unused, long origin) {}
 
-  /** The most transactions that a head covers. */
-  public static final int HEAD_LENGTH = 256;
+  private record Stored(int format, List<Row> rows) {}
 
   private static final String REF = "varve/imports";
   private static final int FORMAT = 1;
-  static final int MOST = 10_000;
+  private static final int MOST = 10_000;
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Codec<Stored> CODEC = Codec.of(Stored.class);
@@ -50,67 +47,42 @@ public final class ImportMarks {
     this.refs = new QuorumClient(host, cluster, LogConfig.defaults()).refs();
   }
 
-  /** Returns a head with one more transaction, given its own key and its request's digest. */
-  public static long extended(long head, @Nullable String key, long digest) {
-    return 31 * (31 * head + Objects.hashCode(key)) + digest;
+  /** Blocks. */
+  public @Nullable Entry find(String name) {
+    return decode(patiently(host, () -> host.await(refs.read(REF)))).stream()
+        .filter(row -> row.name.equals(name))
+        .map(row -> new Entry(name, row.saved, row.origin))
+        .findAny()
+        .orElse(null);
   }
 
-  /** Returns the imports, oldest first. Blocks. */
-  public List<Entry> all() {
-    return decode(patiently(() -> host.await(refs.read(REF))));
+  /** Replaces the entry of the same name. Blocks. */
+  public void put(Entry entry) {
+    replace(entry.name, List.of(new Row(entry.name, entry.saved, 0, entry.origin)));
   }
 
   /** Blocks. */
-  public OlderImports older() {
-    return OlderImports.decode(patiently(() -> host.await(refs.read(OlderImports.REF))).bytes());
+  public void remove(String name) {
+    replace(name, List.of());
   }
 
-  /**
-   * Replaces the entry of the same name. One with no head and nothing saved is left out. Blocks.
-   */
-  public void put(Entry entry) {
-    putAll(List.of(entry));
-  }
-
-  void putAll(List<Entry> given) {
-    boolean done = given.isEmpty();
+  private void replace(String name, List<Row> with) {
+    boolean done = false;
     while (!done) {
-      done = patiently(() -> tryPut(given));
+      done = patiently(host, () -> tryReplace(name, with));
     }
   }
 
-  void addOlder(OlderImports given) {
-    boolean done = given.isEmpty();
-    while (!done) {
-      done = patiently(() -> tryAddOlder(given));
-    }
-  }
-
-  private boolean tryAddOlder(OlderImports given) {
-    RefReader.Ref ref = host.await(refs.read(OlderImports.REF));
-    OlderImports older = OlderImports.decode(ref.bytes());
-    older.addAll(given);
-    return host.await(refs.compareAndSet(OlderImports.REF, ref.version(), older.encode()));
-  }
-
-  private boolean tryPut(List<Entry> given) {
+  private boolean tryReplace(String name, List<Row> with) {
     RefReader.Ref ref = host.await(refs.read(REF));
-    List<Entry> entries = new ArrayList<>(decode(ref));
-    for (Entry entry : given) {
-      entries.removeIf(other -> other.name.equals(entry.name));
-      if (entry.headLength > 0 || entry.saved.transactions() > 0) {
-        entries.add(entry);
-      }
-    }
-    int excess = Math.max(0, entries.size() - MOST);
-    OlderImports dropped = new OlderImports();
-    entries.subList(0, excess).forEach(dropped::add);
-    addOlder(dropped);
-    Stored next = new Stored(FORMAT, entries.subList(excess, entries.size()));
+    List<Row> rows = new ArrayList<>(decode(ref));
+    rows.removeIf(row -> row.name.equals(name));
+    rows.addAll(with);
+    Stored next = new Stored(FORMAT, rows.subList(Math.max(0, rows.size() - MOST), rows.size()));
     return host.await(refs.compareAndSet(REF, ref.version(), CODEC.encode(next)));
   }
 
-  private static List<Entry> decode(RefReader.Ref ref) {
+  private static List<Row> decode(RefReader.Ref ref) {
     if (ref.version() == 0) {
       return List.of();
     }
@@ -119,16 +91,20 @@ public final class ImportMarks {
       throw VarveException.corrupt(
           "the list of imports has format " + stored.format + ", and this release reads " + FORMAT);
     }
-    return stored.entries;
+    return stored.rows;
   }
 
-  private <T> T patiently(Supplier<T> step) {
+  /** Repeats a step through passing faults, for as long as an import waits without progress. */
+  static <T> T patiently(Host host, Supplier<T> step) {
     for (long startNs = host.nowNs(); ; host.await(host.delay(PAUSE))) {
       try {
         return step.get();
       } catch (VarveException e) {
         boolean passing =
-            e.code() == ErrorCode.UNAVAILABLE || e.code() == ErrorCode.UNKNOWN_OUTCOME;
+            switch (e.code()) {
+              case UNAVAILABLE, UNKNOWN_OUTCOME, NOT_READY, OVERLOADED, TIMEOUT -> true;
+              default -> false;
+            };
         if (!passing || host.nowNs() - startNs > PATIENCE.toNanos()) {
           throw e;
         }

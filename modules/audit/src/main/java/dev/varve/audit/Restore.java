@@ -91,7 +91,7 @@ public final class Restore {
     DatabaseInfo database =
         parent.restoredAs(cluster.database(), backup.acknowledged(), restoredMicros);
     patiently(admin, () -> writeParentEnd(admin, quorum));
-    inherit(admin, cluster, quorum, progress);
+    inherit(admin, quorum, progress);
     Root root = catalog.root();
     // The epoch carries on, so that no new job takes the name of a restored one.
     Catalog restored =
@@ -109,8 +109,7 @@ public final class Restore {
     return requireWritten(admin.await(ParentEnd.write(quorum.refs(), parentEnd)));
   }
 
-  private void inherit(
-      Host admin, Cluster cluster, QuorumClient quorum, Consumer<String> progress) {
+  private void inherit(Host admin, QuorumClient quorum, Consumer<String> progress) {
     Inheritance found = new Inheritance(catalog.root().database());
     LongConsumer done =
         new Findings(admin, progress).stage("Reading", backup.lastT(), "transactions");
@@ -121,9 +120,6 @@ public final class Restore {
           found.see(frame);
           done.accept(1);
         });
-    ImportMarks marks = new ImportMarks(admin, cluster);
-    marks.addOlder(found.olderImports());
-    marks.putAll(found.imports());
     byte[] ranges = found.ranges(admin.random()).encode();
     Refs refs = quorum.refs();
     patiently(

@@ -65,11 +65,17 @@ record DataFile(String name) {
 
   /** Reads text in the format that this file's name says. */
   List<Object> parse(byte[] bytes) {
+    Format format = format();
+    return format == null ? readEither(bytes) : format.read(bytes);
+  }
+
+  /** Returns null if the name does not say. */
+  @Nullable Format format() {
     String plain = plainName();
     return switch (plain.substring(plain.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT)) {
-      case "json", "jsonl", "ndjson" -> Format.JSON.read(bytes);
-      case "edn" -> Format.EDN.read(bytes);
-      default -> readEither(bytes);
+      case "json", "jsonl", "ndjson" -> Format.JSON;
+      case "edn" -> Format.EDN;
+      default -> null;
     };
   }
 

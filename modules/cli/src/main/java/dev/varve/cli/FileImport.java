@@ -1,29 +1,34 @@
 package dev.varve.cli;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.varve.api.Import;
 import dev.varve.api.Import.Mark;
 import dev.varve.audit.ImportMarks;
-import dev.varve.audit.OlderImports;
+import dev.varve.audit.ImportedRequests;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
-import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Importer;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
-import dev.varve.tx.EncodedRequest;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Imports one file, and keeps its entry in the {@link ImportMarks}. That tells a changed file at
- * once, and a renamed one. Keys make the transactor pass over whatever is saved beyond it.
+ * once. Keys make the transactor pass over whatever is saved beyond it.
+ *
+ * <p>A name that was given is believed. One taken from the file is believed only of the very file
+ * that last had it. Any other must share no keyless transaction with an earlier import, since that
+ * could be the same one or another like it.
  */
 final class FileImport {
   /**
@@ -33,174 +38,142 @@ final class FileImport {
    */
   record Options(String name, boolean named, boolean anyOrder) {}
 
+  /** The database that it goes to. */
+  record Target(Host host, Cluster cluster, ImportMarks marks, ImportedRequests imported) {}
+
   private static final long MARK_EVERY_NS = Duration.ofSeconds(2).toNanos();
 
-  private final Host host;
-  private final Cluster cluster;
+  private final Target target;
   private final DataFile file;
   private final Options options;
-  private final ImportMarks marks;
 
-  /** The digest of the first so many transactions, from none. */
-  private final List<Long> heads = new ArrayList<>(List.of(0L));
+  /** Stands for whatever is at the file's path. It is the origin while the file awaits mending. */
+  private final long place;
 
-  /** As {@link #heads}, of those that have no key of their own. It is read when first needed. */
-  private final List<Long> keylessHeads = new ArrayList<>();
+  /** Stands for the file as it is now. */
+  private final long version;
 
-  private boolean keylessSeen;
-  private boolean resumed;
+  private @Nullable LongPredicate imported;
   private CompletableFuture<Unit> marking = Unit.done();
   private Import.@Nullable Progress progress;
   private long startNs;
   private long markedNs;
 
-  FileImport(Host host, Cluster cluster, ImportMarks marks, DataFile file, Options options) {
-    this.host = host;
-    this.cluster = cluster;
-    this.marks = marks;
+  FileImport(Target target, DataFile file, Options options) throws IOException {
+    this.target = target;
     this.file = file;
     this.options = options;
+    if (file.isRegular()) {
+      Path path = Path.of(file.name()).toRealPath();
+      HashStream64 hash = Hashing.komihash5_0().hashStream().putString(path.toString());
+      place = hash.getAsLong();
+      version =
+          hash.putLong(Files.size(path))
+              .putLong(Files.getLastModifiedTime(path).to(TimeUnit.NANOSECONDS))
+              .getAsLong();
+    } else {
+      place = 0;
+      version = 0;
+    }
   }
 
   void run() throws IOException {
-    Mark from = begin();
-    if (from.transactions() > 0) {
-      Console.note(
-          "%s: comparing the %,d transactions that are saved"
-              .formatted(file.name(), from.transactions()));
+    try (ImportInput input = ImportInput.checked(file)) {
+      ImportMarks.Entry earlier = target.marks.find(options.name);
+      Mark from = earlier == null ? Mark.START : earlier.saved();
+      try {
+        if (from.transactions() > 0) {
+          Console.note(
+              "%s: comparing the %,d transactions that are saved"
+                  .formatted(file.name(), from.transactions()));
+        }
+        if (file.isRegular()) {
+          Importer.rehearse(
+              target.host, target.cluster, job(input, from, options.anyOrder), keyless(earlier));
+          mark(from, version);
+        }
+      } catch (VarveException e) {
+        throw explained(e, from);
+      }
+      report(save(job(input, from, options.anyOrder || file.isRegular())));
     }
+  }
+
+  private Import job(ImportInput input, Mark from, boolean anyOrder) throws IOException {
+    Import job = Import.of(options.name, new TransactionFile(input)).from(from);
+    return anyOrder ? job.inAnyOrder() : job;
+  }
+
+  private Import.Progress save(Import job) {
     startNs = System.nanoTime();
     markedNs = startNs;
-    try (TransactionFile items = new TransactionFile(file)) {
-      Import job = Import.of(options.name, items).from(from).withListener(this::advanced);
-      Import.Progress done = Importer.run(host, cluster, options.anyOrder ? job.inAnyOrder() : job);
-      finish(done.saved());
-      Console.print(
-          "%s: imported %,d transactions and %,d facts%s%s"
-              .formatted(
-                  file.name(),
-                  done.saved().transactions() - done.repeated(),
-                  done.facts(),
-                  done.t() == 0 ? "" : ", up to t = " + done.t(),
-                  done.repeated() == 0
-                      ? ""
-                      : "; %,d were saved before".formatted(done.repeated())));
+    try {
+      Import.Progress done =
+          Importer.run(target.host, target.cluster, job.withListener(this::advanced));
+      finish(done.saved(), version);
+      return done;
     } catch (VarveException e) {
-      if (e.code() != ErrorCode.UNKNOWN_OUTCOME
-          && e.code() != ErrorCode.UNAVAILABLE
-          && (progress != null || !resumed)) {
-        finish(progress == null ? from : progress.saved());
+      if (e.code() != ErrorCode.UNKNOWN_OUTCOME && e.code() != ErrorCode.UNAVAILABLE) {
+        finish(progress == null ? job.from() : progress.saved(), place);
       }
-      throw new VarveException(e.code(), e.getMessage() + advice(e, from), e);
+      throw explained(e, job.from());
     }
   }
 
-  /** Returns how far an earlier run got. A first run leaves its head before it saves anything. */
-  private Mark begin() throws IOException {
-    readHeads(heads, _ -> true);
-    List<ImportMarks.Entry> all = marks.all();
-    ImportMarks.Entry own =
-        all.stream().filter(entry -> entry.name().equals(options.name)).findAny().orElse(null);
-    // An entry that a restore made may stand for keys that only look like this import's.
-    boolean known = own != null && (own.saved().transactions() > 0 || hasEitherHead(own));
-    if (!known && !options.named) {
-      refuseCopy(all);
-    }
-    if (own != null) {
-      resumed = true;
-      return own.saved();
-    }
-    marks.put(new ImportMarks.Entry(options.name, Mark.START, heads.size() - 1, heads.getLast()));
-    return Mark.START;
+  private void report(Import.Progress done) {
+    Console.print(
+        "%s: imported %,d transactions and %,d facts%s%s"
+            .formatted(
+                file.name(),
+                done.saved().transactions() - done.repeated(),
+                done.facts(),
+                done.t() == 0 ? "" : ", up to t = " + done.t(),
+                done.repeated() == 0 ? "" : "; %,d were saved before".formatted(done.repeated())));
   }
 
-  private void refuseCopy(List<ImportMarks.Entry> all) throws IOException {
-    for (ImportMarks.Entry other : all) {
-      if (wouldRepeat(other)) {
-        throw refusal(
-            ("%1$s starts like what was imported as %2$s, and nothing was saved. To go on with that"
-                    + " import, give --key %2$s. To save it all a second time, give --key %3$s")
-                .formatted(file.name(), other.name(), options.name));
+  private Importer.KeylessCheck keyless(ImportMarks.@Nullable Entry earlier) {
+    if (options.named || (earlier != null && earlier.origin() == version)) {
+      return (_, _, _) -> {};
+    }
+    String mended = earlier != null && earlier.origin() == place ? options.name : null;
+    return (item, number, digest) -> {
+      if (imported(mended).test(digest)) {
+        ImportedRequests.Found found = target.imported.last(digest, mended);
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            ("%1$s: the same transaction was imported as %2$s, at t = %3$d, and nothing was saved. To"
+                    + " go on with that import, give --key %2$s. To save all of this file, give a"
+                    + " --key that no import has had")
+                .formatted(item.place(number), found.name(), found.t()));
       }
-    }
-    OlderImports older = marks.older();
-    if (older.isEmpty() || keylessHeads().size() == 1) {
-      return;
-    }
-    if (older.overflowed()) {
-      throw refusal(
-          ("%s may be a copy, and nothing was saved: the database has had too many imports to tell."
-                  + " Give --key with the name that it was imported under, or --key %s if it is new")
-              .formatted(file.name(), options.name));
-    }
-    List<Long> either = new ArrayList<>(heads);
-    either.addAll(keylessHeads());
-    if (older.hasRenamed(options.name, either)) {
-      throw refusal(
-          ("%s starts like what was imported under another name, and nothing was saved. To go on with"
-                  + " that import, give --key with its name. To save it all, give --key %s")
-              .formatted(file.name(), options.name));
-    }
+    };
   }
 
-  private static ConflictException refusal(String message) {
-    return new ConflictException(
-        message,
-        new ConflictException.Detail(ConflictException.Reason.KEY_REUSED, List.of(), null, null));
-  }
-
-  /** A pipe cannot be read twice, so it has no head. */
-  private void readHeads(List<Long> into, Predicate<TxRequest> counts) throws IOException {
-    if (!file.isRegular()) {
-      return;
-    }
-    try (TransactionFile items = new TransactionFile(file)) {
-      while (into.size() <= ImportMarks.HEAD_LENGTH && items.hasNext()) {
-        TxRequest request = items.next().request();
-        if (counts.test(request)) {
-          long digest = EncodedRequest.of(request).digest();
-          into.add(ImportMarks.extended(into.getLast(), request.key(), digest));
-          keylessSeen |= request.key() == null;
-        }
+  private LongPredicate imported(@Nullable String besides) {
+    if (imported == null) {
+      if (!target.imported.catchUp()) {
+        throw new VarveException(
+            ErrorCode.CONFLICT,
+            ("%s may have been imported before, and nothing was saved: the database has too many"
+                    + " transactions to tell. If it was, give the --key that it had, by default %s."
+                    + " If not, give a --key that no import has had")
+                .formatted(file.name(), options.name));
       }
-    } catch (VarveException _) {
-      // The import itself will stop there, and say why.
+      imported = target.imported.besides(besides);
     }
+    return imported;
   }
 
-  /** Transactions with keys of their own are the same under any name, and are never repeated. */
-  private boolean wouldRepeat(ImportMarks.Entry other) throws IOException {
-    if (other.saved().transactions() == 0) {
-      return hasEitherHead(other);
+  private VarveException explained(VarveException e, Mark from) {
+    if (e.code() == ErrorCode.LOST_HISTORY && progress == null && from.transactions() > 0) {
+      target.marks.remove(options.name);
+      return new VarveException(
+          e.code(),
+          "%s: the database has lost some of what was imported. Run this again with --key %s"
+              .formatted(file.name(), options.name),
+          e);
     }
-    return hasHead(heads, other)
-        && ((other.headLength() == ImportMarks.HEAD_LENGTH && keylessSeen)
-            || (startsWith(other.name(), other.saved())
-                && !startsWith(options.name, other.saved())));
-  }
-
-  private boolean hasEitherHead(ImportMarks.Entry other) throws IOException {
-    return hasHead(heads, other) || hasHead(keylessHeads(), other);
-  }
-
-  private static boolean hasHead(List<Long> heads, ImportMarks.Entry other) {
-    return other.headLength() > 0
-        && other.headLength() < heads.size()
-        && heads.get(other.headLength()) == other.head();
-  }
-
-  private List<Long> keylessHeads() throws IOException {
-    if (keylessHeads.isEmpty()) {
-      keylessHeads.add(0L);
-      readHeads(keylessHeads, request -> request.key() == null);
-    }
-    return keylessHeads;
-  }
-
-  private boolean startsWith(String name, Mark mark) throws IOException {
-    try (TransactionFile items = new TransactionFile(file)) {
-      return Importer.startsWithSaved(host, Import.of(name, items).from(mark));
-    }
+    return new VarveException(e.code(), e.getMessage() + advice(e, from), e);
   }
 
   private String advice(VarveException e, Mark from) {
@@ -212,7 +185,7 @@ final class FileImport {
               : "");
     }
     long saved = progress == null ? from.transactions() : progress.saved().transactions();
-    return e.code() == ErrorCode.UNKNOWN_OUTCOME || saved == 0
+    return startNs == 0 || e.code() == ErrorCode.UNKNOWN_OUTCOME || saved == 0
         ? ""
         : ". Transactions 1 to %d are saved: mend the file and run this again to go on"
             .formatted(saved);
@@ -232,20 +205,23 @@ final class FileImport {
     }
     if ((first || due) && marking.isDone()) {
       marking =
-          host.spawn(() -> {
-            mark(now.saved());
+          target.host.spawn(() -> {
+            mark(now.saved(), version);
             return Unit.UNIT;
           });
     }
   }
 
-  private void finish(Mark saved) {
-    host.await(marking.exceptionally(_ -> Unit.UNIT));
-    mark(saved);
+  private void finish(Mark saved, long origin) {
+    target.host.await(marking.exceptionally(_ -> Unit.UNIT));
+    if (saved.transactions() == 0) {
+      target.marks.remove(options.name);
+    } else {
+      mark(saved, origin);
+    }
   }
 
-  private void mark(Mark saved) {
-    int length = (int) Math.min(saved.transactions(), heads.size() - 1);
-    marks.put(new ImportMarks.Entry(options.name, saved, length, heads.get(length)));
+  private void mark(Mark saved, long origin) {
+    target.marks.put(new ImportMarks.Entry(options.name, saved, origin));
   }
 }

@@ -2,6 +2,8 @@ package dev.varve.cli;
 
 import dev.varve.api.Basis;
 import dev.varve.audit.ImportMarks;
+import dev.varve.audit.ImportedRequests;
+import dev.varve.audit.RunningSource;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -68,10 +70,17 @@ final class ImportCommand implements Callable<Integer> {
     if (!imports.isEmpty()) {
       try (Host host = dirOption.get().admin()) {
         Cluster cluster = dirOption.get().cluster();
-        ImportMarks marks = new ImportMarks(host, cluster);
+        FileImport.Target target =
+            new FileImport.Target(
+                host,
+                cluster,
+                new ImportMarks(host, cluster),
+                new ImportedRequests(
+                    RunningSource.of(host, cluster, new RateOption().bytesPerSecond()),
+                    Console::note));
         for (Map.Entry<String, DataFile> one : imports.entrySet()) {
           FileImport.Options options = new FileImport.Options(one.getKey(), key != null, anyOrder);
-          new FileImport(host, cluster, marks, one.getValue(), options).run();
+          new FileImport(target, one.getValue(), options).run();
         }
       }
     }
@@ -92,10 +101,14 @@ final class ImportCommand implements Callable<Integer> {
     Map<String, DataFile> imports = new LinkedHashMap<>();
     for (String name : files) {
       DataFile file = new DataFile(name);
-      if (name.equals("-") && key == null) {
-        throw usage("Standard input has no name to resume by: give --key");
-      } else if (!name.equals("-") && !Files.isReadable(Path.of(name))) {
+      if (!name.equals("-")
+          && (!Files.isReadable(Path.of(name)) || Files.isDirectory(Path.of(name)))) {
         file.open().close();
+      }
+      if (key == null && !file.isRegular()) {
+        throw usage(
+            (name.equals("-") ? "Standard input" : "The pipe " + name)
+                + " has no name to resume by: give --key");
       }
       String own = key != null ? key : String.valueOf(Path.of(file.plainName()).getFileName());
       if (imports.put(own, file) != null) {

@@ -4,8 +4,7 @@ import dev.varve.api.ImportItem;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
-import java.io.BufferedInputStream;
-import java.io.Closeable;
+import dev.varve.server.Format;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -13,22 +12,21 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a JSON or EDN file of any size into the text of its transactions, by brackets alone. Each is
- * parsed later, on any thread. The file may be gzipped, and may hold transactions one after another
- * or in a list.
+ * parsed later, on any thread. The file may hold transactions one after another or in a list. Only
+ * blanks and EDN's comments are passed over unparsed.
  */
-final class TransactionFile implements Iterator<ImportItem>, Closeable {
+final class TransactionFile implements Iterator<ImportItem> {
   private static final int END = -1;
   private static final int LONGEST_TEXT = 256 << 20;
-  private static final int GZIP_MAGIC = 0x1F8B;
   private static final Pattern POSITION = Pattern.compile("at line (\\d+), column (\\d+)");
 
   /** How the first item of a list of transactions starts, unlike that of a list of operations. */
@@ -57,7 +55,10 @@ final class TransactionFile implements Iterator<ImportItem>, Closeable {
   private long listLine;
 
   private @Nullable Text ahead;
-  private boolean empty = true;
+  private @Nullable Text previous;
+
+  /** Whether the name, or a transaction that is no JSON, has shown that comments may come. */
+  private boolean edn;
 
   private final class Text implements ImportItem {
     private final long firstLine = line;
@@ -66,9 +67,29 @@ final class TransactionFile implements Iterator<ImportItem>, Closeable {
 
     @Override
     public TxRequest request() {
-      byte[] bytes = text.getBytes(decoded ? StandardCharsets.UTF_8 : StandardCharsets.ISO_8859_1);
+      List<Object> values = values();
+      if (values.size() != 1) {
+        throw VarveException.invalid("this is not one transaction");
+      }
+      return DataFile.asRequest(values.getFirst());
+    }
+
+    private byte[] encoded() {
+      return text.getBytes(decoded ? StandardCharsets.UTF_8 : StandardCharsets.ISO_8859_1);
+    }
+
+    private boolean isJson() {
       try {
-        return DataFile.asRequest(file.parse(bytes).getFirst());
+        Format.JSON.read(encoded());
+        return true;
+      } catch (VarveException _) {
+        return false;
+      }
+    }
+
+    private List<Object> values() {
+      try {
+        return file.parse(encoded());
       } catch (VarveException e) {
         String message =
             POSITION
@@ -97,13 +118,11 @@ final class TransactionFile implements Iterator<ImportItem>, Closeable {
     }
   }
 
-  TransactionFile(DataFile file) throws IOException {
-    this.file = file;
-    InputStream bytes = new BufferedInputStream(file.open());
-    if (firstTwo(bytes) == GZIP_MAGIC) {
-      bytes = new BufferedInputStream(new GZIPInputStream(bytes, 1 << 16));
-    }
-    int mark = firstTwo(bytes);
+  TransactionFile(ImportInput input) throws IOException {
+    file = input.file();
+    edn = file.format() == Format.EDN;
+    InputStream bytes = input.read();
+    int mark = ImportInput.firstTwo(bytes);
     decoded = mark == 0xFEFF || mark == 0xFFFE;
     Charset charset = decoded ? StandardCharsets.UTF_16 : StandardCharsets.ISO_8859_1;
     bytes.skipNBytes(mark == 0xEFBB ? 3 : 0);
@@ -114,10 +133,9 @@ final class TransactionFile implements Iterator<ImportItem>, Closeable {
   public boolean hasNext() {
     if (ahead == null) {
       ahead = cut();
-      if (ahead == null && empty) {
+      if (ahead == null && previous == null) {
         throw file.invalid("the file is empty");
       }
-      empty = false;
     }
     return ahead != null;
   }
@@ -129,19 +147,8 @@ final class TransactionFile implements Iterator<ImportItem>, Closeable {
     }
     Text next = Objects.requireNonNull(ahead);
     ahead = null;
+    previous = next;
     return next;
-  }
-
-  @Override
-  public void close() throws IOException {
-    in.close();
-  }
-
-  private static int firstTwo(InputStream bytes) throws IOException {
-    bytes.mark(2);
-    int two = bytes.read() << 8 | bytes.read();
-    bytes.reset();
-    return two;
   }
 
   private @Nullable Text cut() {
@@ -183,16 +190,47 @@ final class TransactionFile implements Iterator<ImportItem>, Closeable {
   private void skipBlank() {
     for (int c = peek(0); c != END; c = peek(0)) {
       if (c == ';') {
+        requireEdn(";");
         skipComment();
       } else if (c == '#' && peek(1) == '_') {
-        at += 2;
-        skipBlank();
-        skipForm();
+        requireEdn("#_");
+        skipDiscarded();
       } else if (c == ',' || Character.isWhitespace(c)) {
         take();
       } else {
         return;
       }
+    }
+  }
+
+  /** In JSON, what follows such a sign would be a transaction that its author meant to save. */
+  private void requireEdn(String sign) {
+    edn = edn || (file.format() == null && (previous == null || !previous.isJson()));
+    if (!edn) {
+      throw file.invalid(
+          "line %d has \"%s\", which JSON does not allow. If this is EDN, end its name with .edn"
+              .formatted(line, sign));
+    }
+  }
+
+  /** A form that lacks a bracket would take the rest of the file with it, so it is parsed too. */
+  private void skipDiscarded() {
+    Text form = new Text();
+    long start = dropped + at;
+    boolean outermost = kept < 0;
+    kept = outermost ? at : kept;
+    at += 2;
+    skipBlank();
+    skipForm();
+    int from = (int) (start - dropped);
+    form.text = new String(buffer, from, at - from);
+    kept = outermost ? -1 : kept;
+    try {
+      if (!form.values().isEmpty()) {
+        throw VarveException.invalid("this is not one form");
+      }
+    } catch (VarveException e) {
+      throw file.invalid("after the #_ on line " + form.firstLine + ": " + e.getMessage());
     }
   }
 

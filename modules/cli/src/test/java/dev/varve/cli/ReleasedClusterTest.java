@@ -53,7 +53,9 @@ class ReleasedClusterTest {
           .doesNotContain("storage-2");
       assertThat(varve.ok("token list").out()).contains("auditor");
 
-      varve.ok("import", "claims.jsonl");
+      assertThat(varve.run("import", "claims.jsonl").err()).contains("give --key claims.jsonl");
+      assertThat(varve.ok("import", "claims.jsonl", "--key", "claims.jsonl").out())
+          .contains("imported 0 ");
       Files.writeString(
           home.resolve("t.json"), "[{\"claim/number\":\"C-1\",\"claim/reserve\":\"6.00\"}]");
       assertThat(varve.ok("transact", "t.json", "--key", "k6").at("t")).isEqualTo(19L);

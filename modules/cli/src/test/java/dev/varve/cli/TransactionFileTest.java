@@ -33,6 +33,7 @@ class TransactionFileTest {
           a.json     | UTF-8  | [[], [[]]] [{"database": 1}]              | 1 []; 1 [[]]; 1 [{"database" 1}]
           a.edn      | UTF-8  | ; ]~#_ #:x{:y [1]}~([#:a{:b 1} ;)~] #_[]) | 3 [{:a/b 1}]
           a.edn      | UTF-8  | [[:db/add]]~[{:data [{:a/b 1}]}]          | 1 [[:db/add]]; 2 [{:a/b 1}]
+          a          | UTF-8  | [{:a 1}];[]~#_ #_ [] 1 [];~               | 1 [{:a 1}]; 2 []
           a          | UTF-8  | {:data [[:db/add]]}                       | 1 [[:db/add]]
           """)
   void findsEachTransactionAndItsLine(String name, Charset charset, String text, String found)
@@ -53,6 +54,12 @@ class TransactionFileTest {
           a.json | UTF-8      | [] ]                    | JSON at line 1, column 4
           a.json | UTF-8      | {"data": [], "usr": ""} | unexpected field "usr"
           a.json | UTF-8      | {"data": [], "key": 1}  | the key must be a string
+          a.json | UTF-8      | [];[]                   | line 1 has ";"
+          a.json | UTF-8      | [~[[]],~#_[[]]]         | line 3 has "#_"
+          a      | UTF-8      | [{"a": 1}];[{"a": 2}]   | line 1 has ";"
+          a.edn  | UTF-8      | []~#_[{:a 1}~[{:a 2}]   | after the #_ on line 2
+          a.edn  | UTF-8      | [] #_                   | after the #_ on line 1
+          a.edn  | UTF-8      | ^:meta [{:a 1}]         | not one transaction
           a.json | UTF-8      | {"a/b": 1}              | a transaction is a list of operations
           """)
   void namesWhatIsWrong(String name, Charset charset, String text, String message) {
@@ -74,11 +81,12 @@ class TransactionFileTest {
       out.write(text.replace("~", "\r\n").getBytes(charset));
     }
     List<String> found = new ArrayList<>();
-    try (TransactionFile file = new TransactionFile(new DataFile(path.toString()))) {
-      file.forEachRemaining(item ->
-          found.add(
-              item.place(0).replaceAll(".*, line (\\d+) .*", "$1 ")
-                  + Edn.print(item.request().data())));
+    try (ImportInput input = ImportInput.checked(new DataFile(path.toString()))) {
+      new TransactionFile(input)
+          .forEachRemaining(item ->
+              found.add(
+                  item.place(0).replaceAll(".*, line (\\d+) .*", "$1 ")
+                      + Edn.print(item.request().data())));
     }
     return found;
   }

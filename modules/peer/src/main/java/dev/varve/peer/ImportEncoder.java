@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes and encodes an import's transactions side by side, and hands them out in order. */
@@ -21,9 +23,18 @@ final class ImportEncoder {
   /**
    * An encoded transaction.
    *
+   * @param keyless whether its key stands for its place, and is not its own
    * @param hash of its key and its request
    */
-  record Entry(ImportItem item, EncodedRequest request, long hash) {
+  record Entry(ImportItem item, long number, boolean keyless, EncodedRequest request, long hash) {
+    String key() {
+      return Objects.requireNonNull(request.key());
+    }
+
+    String place() {
+      return item.place(number);
+    }
+
     Import.Mark after(Import.Mark before) {
       return new Import.Mark(
           before.transactions() + 1, HASHER.hashLongLongToLong(before.digest(), hash));
@@ -43,12 +54,16 @@ final class ImportEncoder {
   private final Iterator<? extends ImportItem> items;
   private final Deque<CompletableFuture<Batch>> batches = new ArrayDeque<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
+  private final Consumer<Entry> watcher;
   private int batchItems = 1;
   private long listed;
   private boolean listedAll;
   private @Nullable RuntimeException failure;
 
-  ImportEncoder(Host host, String name, Iterator<? extends ImportItem> items) {
+  /** The watcher sees each transaction, in order, before it is handed out. */
+  ImportEncoder(
+      Host host, String name, Iterator<? extends ImportItem> items, Consumer<Entry> watcher) {
+    this.watcher = watcher;
     this.host = host;
     this.name = name;
     this.items = items;
@@ -64,6 +79,7 @@ final class ImportEncoder {
         return null;
       }
       Batch batch = host.await(batches.remove());
+      batch.entries().forEach(watcher);
       entries.addAll(batch.entries());
       failure = batch.failure();
       long fitting = (long) BATCH_BYTES * batch.entries().size() / (batch.bytes() + 1);
@@ -113,7 +129,7 @@ final class ImportEncoder {
         String key = given.key() == null ? keyOf(number) : given.key();
         EncodedRequest request = EncodedRequest.of(given.withKey(key));
         long hash = HASHER.hashLongLongToLong(HASHER.hashCharsToLong(key), request.digest());
-        encoded.add(new Entry(item, request, hash));
+        encoded.add(new Entry(item, number, given.key() == null, request, hash));
         bytes += request.body().length;
       } catch (VarveException e) {
         String message = item.place(number) + ": " + e.getMessage();

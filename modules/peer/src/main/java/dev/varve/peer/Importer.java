@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,10 @@ public final class Importer {
   private record Sent(
       List<ImportEncoder.Entry> entries, long bytes, CompletableFuture<TxProtocol.Loaded> reply) {}
 
-  private record Passed(Import.Mark mark, ImportEncoder.@Nullable Entry last) {}
+  /** Is shown the transactions that have no keys of their own, and may throw. */
+  public interface KeylessCheck {
+    void check(ImportItem item, long number, long requestDigest);
+  }
 
   private final Host host;
   private final List<Address> transactors;
@@ -58,43 +62,50 @@ public final class Importer {
   /** Starts at one call, so that little is sent to a standby or to a transactor that is full. */
   private long windowBytes;
 
-  private Importer(Host host, Cluster cluster, Import job) {
+  private Importer(Host host, Cluster cluster, Import job, Consumer<ImportEncoder.Entry> watcher) {
     this.host = host;
     this.transactors = cluster.nodes(Role.TRANSACTOR).stream().map(Cluster.Node::address).toList();
     this.job = job;
-    this.encoder = new ImportEncoder(host, job.name(), job.items());
+    this.encoder = new ImportEncoder(host, job.name(), job.items(), watcher);
   }
 
   /** Does what {@link dev.varve.api.Connection#importAll} says, with no need of a peer. */
   public static Import.Progress run(Host host, Cluster cluster, Import job) {
-    Importer importer = new Importer(host, cluster, job);
+    Importer importer = new Importer(host, cluster, job, _ -> {});
     importer.sendAll(importer.passSaved());
     return importer.progress;
   }
 
-  /** Tells whether an import's items start with those that its mark stands for. Saves nothing. */
-  public static boolean startsWithSaved(Host host, Import job) {
-    return pass(new ImportEncoder(host, job.name(), job.items()), job).mark.equals(job.from());
-  }
-
-  private static Passed pass(ImportEncoder encoder, Import job) {
-    Passed passed = new Passed(Import.Mark.START, null);
-    while (passed.mark.transactions() < job.from().transactions()) {
-      ImportEncoder.Entry entry = encoder.next();
-      if (entry == null) {
-        break;
-      }
-      passed = new Passed(entry.after(passed.mark), entry);
+  /**
+   * Goes through the items and saves nothing. It throws what a run would for their order or their
+   * mark, and ends quietly at one that cannot be made, since a run saves those before it.
+   */
+  public static void rehearse(Host host, Cluster cluster, Import job, KeylessCheck keyless) {
+    Consumer<ImportEncoder.Entry> watcher =
+        entry -> {
+          if (entry.keyless()) {
+            keyless.check(entry.item(), entry.number(), entry.request().digest());
+          }
+        };
+    Supplier<ImportEncoder.@Nullable Entry> rest =
+        new Importer(host, cluster, job, watcher).passSaved();
+    while (rest.get() != null) {
+      // Handing one out is what checks it.
     }
-    return passed;
   }
 
   /** Returns the source of the other transactions. */
   private Supplier<ImportEncoder.@Nullable Entry> passSaved() {
-    Passed passed = pass(encoder, job);
-    Import.Mark mark = passed.mark;
-    if (mark.transactions() < job.from().transactions()) {
-      throwAnyFailure();
+    PassedKeys passed = new PassedKeys(this::savedAt);
+    Import.Mark mark = Import.Mark.START;
+    while (mark.transactions() < job.from().transactions()) {
+      ImportEncoder.Entry entry = encoder.next();
+      if (entry == null) {
+        throwAnyFailure();
+        break;
+      }
+      mark = entry.after(mark);
+      passed.add(entry);
     }
     if (!mark.equals(job.from())) {
       throw new ConflictException(
@@ -102,13 +113,17 @@ public final class Importer {
               .formatted(job.name(), job.from().transactions()),
           new ConflictException.Detail(ConflictException.Reason.KEY_REUSED, List.of(), null, null));
     }
+    long lastSavedT = passed.requireSaved();
     progress = new Import.Progress(mark, mark.transactions(), 0, 0);
     return job.ordered()
-        ? new ImportOrder(encoder, mark.transactions(), passed.last, this::savedAt)::next
+        ? new ImportOrder(encoder, lastSavedT, this::savedAt)::next
         : encoder::next;
   }
 
   private long[] savedAt(List<String> keys) {
+    if (keys.isEmpty()) {
+      return new long[0];
+    }
     for (long startNs = host.nowNs(); ; host.await(host.delay(PAUSE))) {
       try {
         return host.await(
@@ -200,8 +215,7 @@ public final class Importer {
     }
     VarveException refusal = loaded.refusal().toException("");
     if (!isPassing(refusal)) {
-      ImportItem item = oldest.entries().get(loaded.saved()).item();
-      String place = item.place(progress.saved().transactions() + 1) + ": ";
+      String place = oldest.entries().get(loaded.saved()).place() + ": ";
       boolean changed =
           refusal instanceof ConflictException conflict
               && conflict.detail().reason() == ConflictException.Reason.KEY_REUSED;

@@ -8,8 +8,10 @@ import dev.varve.api.ImportItem;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.TxRequest;
 import dev.varve.peer.Importer;
+import dev.varve.runtime.Unit;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +45,36 @@ class ImportOrderTest {
     run(letters("ABCA"));
     run(letters("DC").inAnyOrder());
     assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A", "B", "C", "D");
+  }
+
+  @Test
+  void aLongInsertionIsRefusedByARehearsalBeforeAnyOfItIsSaved() {
+    run(letters("AZ"));
+    Import job = letters("A" + "b".repeat(72_000) + "Z");
+    Supplier<Unit> rehearsal =
+        () -> {
+          Importer.rehearse(rig.peer, rig.cluster, job, (_, _, _) -> {});
+          return Unit.UNIT;
+        };
+    assertThatThrownBy(() -> rig.world.await(rig.peer.spawn(rehearsal::get)))
+        .hasMessageStartingWith("transaction 2: this is not saved");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A", "Z");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, abc", "A, ABC", "AC, ABC", "Ab, AbCA"})
+  void aMarkIsRefusedByADatabaseThatLacksSomeOfIt(String here, String marked) {
+    Rig other = new Rig(2, true, TransactorConfig.defaults());
+    Import.Mark mark =
+        other
+            .world
+            .await(other.peer.spawn(() -> Importer.run(other.peer, other.cluster, letters(marked))))
+            .saved();
+    run(letters(here));
+    for (Import job : List.of(letters(marked + "z"), letters(marked + "z").inAnyOrder())) {
+      assertThatThrownBy(() -> run(job.from(mark))).hasMessageContaining("does not have");
+    }
+    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(1 + here.length());
   }
 
   private Import.Progress run(Import job) {
