@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -28,6 +29,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
@@ -193,7 +196,7 @@ final class Client {
    * @param timeout the request's own limit
    */
   Answer call(String path, @Nullable Map<String, ?> body, Format reply, Duration timeout) {
-    return call(path, body, reply, timeout, InputStream::readAllBytes);
+    return call(path, body, reply, timeout, InputStream::readAllBytes, () -> false);
   }
 
   /** Prints a streamed reply as it arrives. Once it has begun, no other peer is tried. */
@@ -207,6 +210,7 @@ final class Client {
       Format reply,
       Duration timeout,
       Consumer<InputStream> printer) {
+    AtomicBoolean begun = new AtomicBoolean();
     call(
         path,
         body,
@@ -214,13 +218,21 @@ final class Client {
         // A query has its time limit, and then so have the pulls of its first rows.
         timeout.multipliedBy(2),
         in -> {
+          begun.set(true);
           printer.accept(in);
           return new byte[0];
-        });
+        },
+        begun::get);
   }
 
+  /** Once the reader has passed on part of a reply, a failure is final. */
   private Answer call(
-      String path, @Nullable Map<String, ?> body, Format reply, Duration timeout, Reader reader) {
+      String path,
+      @Nullable Map<String, ?> body,
+      Format reply,
+      Duration timeout,
+      Reader reader,
+      BooleanSupplier passedOn) {
     List<String> problems = new ArrayList<>();
     boolean sent = false;
     List<Cluster.Node> peers = new ArrayList<>(cluster.nodes(Role.PEER));
@@ -248,13 +260,21 @@ final class Client {
         peer = node;
         return answer;
       } catch (IOException e) {
-        problems.add(silence(node, e));
+        if (passedOn.getAsBoolean()) {
+          throw new VarveException(ErrorCode.UNAVAILABLE, silence(node, e), e);
+        }
+        if (!sent && !(e instanceof SocketTimeoutException)) {
+          peer = null;
+          i--; // Only the connection may have broken, so this peer gets one more try if it is up.
+        } else {
+          problems.add(silence(node, e));
+        }
         sent = true;
       } catch (VarveException e) {
         boolean refused =
             EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.NOT_READY)
                 .contains(e.code());
-        if (!(sent && refused)) {
+        if (!(sent && refused) || passedOn.getAsBoolean()) {
           throw e;
         }
         problems.add(e.getMessage());
@@ -307,8 +327,11 @@ final class Client {
     if (body != null) {
       http.setDoOutput(true);
       http.setRequestProperty("Content-Type", Format.EDN.mediaType());
+      byte[] bytes = Console.encode(Format.EDN, body);
+      // A buffered body would be sent again unseen if the connection broke before the reply.
+      http.setFixedLengthStreamingMode(bytes.length);
       try (OutputStream out = http.getOutputStream()) {
-        Format.EDN.write(body, out);
+        out.write(bytes);
       }
     }
     boolean ok = http.getResponseCode() == HttpURLConnection.HTTP_OK;

@@ -1,7 +1,10 @@
 package dev.varve.cli;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.server.Format;
 import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -23,7 +26,14 @@ final class Console {
 
   static void print(String line) {
     System.out.writeBytes((line + "\n").getBytes(StandardCharsets.UTF_8));
-    System.out.flush();
+    flush(System.out);
+  }
+
+  /** Fails if anything that was printed is lost, as it is on a full disk or a closed pipe. */
+  static void flush(PrintStream out) {
+    if (out.checkError()) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "the output cannot be written");
+    }
   }
 
   static void note(String line) {

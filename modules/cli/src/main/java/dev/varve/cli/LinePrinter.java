@@ -33,9 +33,7 @@ final class LinePrinter {
       for (int read; (read = in.read(buffer, size, buffer.length - size)) >= 0; ) {
         size += read;
         printLines(lineStart(size, size - read));
-        if (out.checkError()) {
-          throw new VarveException(ErrorCode.UNAVAILABLE, "the output cannot be written");
-        }
+        Console.flush(out);
       }
     } catch (IOException e) {
       problem = e.getMessage();

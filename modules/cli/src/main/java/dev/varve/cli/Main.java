@@ -74,12 +74,18 @@ public final class Main {
     List<Class<?>> named =
         COMMANDS.stream().filter(command -> args.length > 0 && isNamed(command, args[0])).toList();
     (named.isEmpty() ? COMMANDS : named).forEach(varve::addSubcommand);
-    return varve
-        .setExpandAtFiles(false)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(Address.class, Address::parse)
-        .setExecutionExceptionHandler((thrown, _, _) -> report(thrown))
-        .execute(args);
+    int status =
+        varve
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(Address.class, Address::parse)
+            .setExecutionExceptionHandler((thrown, _, _) -> report(thrown))
+            .execute(args);
+    if (status == 0 && System.out.checkError()) {
+      Console.note("varve: the output cannot be written");
+      return 1;
+    }
+    return status;
   }
 
   private static boolean isNamed(Class<?> command, String name) {

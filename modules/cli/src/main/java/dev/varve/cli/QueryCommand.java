@@ -90,9 +90,7 @@ final class QueryCommand extends Reads.Read {
     try {
       for (int read; (read = in.read(buffer)) >= 0; ) {
         System.out.write(buffer, 0, read);
-        if (System.out.checkError()) {
-          throw new VarveException(ErrorCode.UNAVAILABLE, "the output cannot be written");
-        }
+        Console.flush(System.out);
       }
     } catch (IOException e) {
       throw new VarveException(

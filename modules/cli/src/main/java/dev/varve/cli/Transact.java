@@ -2,9 +2,11 @@ package dev.varve.cli;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.server.Format;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -19,6 +21,9 @@ import picocli.CommandLine.Parameters;
     name = "transact",
     description = "Commit the transactions in files, in order, and print each reply.")
 final class Transact implements Callable<Integer> {
+  /** Starts the keys that this command draws. */
+  private static final String DRAWN = "varve-run-";
+
   @Mixin private final CallOptions options = new CallOptions();
 
   @Parameters(
@@ -38,7 +43,11 @@ final class Transact implements Callable<Integer> {
   @Option(names = "--reason", description = "The reason to record.")
   private @Nullable String reason;
 
-  private record Item(String place, Map<String, @Nullable Object> fields) {}
+  private record Item(String place, Map<String, @Nullable Object> fields) {
+    boolean isKeyless() {
+      return fields.get("key") == null;
+    }
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -53,23 +62,31 @@ final class Transact implements Callable<Integer> {
                 transactions.get(i)));
       }
     }
-    String runKey = key != null ? key : UUID.randomUUID().toString();
+    String runKey = key != null ? key : DRAWN + UUID.randomUUID();
+    if (key == null && items.stream().anyMatch(Item::isKeyless)) {
+      Console.note("If this is cut short, run it again with --key " + runKey);
+    }
     for (int i = 0; i < items.size(); i++) {
       Map<String, @Nullable Object> fields = items.get(i).fields();
-      fields.putIfAbsent("key", items.size() == 1 ? runKey : runKey + "/" + (i + 1));
       fields.putIfAbsent("user", user);
       fields.putIfAbsent("reason", reason);
+      boolean saved = false;
       try {
+        if (items.get(i).isKeyless()) {
+          fields.put(
+              "key", i == 0 ? firstKey(client, runKey, items.size()) : runKey + "/" + (i + 1));
+        }
         Duration limit = options.limit(fields);
-        Console.print(
-            options.format(), client.call("/v1/transact", fields, options.format(), limit).body());
+        byte[] reply = client.call("/v1/transact", fields, options.format(), limit).body();
+        saved = true;
+        Console.print(options.format(), reply);
       } catch (VarveException e) {
-        String message = items.get(i).place() + ": " + e.getMessage();
+        String message = items.get(i).place() + (saved ? " is saved, but " : ": ") + e.getMessage();
         if (i > 0) {
           message +=
               ". The " + (i == 1 ? "transaction before it is" : i + " before it are") + " saved";
         }
-        if (i > 0 || e.code() == ErrorCode.UNKNOWN_OUTCOME) {
+        if (i > 0 || saved || e.code() == ErrorCode.UNKNOWN_OUTCOME) {
           message +=
               ". To go on without saving anything twice, run this again with --key " + runKey;
         }
@@ -77,5 +94,25 @@ final class Transact implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /**
+   * A lone transaction has the caller's key as it is, and the first of several has a number too. An
+   * earlier run may have had more or fewer, so the form that it saved comes first.
+   */
+  private String firstKey(Client client, String runKey, int transactions) {
+    String numbered = runKey + "/1";
+    if (runKey.startsWith(DRAWN)) {
+      return numbered;
+    }
+    Map<String, @Nullable Object> fields = new HashMap<>();
+    fields.put("query", "[:find [?key ...] :in $ [?key ...] :where [_ :db/txKey ?key]]");
+    fields.put("args", List.of(List.of(runKey, numbered)));
+    fields.put("sync", true);
+    Object result =
+        client.call("/v1/query", fields, Format.JSON, options.limit(fields)).field("result");
+    return result instanceof List<?> found && found.size() == 1
+        ? String.valueOf(found.getFirst())
+        : transactions == 1 ? runKey : numbered;
   }
 }
