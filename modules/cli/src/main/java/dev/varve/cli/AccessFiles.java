@@ -42,6 +42,7 @@ record AccessFiles(ClusterDir dir) {
       if (!named(list, name).isEmpty()) {
         throw VarveException.invalid("there is already a token named " + name);
       }
+      markAdded(line);
       return new AccessList(List.of(line), List.of(), List.of());
     });
     return secret;
@@ -65,11 +66,22 @@ record AccessFiles(ClusterDir dir) {
     return addToken(name, access);
   }
 
-  /** Makes a new admin token unless the directory holds one that is still accepted. */
+  /**
+   * Makes a new admin token unless the directory holds one that is still accepted. It revokes none.
+   */
   void ensureAdminToken() throws IOException {
     if (!Files.exists(dir.adminToken())
         || TokenFile.find(tokens(), Files.readString(dir.adminToken()).strip()) == null) {
-      SmallFiles.replace(dir.adminToken(), renewToken(ADMIN, Access.ADMIN) + "\n");
+      String name = ADMIN;
+      for (int n = 2; !named(read(), name).isEmpty(); n++) {
+        name = ADMIN + "-" + n;
+      }
+      SmallFiles.replace(dir.adminToken(), addToken(name, Access.ADMIN) + "\n");
+      if (!name.equals(ADMIN)) {
+        Console.note(
+            "%s held no valid token, and now has a new one, named %s. The others still work."
+                .formatted(dir.adminToken(), name));
+      }
     }
   }
 
@@ -102,6 +114,27 @@ record AccessFiles(ClusterDir dir) {
         dir.tokens().write(after.tokens());
       }
       return after;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Leaves out the tokens that release 0.2.0 may have revoked, which it did by dropping their lines
+   * from another copy of the directory.
+   */
+  AccessList vouchedFor(AccessList list) {
+    List<String> added = dir.addedTokens().read();
+    return new AccessList(
+        list.tokens().stream().filter(added::contains).toList(),
+        list.revokedTokens(),
+        list.revokedCertificates());
+  }
+
+  private void markAdded(String line) {
+    try {
+      dir.addedTokens()
+          .write(Stream.concat(dir.addedTokens().read().stream(), Stream.of(line)).toList());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

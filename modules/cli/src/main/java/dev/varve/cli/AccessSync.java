@@ -6,6 +6,7 @@ import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
 import dev.varve.server.Server;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
@@ -30,31 +31,42 @@ final class AccessSync {
     this.client = new Client(dir);
   }
 
-  /** Merges the two lists, which needs a majority of the log group, and returns the version. */
-  static long merge(ClusterDir dir, Host admin) {
+  /** The cluster's list. */
+  record Merged(AccessList list, long version) {}
+
+  /** Merges the two lists, which needs a majority of the log group. */
+  static Merged merge(ClusterDir dir, Host admin) {
     Refs refs = new QuorumClient(admin, dir.cluster(), LogConfig.defaults()).refs();
+    AccessFiles files = new AccessFiles(dir);
     while (true) {
       RefReader.Ref ref = admin.await(refs.read(AccessList.REF));
       AccessList shared = AccessList.of(ref);
-      AccessList merged = shared.merge(new AccessFiles(dir).extend(_ -> shared));
+      AccessList own = files.extend(_ -> shared);
+      AccessList merged = shared.merge(ref.version() == 0 ? own : files.vouchedFor(own));
       boolean same = ref.version() > 0 && merged.equals(shared);
       if (same || admin.await(refs.compareAndSet(AccessList.REF, ref.version(), merged.encode()))) {
         new RevocationList(dir).publish(admin, refs);
-        return same ? ref.version() : ref.version() + 1;
+        return new Merged(merged, same ? ref.version() : ref.version() + 1);
       }
     }
   }
 
-  /** Merges the lists if storage is there to ask. Returns why not, or null. */
-  @Nullable String tryMerge() {
+  /** As {@link #merge(ClusterDir, Host)}, and fails at once if storage is plainly not there. */
+  Merged merge() {
     if (isDormant()) {
-      return "its storage is not running";
+      throw new VarveException(ErrorCode.UNAVAILABLE, "no storage node answers");
     }
     try (Host admin = dir.admin()) {
-      merge(dir, admin);
-      return null;
-    } catch (VarveException e) {
-      return e.getMessage();
+      return merge(dir, admin);
+    }
+  }
+
+  /** Merges the lists if storage is there to ask. */
+  void tryMerge() {
+    try {
+      merge();
+    } catch (VarveException _) {
+      // Spreading the change will say why.
     }
   }
 
@@ -65,16 +77,11 @@ final class AccessSync {
    * @return what keeps the changes from holding everywhere, or null
    */
   @Nullable String spread(@Nullable String shutOut) {
-    if (isDormant()) {
-      Console.note(
-          "Storage is not running. \"varve up\", \"varve create\" or \"varve token sync\" sends it this change.");
-      return null;
-    }
     long version;
-    try (Host admin = dir.admin()) {
-      version = merge(dir, admin);
+    try {
+      version = merge().version();
     } catch (VarveException e) {
-      return "the change is saved in %s, but has not reached the cluster: %s. Once storage is back, run \"varve token sync\""
+      return "the change is saved in %s, but has not reached the cluster: %s. Once storage is up, run \"varve token sync\". \"varve up\" and \"varve create\" send it too"
           .formatted(dir.root(), e.getMessage());
     }
     return await(
@@ -116,11 +123,12 @@ final class AccessSync {
     }
   }
 
-  /** Tells whether the database is yet to be created, or is on this machine and stopped. */
+  /** A copy of the directory may be from before the database was created, so storage is asked. */
   private boolean isDormant() {
-    return dir.setting(ClusterDir.CREATE_IMPORTING) != null
-        || (dir.nodes().stream().allMatch(node -> Server.isLoopback(node.address()))
-            && client.health(dir.nodes()).stream().noneMatch(Client.Health::answered));
+    List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
+    return (dir.setting(ClusterDir.CREATE_IMPORTING) != null
+            || stores.stream().allMatch(node -> Server.isLoopback(node.address())))
+        && client.health(stores).stream().noneMatch(Client.Health::answered);
   }
 
   private static String names(List<Client.Health> nodes) {

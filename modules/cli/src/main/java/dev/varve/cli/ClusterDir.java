@@ -19,12 +19,15 @@ import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -85,6 +88,11 @@ record ClusterDir(Path root) {
 
   TokenFile revokedTokens() {
     return new TokenFile(root.resolve("revoked-tokens"));
+  }
+
+  /** Lists the tokens that were made here by a release that records every revocation. */
+  TokenFile addedTokens() {
+    return new TokenFile(root.resolve("added-tokens"));
   }
 
   Path data(String name) {
@@ -192,24 +200,52 @@ record ClusterDir(Path root) {
     }
   }
 
-  /** Writes a new cluster's files. The cluster file comes last, so a crash leaves no cluster. */
+  /** Throws if the directory has lost its cluster file, since a new cluster would ruin the rest. */
+  void checkNoRemains() {
+    if (exists()) {
+      return;
+    }
+    Stream<Path> keys =
+        Files.exists(unfinishedClusterFile())
+            ? Stream.of()
+            : Stream.of(
+                credentials("authority"), credentials(ADMIN), keys().resolve(KeyFiles.SECRET));
+    Stream<Path> stores =
+        Stream.of(Objects.requireNonNullElse(root.toFile().list(), new String[0]))
+            .filter(name -> name.matches(Role.STORAGE.label() + "-\\d+"))
+            .map(this::data);
+    Path found = Stream.concat(stores, keys).filter(Files::exists).findFirst().orElse(null);
+    if (found != null) {
+      throw VarveException.invalid(
+          "%s has %s but no cluster.json: put that file back, or use another directory"
+              .formatted(root, root.relativize(found)));
+    }
+  }
+
+  /** While this exists, the keys are of a cluster that nobody has been told of. */
+  private Path unfinishedClusterFile() {
+    return root.resolve("cluster.json.unfinished");
+  }
+
+  /**
+   * Writes a new cluster's files. The cluster file gets its name last, so a crash leaves no
+   * cluster.
+   */
   void initialise(List<Cluster.Node> nodes, boolean importing) throws IOException {
     checkNotEmbedded();
-    for (Cluster.Node node : nodes) {
-      if (node.role() == Role.STORAGE && Files.exists(data(node.name()))) {
-        throw VarveException.invalid(
-            root
-                + " has the folder "
-                + node.name()
-                + " but no cluster.json: put that file back, or use another directory");
-      }
-    }
+    checkNoRemains();
+    UUID database = UUID.randomUUID();
+    Files.createDirectories(root);
+    ClusterFile.write(unfinishedClusterFile(), new Cluster(database, nodes));
     newAuthority(nodes);
     new AccessFiles(this).ensureAdminToken();
     set(CREATE_IMPORTING, importing);
-    UUID database = UUID.randomUUID();
+    new Copies(this).markOriginal();
     KeyFiles.create(credentials(), database);
-    ClusterFile.write(clusterFile(), new Cluster(database, nodes));
+    Files.move(unfinishedClusterFile(), clusterFile(), StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel folder = FileChannel.open(root)) {
+      folder.force(true);
+    }
   }
 
   /** Makes an authority, and credentials for commands, applications and some nodes. */
@@ -251,7 +287,7 @@ record ClusterDir(Path root) {
     Cluster before = cluster();
     for (Cluster.Node node : nodes) {
       if (before.nodes().stream().noneMatch(old -> old.name().equals(node.name()))) {
-        issue(CertificateAuthority.load(credentials("authority")), node);
+        issueUnlessHeld(node);
       }
     }
     Cluster after = new Cluster(before.database(), nodes);
@@ -305,6 +341,24 @@ record ClusterDir(Path root) {
 
   private Path settingsFile() {
     return root.resolve("settings.properties");
+  }
+
+  /**
+   * Credentials that were written over could never be revoked, so a node takes those of its name.
+   */
+  private void issueUnlessHeld(Cluster.Node node) {
+    Path pem = credentials(node.name());
+    Credentials held = Files.exists(pem) ? Credentials.load(pem) : null;
+    if (held == null
+        || Revocations.beside(clusterFile())
+            .serials()
+            .contains(held.certificate().getSerialNumber())) {
+      issue(CertificateAuthority.load(credentials("authority")), node);
+    } else if (held.holder().role() != node.role()) {
+      throw VarveException.invalid(
+          "the name %1$s has credentials of another role. \"varve credentials %1$s --revoke\" frees it"
+              .formatted(node.name()));
+    }
   }
 
   private void issue(CertificateAuthority authority, Cluster.Node node) {

@@ -50,6 +50,7 @@ final class Demo implements Callable<Integer> {
           dir.root() + " holds a database that is not the demo's: give another --dir");
     }
     dir.checkNotEmbedded();
+    dir.checkNoRemains();
     Files.createDirectories(dir.root());
     dir.set("demo", true);
     String token = new AccessFiles(dir).renewToken("demo-console", Access.READ);

@@ -1,11 +1,15 @@
 package dev.varve.cli;
 
+import dev.varve.index.root.Catalog;
 import dev.varve.model.VarveException;
 import dev.varve.node.Nodes;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.storage.Refs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +38,13 @@ final class Deploy {
       throw VarveException.invalid("the database of " + dir.root() + " has already been created");
     }
     try (Host host = dir.admin()) {
-      Nodes.create(host, cluster, Boolean.parseBoolean(importing));
+      Copies copies = new Copies(dir);
+      Refs refs = new QuorumClient(host, cluster, LogConfig.defaults()).refs();
+      if (copies.isOriginal()) {
+        Nodes.create(host, cluster, Boolean.parseBoolean(importing));
+      } else if (host.await(refs.read(Catalog.REF)).version() == 0) {
+        throw copies.notOriginal();
+      }
       AccessSync.merge(dir, host);
     }
     dir.set(ClusterDir.CREATE_IMPORTING, null);

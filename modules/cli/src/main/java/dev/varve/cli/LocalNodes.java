@@ -167,6 +167,7 @@ final class LocalNodes implements AutoCloseable {
           "%s is at %s, not on loopback: run \"varve %s\" on that machine"
               .formatted(node.name(), node.address(), node.role().label()));
     }
+    new Copies(dir).claimNodes();
     Path log = dir.log(node.name());
     Files.createDirectories(log.resolveSibling("."));
     Files.createDirectories(dir.data(node.name()));

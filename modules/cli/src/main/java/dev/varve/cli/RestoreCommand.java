@@ -14,13 +14,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "restore", description = "Check a backup, and make a new cluster from it.")
 final class RestoreCommand implements Callable<Integer> {
+  /**
+   * The setting that names the nodes that a restore has started, and must stop if it is run again.
+   */
+  static final String STARTED = "restoreStarted";
+
   @Option(names = "--from", required = true, paramLabel = "B", description = "The backup.")
   private Path from = Path.of("");
 
@@ -69,7 +76,8 @@ final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void checkUnused(ClusterDir dir, BackupSource backup) {
+  private static void checkUnused(ClusterDir dir, BackupSource backup) throws IOException {
+    dir.checkNoRemains();
     String begun = dir.setting(ClusterDir.RESTORING);
     if (Files.exists(dir.root().resolve(Embedded.CLUSTER_FILE))
         || (dir.exists() && dir.setting(ClusterDir.CREATE_IMPORTING) == null && begun == null)) {
@@ -80,6 +88,10 @@ final class RestoreCommand implements Callable<Integer> {
       throw VarveException.invalid(
           dir.root() + " holds part of another backup: restore into a new directory");
     }
+    Copies copies = new Copies(dir);
+    if (dir.exists() && !copies.isOriginal()) {
+      throw copies.notOriginal();
+    }
   }
 
   /** Storage nodes on this machine run only for as long as it takes. */
@@ -87,12 +99,15 @@ final class RestoreCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
     Client client = new Client(dir);
+    List<String> startedBefore =
+        List.of(Objects.requireNonNullElse(dir.setting(STARTED), "").split(",", -1));
     List<Cluster.Node> own =
         client.health(stores).stream()
-            .filter(node -> !node.answered())
+            .filter(node -> !node.answered() || startedBefore.contains(node.node().name()))
             .map(Client.Health::node)
             .filter(node -> Server.isLoopback(node.address()))
             .toList();
+    dir.set(STARTED, own.stream().map(Cluster.Node::name).collect(Collectors.joining(",")));
     try (Host admin = dir.admin()) {
       Up.check(dir, local.start(own, Up.PATIENCE, () -> client.firstUnhealthy(own)));
       DatabaseInfo database = restore.into(admin, dir.cluster(), Console::note);
@@ -102,6 +117,7 @@ final class RestoreCommand implements Callable<Integer> {
       return database;
     } finally {
       local.stop(own);
+      dir.set(STARTED, null);
     }
   }
 

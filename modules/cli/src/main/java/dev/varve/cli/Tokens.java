@@ -2,6 +2,8 @@ package dev.varve.cli;
 
 import dev.varve.model.VarveException;
 import dev.varve.server.Access;
+import dev.varve.server.TokenFile.Token;
+import dev.varve.storage.access.AccessList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,8 +26,15 @@ final class Tokens {
               description = "read, write or admin.")
           Access role) {
     AccessSync cluster = new AccessSync(dir.get());
-    var _ = cluster.tryMerge();
-    Console.print(new AccessFiles(dir.get()).addToken(name, role));
+    cluster.tryMerge();
+    AccessFiles files = new AccessFiles(dir.get());
+    String secret = files.addToken(name, role);
+    try {
+      Console.print(secret);
+    } catch (VarveException e) {
+      files.revokeToken(name); // Nobody has its secret, and it would keep the name.
+      throw e;
+    }
     String problem = cluster.spread(null);
     if (problem != null) {
       Console.note("Not every node accepts it yet: " + problem);
@@ -34,21 +43,25 @@ final class Tokens {
 
   @Command(description = "List the tokens' names and roles.")
   void list(@Mixin DirOption dir) {
-    String problem = new AccessSync(dir.get()).tryMerge();
-    if (problem != null) {
-      Console.note("These are the directory's tokens. The cluster was not asked: " + problem);
+    AccessList list;
+    try {
+      list = new AccessSync(dir.get()).merge().list();
+    } catch (VarveException e) {
+      Console.note(
+          "These are the directory's tokens. The cluster was not asked: " + e.getMessage());
+      list = new AccessFiles(dir.get()).read();
     }
     Console.table(
-        new AccessFiles(dir.get())
-            .tokens().stream()
-                .map(token -> List.of(token.name(), token.access().label()))
-                .toList());
+        list.tokens().stream()
+            .map(Token::parse)
+            .map(token -> List.of(token.name(), token.access().label()))
+            .toList());
   }
 
   @Command(description = "Stop accepting a token.")
   void revoke(@Mixin DirOption dir, @Parameters(paramLabel = "NAME") String name) {
     AccessSync cluster = new AccessSync(dir.get());
-    var _ = cluster.tryMerge();
+    cluster.tryMerge();
     AccessFiles files = new AccessFiles(dir.get());
     if (!files.knowsToken(name)) {
       throw VarveException.invalid("there is no token named " + name);

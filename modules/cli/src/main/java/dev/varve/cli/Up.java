@@ -7,6 +7,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.server.Server;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,8 +62,10 @@ final class Up implements Callable<Integer> {
     Console.print(
         "The cluster in "
             + dir.root()
-            + " takes writes. Its admin token is in "
-            + dir.adminToken());
+            + " takes writes"
+            + (Files.exists(dir.adminToken())
+                ? ". Its admin token is in " + dir.adminToken()
+                : ""));
     cluster
         .nodes(Role.PEER)
         .forEach(peer -> Console.print(peer.name() + "  " + Server.url(peer.http())));
@@ -79,9 +82,15 @@ final class Up implements Callable<Integer> {
       if (!dir.exists()) {
         initialise(dir);
       }
+      checkNoStrangers(dir, local);
       boolean cold = dir.cluster().nodes().stream().noneMatch(local::isRunning);
-      Cluster cluster = dir.update(reopened(dir, cold));
-      new AccessFiles(dir).ensureAdminToken();
+      Cluster before = dir.cluster();
+      List<Cluster.Node> nodes = reopened(dir, cold);
+      new Copies(dir).claimNodes();
+      Cluster cluster = dir.update(nodes);
+      if (System.getenv("VARVE_TOKEN") == null) {
+        new AccessFiles(dir).ensureAdminToken();
+      }
       if (indexAfter != null) {
         dir.set(ClusterDir.INDEX_AFTER, indexAfter);
       }
@@ -90,10 +99,32 @@ final class Up implements Callable<Integer> {
       } catch (VarveException e) {
         if (cold && e.code() != ErrorCode.NOT_READY) {
           local.undo();
+          dir.update(before.nodes());
         }
         throw e;
       }
       return cluster;
+    }
+  }
+
+  /**
+   * A listed node that this directory did not start runs in the foreground, or from another copy.
+   * Its ports must not be taken for another program's, nor the node for one of these.
+   */
+  private static void checkNoStrangers(ClusterDir dir, LocalNodes local) {
+    List<Cluster.Node> idle =
+        dir.nodes().stream()
+            .filter(node -> Server.isLoopback(node.address()) && !local.isRunning(node))
+            .toList();
+    List<String> names =
+        new Client(dir)
+            .health(idle).stream().filter(Client.Health::isUp).map(up -> up.node().name()).toList();
+    if (!names.isEmpty()) {
+      throw VarveException.invalid(
+          ("nodes of this database are running that were not started from %s: %s. If they run in the"
+                  + " foreground, start the others in the same way. If this directory is a copy,"
+                  + " \"varve backup\" and \"varve restore\" make a separate database")
+              .formatted(dir.root(), String.join(", ", names)));
     }
   }
 

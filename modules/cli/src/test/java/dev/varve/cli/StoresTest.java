@@ -102,6 +102,24 @@ class StoresTest {
   }
 
   @Test
+  void aRestoreThatWasKilledLeavesNothingRunningOnceItIsRunAgain(@TempDir Path home)
+      throws Exception {
+    Shell varve = new Shell(home);
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    String here = "=127.0.0.1";
+    varve.ok("init", "--port=0", "--storage" + here, "--transactors" + here, "--indexers" + here);
+    try {
+      // This is how a run is left that is killed once its storage is up.
+      varve.ok("start", "storage-1");
+      dir.set(RestoreCommand.STARTED, "storage-1");
+      varve.ok("restore", "--from", FIXTURE.resolve("backup").toString());
+      assertThat(dir.pidFile("storage-1").pid()).isNull();
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  @Test
   void noClusterIsMadeOverAnEmbeddedDatabase(@TempDir Path home) throws Exception {
     Embedded.open(home.resolve("db")).close();
     Shell varve = new Shell(home);

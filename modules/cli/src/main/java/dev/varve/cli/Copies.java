@@ -1,0 +1,68 @@
+package dev.varve.cli;
+
+import dev.varve.model.VarveException;
+import dev.varve.runtime.SmallFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * Tells a cluster's directory from its copies. They have the same identity, certificates and ports,
+ * so no node or client could tell two databases that came of them apart.
+ */
+record Copies(ClusterDir dir) {
+  /** The setting that says where the directory was when it last started a node. */
+  private static final String HOME = "home";
+
+  /** The setting that says which file on the disk {@link #original} was made as. */
+  private static final String MADE_AS = "madeAs";
+
+  /** Leaves a mark that goes with the directory if it is renamed, and not if it is copied. */
+  void markOriginal() throws IOException {
+    SmallFiles.publish(original(), "This tells the directory that made the cluster from a copy.\n");
+    dir.set(MADE_AS, madeAs());
+  }
+
+  /** Only the original knows whether the identity has been given to a database. */
+  boolean isOriginal() throws IOException {
+    String made = dir.setting(MADE_AS);
+    return made == null || (Files.exists(original()) && made.equals(madeAs()));
+  }
+
+  VarveException notOriginal() {
+    return VarveException.invalid(
+        dir.root()
+            + " is a copy, and cannot know whether its identity already belongs to a database. Use the"
+            + " directory that \"varve init\" made, or run that again in a new one");
+  }
+
+  /** Makes this the directory that runs the nodes, unless the one that it was copied from is. */
+  void claimNodes() throws IOException {
+    Path here = dir.root().toRealPath();
+    String home = dir.setting(HOME);
+    if (here.toString().equals(home)) {
+      return;
+    }
+    ClusterDir other = new ClusterDir(home == null ? here : Path.of(home));
+    if (other.exists()
+        && !Files.isSameFile(other.root(), here)
+        && other.cluster().database().equals(dir.cluster().database())) {
+      throw VarveException.invalid(
+          ("%s is a copy of %s, and their nodes would mix. \"varve backup\" and \"varve restore\" make a"
+                  + " separate database. For this copy to take the other's place, stop that one and"
+                  + " move it away")
+              .formatted(dir.root(), other.root()));
+    }
+    dir.set(HOME, here);
+  }
+
+  private Path original() {
+    return dir.root().resolve("original");
+  }
+
+  private String madeAs() throws IOException {
+    Map<String, Object> file = Files.readAttributes(original(), "unix:ino,creationTime");
+    return file.get("ino") + " " + file.get("creationTime");
+  }
+}
