@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Scalars are null, {@link Boolean}, {@link String}, {@link Keyword}, {@link Symbol}, {@link
  * Long}, {@link BigInteger}, {@link BigDecimal} and {@link Double}. The tags are {@code #inst}
  * ({@link Instant}), {@code #uuid}, {@code #db/id} ({@link TempId}), {@code #bytes} (base64, {@link
- * Bytes}), {@code #uri} and {@code #symbol}, for a symbol whose name EDN would read as something
- * else. A vector is a {@link List} and a list is an {@link EdnList}. Sets and maps keep the order
- * in which they were written. From Clojure's notation, a type hint is skipped and a regular
- * expression is read as its text.
+ * Bytes}), {@code #uri}, and {@code #symbol} and {@code #keyword} for a name that EDN would read as
+ * something else. A vector is a {@link List} and a list is an {@link EdnList}. Sets and maps keep
+ * the order in which they were written. From Clojure's notation, a type hint is skipped and a
+ * regular expression is read as its text.
  *
  * <p>Malformed text is an invalid error that names the line and the column.
  */
@@ -79,6 +79,8 @@ public final class Edn {
       case null -> out.append("nil");
       case String text -> quote(out, text);
       case Symbol symbol when !readsBack(symbol) -> quote(out.append("#symbol "), symbol.text());
+      case Keyword keyword when !readsBack(keyword) ->
+          quote(out.append("#keyword "), keyword.text());
       case Keyword _, Symbol _, Long _, Integer _, Boolean _, Double _, Float _ -> out.append(data);
       case BigDecimal number -> out.append(number).append('M');
       case BigInteger number -> out.append(number).append('N');
@@ -105,6 +107,16 @@ public final class Edn {
         out.append('}');
       }
       default -> throw VarveException.invalid("EDN has no form for " + data.getClass().getName());
+    }
+  }
+
+  /** Java can make any keyword, and EDN has none whose name starts with a digit after its slash. */
+  private static boolean readsBack(Keyword keyword) {
+    try {
+      return Keyword.of(keyword.text()).equals(keyword)
+          && (keyword.namespace().isEmpty() || !Character.isDigit(keyword.name().charAt(0)));
+    } catch (VarveException e) {
+      return false;
     }
   }
 

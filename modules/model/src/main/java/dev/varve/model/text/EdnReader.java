@@ -122,6 +122,9 @@ final class EdnReader {
       if (text.startsWith("#\"", position)) {
         return regex();
       }
+      if (text.startsWith(":", position)) {
+        return keyword();
+      }
       Object token;
       try {
         // Queries written for Clojure carry type hints, such as ^String, which say nothing here.
@@ -140,6 +143,16 @@ final class EdnReader {
       }
       form(token(depth + 1), depth + 1);
     }
+  }
+
+  /** Reads every keyword that can be saved, of which the library knows only some. */
+  private Object keyword() {
+    while (position < text.length()
+        && text.charAt(position) > ' '
+        && ",;()[]{}\"\\".indexOf(text.charAt(position)) < 0) {
+      position++;
+    }
+    return at(tokenStart, () -> Keyword.of(text.substring(tokenStart, position)));
   }
 
   /** Reads Clojure's {@code #"\d+"} as the text between the quotes, backslashes and all. */
@@ -208,7 +221,7 @@ final class EdnReader {
         Object body = form(token(depth + 1), depth + 1);
         yield at(start, () -> tagged(tag.toString(), body));
       }
-      case us.bpsm.edn.Keyword keyword -> at(start, () -> Keyword.of(keyword.toString()));
+
       case us.bpsm.edn.Symbol symbol -> new Symbol(symbol.toString());
       case Character _ -> throw invalid(start, "a character is not a value: write a string");
       case Double number when number.isInfinite() ->
@@ -264,6 +277,7 @@ final class EdnReader {
       case "#bytes" -> Coercion.to(ValueType.BYTES, body);
       case "#uri" -> Coercion.to(ValueType.URI, body);
       case "#symbol" -> Coercion.to(ValueType.SYMBOL, body);
+      case "#keyword" -> new Keyword((String) Coercion.to(ValueType.STRING, body));
       case "#db/id" -> tempId(body);
       default -> throw VarveException.invalid("unknown tag " + tag);
     };

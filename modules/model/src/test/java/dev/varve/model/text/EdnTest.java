@@ -118,4 +118,18 @@ class EdnTest {
       assertThat(Edn.parse(Edn.print(forms))).as("%s", text).isEqualTo(forms);
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"code/4711", "statut/clôturé", "peril/water/pipe", "Claim code", ":a", ""})
+  void aKeywordComesBackWhateverItsName(String name) {
+    List<Keyword> data = List.of(new Keyword(name), new Keyword("next"));
+
+    assertThat(Edn.parse(Edn.print(data))).isEqualTo(data);
+  }
+
+  @Test
+  void aKeywordThatCanBeSavedCanBeWrittenBare() {
+    assertThat(Edn.parse("[:cause/101]")).isEqualTo(List.of(new Keyword("cause/101")));
+  }
 }
