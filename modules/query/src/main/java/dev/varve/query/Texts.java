@@ -1,10 +1,13 @@
 package dev.varve.query;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -27,11 +30,20 @@ final class Texts {
   private static final int MAX_PATTERN_LENGTH = 4096;
   private static final int MAX_STEPS = 1 << 24;
   private static final int CASE_CHUNK = 1024;
+  private static final int MAX_PROBES = 4 * MAX_STEPS;
+  private static final int MOST_COMPILED = 128;
 
-  /** A text that fails once a search has read too many of its characters. */
+  private static final Cache<String, Pattern> COMPILED =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MOST_COMPILED).build();
+
+  /**
+   * A text that fails once a search has read too many of its characters, or made too many of the
+   * probes of a {@link Regex}.
+   */
   private static final class Metered implements CharSequence {
     private final String text;
     private int steps;
+    private int probes;
 
     Metered(String text) {
       this.text = text;
@@ -40,13 +52,16 @@ final class Texts {
     @Override
     public char charAt(int index) {
       if (++steps > MAX_STEPS) {
-        throw VarveException.invalid("the search takes more than " + MAX_STEPS + " steps");
+        throw tooLong();
       }
       return text.charAt(index);
     }
 
     @Override
     public int length() {
+      if (++probes > MAX_PROBES) {
+        throw tooLong();
+      }
       return text.length();
     }
 
@@ -62,6 +77,10 @@ final class Texts {
   }
 
   private Texts() {}
+
+  private static VarveException tooLong() {
+    return VarveException.invalid("the search takes more than " + MAX_STEPS + " steps");
+  }
 
   static String join(String separator, Collection<?> values) {
     StringJoiner text = new StringJoiner(separator);
@@ -127,8 +146,26 @@ final class Texts {
         });
   }
 
+  /** As {@link Pattern#split}, whose own matcher would not count the probes. */
   static List<String> split(String text, String regex) {
-    return search(regex, text, found -> List.of(found.pattern().split(new Metered(text), 0)));
+    return search(
+        regex,
+        text,
+        found -> {
+          List<String> parts = new ArrayList<>();
+          int start = 0;
+          while (found.find()) {
+            if (found.end() > 0) {
+              parts.add(text.substring(start, found.start()));
+              start = found.end();
+            }
+          }
+          parts.add(text.substring(start));
+          while (start > 0 && !parts.isEmpty() && parts.getLast().isEmpty()) {
+            parts.removeLast();
+          }
+          return List.copyOf(parts);
+        });
   }
 
   static String replace(String text, String part, String replacement) {
@@ -147,7 +184,11 @@ final class Texts {
       throw VarveException.invalid("a pattern has at most " + MAX_PATTERN_LENGTH + " characters");
     }
     try {
-      return use.apply(Pattern.compile(regex).matcher(new Metered(text)));
+      return use.apply(
+          COMPILED
+              .get(regex, Regex::compile)
+              .matcher(new Metered(text))
+              .useTransparentBounds(true));
     } catch (StackOverflowError e) {
       // Not INVALID: the depth depends on the thread, so no other clause may excuse this row.
       throw new VarveException(
