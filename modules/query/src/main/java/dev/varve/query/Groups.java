@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Groups {
   private static final int ENTRY_BYTES = 64;
+  private static final int DIGITS_THAT_SQUARE_SAFELY = 150;
 
   /** Finds a group by the plain columns of a tuple. */
   private final class Key {
@@ -61,7 +63,7 @@ final class Groups {
   private @Nullable Object @Nullable [] last;
   private long heldBytes;
 
-  /** Whether some value is floating, so that a sum may prove too large for its type. */
+  /** Whether some value is floating or vast, so that a result may prove too large for a double. */
   private boolean mayOverflow;
 
   /** Takes a way to find the count of {@code (min 3 ?x)}. */
@@ -85,7 +87,8 @@ final class Groups {
     @Nullable Object[] group = last != null && hasSameKeys(last, tuple) ? last : find(tuple);
     last = group;
     for (int i : aggregated) {
-      mayOverflow |= tuple[i] instanceof Double || tuple[i] instanceof Float;
+      mayOverflow |=
+          tuple[i] instanceof Number number && !(number instanceof Long) && isVast(number);
       try {
         long grownBytes = tally(group, i).add(tuple[i]);
         if (grownBytes != 0) {
@@ -231,6 +234,14 @@ final class Groups {
   private void hold(long bytes) {
     heldBytes += bytes;
     budget.hold(bytes);
+  }
+
+  private static boolean isVast(Number number) {
+    if (Numbers.isFloating(number)) {
+      return true;
+    }
+    BigDecimal decimal = Numbers.decimal(number);
+    return decimal.precision() - decimal.scale() > DIGITS_THAT_SQUARE_SAFELY;
   }
 
   private static Tally tally(@Nullable Object[] group, int column) {

@@ -7,6 +7,7 @@ import dev.varve.model.VarveException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
@@ -70,6 +71,8 @@ final class Numbers {
   static final Operation REMAINDER =
       new Operation((a, b) -> a % b, BigInteger::remainder, BigDecimal::remainder, (a, b) -> a % b);
 
+  private static final BigDecimal HALF = new BigDecimal("0.5");
+
   private Numbers() {}
 
   static Number of(@Nullable Object value) {
@@ -82,6 +85,49 @@ final class Numbers {
   static Number modulo(Number a, Number b) {
     Number remainder = REMAINDER.apply(a, b);
     return sign(remainder) != 0 && sign(remainder) != sign(b) ? ADD.apply(remainder, b) : remainder;
+  }
+
+  /** Returns the mean of two numbers. That of two whole ones is whole too, or ends in a half. */
+  static Number midpoint(Number a, Number b) {
+    if (isFloating(a) || isFloating(b)) {
+      double sum = a.doubleValue() + b.doubleValue();
+      return finite(Double.isFinite(sum) ? sum / 2 : a.doubleValue() / 2 + b.doubleValue() / 2);
+    }
+    BigDecimal mean = decimal(a).add(decimal(b)).divide(BigDecimal.TWO);
+    if (a instanceof BigDecimal || b instanceof BigDecimal) {
+      return mean;
+    }
+    if (mean.scale() > 0) {
+      return doubleIfExact(mean);
+    }
+    return a instanceof Long && b instanceof Long
+        ? (Number) mean.longValueExact()
+        : mean.toBigInteger();
+  }
+
+  /** Rounds to a whole number, which is a double unless none holds it. */
+  static Number whole(Number number, RoundingMode mode) {
+    return doubleIfExact(exact(number).setScale(0, mode));
+  }
+
+  /** Rounds to the nearest long, and a half upwards. */
+  static long round(Number number) {
+    return exact(number).add(HALF).setScale(0, RoundingMode.FLOOR).longValueExact();
+  }
+
+  /** Returns the nearest double, or throws an invalid error if there is none. */
+  static Double finite(Number number) {
+    return (Double) Coercion.to(ValueType.DOUBLE, number);
+  }
+
+  /** As {@link #decimal}, but a double counts as the very number that its bits hold. */
+  static BigDecimal exact(Number number) {
+    return isFloating(number) ? new BigDecimal(number.doubleValue()) : decimal(number);
+  }
+
+  private static Number doubleIfExact(BigDecimal number) {
+    Double near = finite(number);
+    return exact(near).compareTo(number) == 0 ? near : number;
   }
 
   static int sign(Number number) {

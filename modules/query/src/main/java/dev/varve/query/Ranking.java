@@ -95,8 +95,7 @@ final class Ranking implements AutoCloseable {
       case MEDIAN ->
           kept.size() == 1
               ? kept.getFirst()
-              : Numbers.DIVIDE.apply(
-                  Numbers.ADD.apply(Numbers.of(kept.getFirst()), Numbers.of(kept.getLast())), 2L);
+              : Numbers.midpoint(Numbers.of(kept.getFirst()), Numbers.of(kept.getLast()));
       default -> kept;
     };
   }

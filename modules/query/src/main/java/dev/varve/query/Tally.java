@@ -99,9 +99,9 @@ final class Tally {
   @Nullable Object result() {
     return switch (function) {
       case SUM -> total();
-      case AVG -> sum.divide(BigDecimal.valueOf(count), MathContext.DECIMAL128).doubleValue();
-      case VARIANCE -> variance();
-      case STDDEV -> Math.sqrt(variance());
+      case AVG -> Numbers.finite(sum.divide(BigDecimal.valueOf(count), MathContext.DECIMAL128));
+      case VARIANCE -> Numbers.finite(variance());
+      case STDDEV -> deviation();
       case MIN, MAX -> extreme;
       default -> count;
     };
@@ -134,7 +134,7 @@ final class Tally {
         number instanceof BigDecimal
             ? DECIMAL
             : floating ? FLOATING : number instanceof BigInteger ? BIG : WHOLE;
-    BigDecimal exact = floating ? new BigDecimal(number.doubleValue()) : Numbers.decimal(number);
+    BigDecimal exact = Numbers.exact(number);
     sum = sum.add(exact);
     if (needsSquares()) {
       squares = squares.add(exact.multiply(exact));
@@ -151,12 +151,20 @@ final class Tally {
         : (Object) whole.longValueExact();
   }
 
-  private double variance() {
+  /** A variance can lie outside the doubles when its root does not. */
+  private Double deviation() {
+    BigDecimal variance = variance();
+    double near = variance.doubleValue();
+    return near >= Double.MIN_NORMAL && Double.isFinite(near)
+        ? (Double) Math.sqrt(near)
+        : Numbers.finite(variance.sqrt(MathContext.DECIMAL128));
+  }
+
+  private BigDecimal variance() {
     BigDecimal n = BigDecimal.valueOf(count);
     return squares
         .multiply(n)
         .subtract(sum.multiply(sum))
-        .divide(n.multiply(n), MathContext.DECIMAL128)
-        .doubleValue();
+        .divide(n.multiply(n), MathContext.DECIMAL128);
   }
 }
