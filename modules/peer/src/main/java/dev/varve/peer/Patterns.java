@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class Patterns {
   private static final int MAX_CHARACTERS = 1 << 18;
   private static final int MAX_SPELLED_DEPTH = 32;
-  private static final Keyword DEFAULT = new Keyword("default");
 
   private final Cache<String, PullPattern> parsed = cache();
   private final Cache<String, PullPattern> spelled = cache();
@@ -91,8 +90,7 @@ final class Patterns {
         return false;
       }
     }
-    // A default is handed back as the caller's own object, which may be a list that changes.
-    return !"default".equals(data) && !":default".equals(data) && !DEFAULT.equals(data);
+    return true;
   }
 
   private static Cache<String, PullPattern> cache() {

@@ -23,10 +23,13 @@ class PatternsTest {
   }
 
   @Test
-  void aPatternWithADefaultIsNotShared() {
-    List<Object> pattern = List.of(List.of("claim/tags", "default", new ArrayList<>()));
+  void aPatternWhoseDefaultHasChangedIsParsedAgain() {
+    List<String> fallback = new ArrayList<>();
+    List<?> pattern = List.of(List.of("claim/tags", "default", fallback));
+    PullPattern before = patterns.parse(pattern);
+    fallback.add("fraud");
 
-    assertThat(patterns.parse(pattern)).isNotSameAs(patterns.parse(pattern));
+    assertThat(patterns.parse(pattern)).isNotSameAs(before);
   }
 
   @Test

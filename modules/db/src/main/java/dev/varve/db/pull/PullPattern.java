@@ -4,10 +4,12 @@ import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
+import dev.varve.model.ValueSet;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -183,7 +185,7 @@ public final class PullPattern {
                 value instanceof String || value instanceof Symbol
                     ? new Keyword(word(value))
                     : keyword(value, place);
-        case "default" -> fallback = value;
+        case "default" -> fallback = frozen(value, 0);
         case "limit" -> limit = value == null ? Integer.MAX_VALUE : count(value, 1, place);
         case "offset" -> offset = count(value, 0, place);
         case "xform" -> transform = transform(value, place);
@@ -194,6 +196,25 @@ public final class PullPattern {
     }
     return new Selection(
         place, name, new Options(key, offset, limit, fallback, transform), null, 0);
+  }
+
+  /** Copies a default so that it cannot be changed, since every result shares it. */
+  private static @Nullable Object frozen(@Nullable Object data, int depth) {
+    if (depth > Pull.MAX_DEPTH) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, "a default is nested more than " + Pull.MAX_DEPTH + " deep");
+    }
+    if (data instanceof Map<?, ?> map) {
+      Map<@Nullable Object, @Nullable Object> copy = new LinkedHashMap<>();
+      map.forEach((key, value) -> copy.put(frozen(key, depth + 1), frozen(value, depth + 1)));
+      return Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(copy);
+    }
+    if (data instanceof Collection<?> items) {
+      List<@Nullable Object> copy =
+          items.stream().<@Nullable Object>map(item -> frozen(item, depth + 1)).toList();
+      return items instanceof Set ? new ValueSet(copy) : copy;
+    }
+    return data;
   }
 
   /** Rewrites {@code (limit name n)} and {@code (default name value)} as a name and an option. */
