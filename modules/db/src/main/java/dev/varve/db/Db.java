@@ -4,6 +4,7 @@ import dev.varve.db.lists.Sieve;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
+import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Unit;
@@ -36,6 +37,14 @@ public interface Db {
    * @throws dev.varve.model.VarveException invalid, if it is unknown today too
    */
   @Nullable Attribute attribute(Object name);
+
+  /**
+   * Resolves an ident as {@link #attribute} does a name, so one that was given after t counts.
+   *
+   * @return {@link dev.varve.model.Ids#NONE} if its entity had no ident yet at t
+   * @throws dev.varve.model.VarveException invalid, if it is unknown today too
+   */
+  long entity(Keyword ident);
 
   /**
    * Resolves an id, an ident or a lookup ref as of t. An id is returned as it is.

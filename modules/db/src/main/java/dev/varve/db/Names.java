@@ -11,11 +11,18 @@ import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the entities and values that a caller wrote, against one database value. */
 public final class Names {
-  private Names() {}
+  private final Db db;
+  private final ToLongFunction<Keyword> idents;
+
+  private Names(Db db, ToLongFunction<Keyword> idents) {
+    this.db = db;
+    this.idents = idents;
+  }
 
   /** Finds an attribute in a schema by name or id, or returns null. */
   static @Nullable Attribute attribute(Schema schema, Object name) {
@@ -32,12 +39,33 @@ public final class Names {
 
   /** Does {@link Db#resolve} by way of the value's own {@link Db#lookup}. */
   public static long resolve(Db db, Object entity) {
+    return asOfBasis(db).resolve(entity);
+  }
+
+  /** Does {@link Db#coerce} by way of the value's own {@link Db#lookup}. */
+  public static @Nullable Object coerce(Db db, Attribute attribute, Object given) {
+    return asOfBasis(db).coerce(attribute, given);
+  }
+
+  /**
+   * Reads each ident as {@link Db#entity} does, for a caller to whom an unknown one is a mistake.
+   */
+  public static Names known(Db db) {
+    return new Names(db, db::entity);
+  }
+
+  private static Names asOfBasis(Db db) {
+    return new Names(db, ident -> db.schema().entity(ident));
+  }
+
+  /** As {@link Db#resolve}. */
+  public long resolve(Object entity) {
     return switch (entity) {
       case Number number -> id(number);
-      case Keyword ident -> db.schema().entity(ident);
-      case String text when text.startsWith(":") -> db.schema().entity(Keyword.of(text));
+      case Keyword ident -> idents.applyAsLong(ident);
+      case String text when text.startsWith(":") -> idents.applyAsLong(Keyword.of(text));
       case List<?> ref when ref.size() == 2 && ref.get(0) != null && ref.get(1) != null ->
-          lookup(db, ref.get(0), ref.get(1));
+          lookup(ref.get(0), ref.get(1));
       default ->
           throw VarveException.invalid(
               Coercion.describe(entity)
@@ -45,12 +73,12 @@ public final class Names {
     };
   }
 
-  /** Does {@link Db#coerce} by way of the value's own {@link Db#resolve}. */
-  public static @Nullable Object coerce(Db db, Attribute attribute, Object given) {
+  /** As {@link Db#coerce}. */
+  public @Nullable Object coerce(Attribute attribute, Object given) {
     try {
       return attribute.type() == ValueType.TUPLE
-          ? tuple(db, attribute, given)
-          : scalar(db, attribute.type(), given);
+          ? tuple(attribute, given)
+          : scalar(attribute.type(), given);
     } catch (VarveException e) {
       throw e.code() == ErrorCode.INVALID
           ? new VarveException(ErrorCode.INVALID, attribute.ident() + ": " + e.getMessage(), e)
@@ -66,7 +94,7 @@ public final class Names {
     return id;
   }
 
-  private static long lookup(Db db, Object name, Object given) {
+  private long lookup(Object name, Object given) {
     Attribute attribute = db.attribute(name);
     if (attribute == null) {
       return Ids.NONE;
@@ -78,19 +106,19 @@ public final class Names {
               + " is not unique at t = "
               + db.t());
     }
-    Object value = db.coerce(attribute, given);
+    Object value = coerce(attribute, given);
     return value == null ? Ids.NONE : db.lookup(attribute.id(), value);
   }
 
-  private static @Nullable Object scalar(Db db, ValueType type, Object given) {
+  private @Nullable Object scalar(ValueType type, Object given) {
     if (type != ValueType.REF) {
       return Coercion.to(type, given);
     }
-    long e = db.resolve(given);
+    long e = resolve(given);
     return e == Ids.NONE ? null : e;
   }
 
-  private static @Nullable Object tuple(Db db, Attribute attribute, Object given) {
+  private @Nullable Object tuple(Attribute attribute, Object given) {
     List<?> slots = (List<?>) Coercion.to(ValueType.TUPLE, given);
     List<ValueType> types = attribute.tupleTypes();
     if (types.size() != 1 && types.size() != slots.size()) {
@@ -101,7 +129,7 @@ public final class Names {
     boolean found = true;
     for (Object slot : slots) {
       Object value =
-          slot == null ? null : scalar(db, types.get(types.size() == 1 ? 0 : values.size()), slot);
+          slot == null ? null : scalar(types.get(types.size() == 1 ? 0 : values.size()), slot);
       found &= slot == null || value != null;
       values.add(value);
     }

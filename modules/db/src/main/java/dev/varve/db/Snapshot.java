@@ -12,6 +12,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
+import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
@@ -138,6 +139,19 @@ public final class Snapshot implements Db {
       throw VarveException.invalid("unknown attribute " + Coercion.describe(name));
     }
     return schema.asOf(baseT).attribute(later.id()) == null ? null : schema.attribute(later.id());
+  }
+
+  @Override
+  public long entity(Keyword ident) {
+    long e = schema.entity(ident);
+    if (e != Ids.NONE) {
+      return e;
+    }
+    long later = schemaKnowing(newer -> newer.entity(ident) != Ids.NONE).entity(ident);
+    if (later == Ids.NONE) {
+      throw VarveException.invalid("unknown ident " + ident);
+    }
+    return schema.asOf(baseT).ident(later) == null ? Ids.NONE : later;
   }
 
   @Override

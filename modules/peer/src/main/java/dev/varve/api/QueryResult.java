@@ -22,8 +22,13 @@ public interface QueryResult extends Iterable<@Nullable Object> {
    */
   List<String> columns();
 
-  /** Tells whether the longs in a column, counted from 0, are entity ids. */
-  boolean holdsEntities(int column);
+  /** Tells whether the longs in a column, counted from 0, may be entity ids. */
+  default boolean holdsEntities(int column) {
+    return holdsEntities(column, List.of());
+  }
+
+  /** The same, for a place in a column's tuples or collections: its indexes, outermost first. */
+  boolean holdsEntities(int column, List<Integer> indexes);
 
   /** Tells whether the texts in a column are calendar dates, made by the function {@code date}. */
   boolean holdsDates(int column);

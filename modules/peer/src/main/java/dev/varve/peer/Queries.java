@@ -118,8 +118,8 @@ final class Queries {
     }
 
     @Override
-    public boolean holdsEntities(int column) {
-      return answer.holdsEntities(column);
+    public boolean holdsEntities(int column, List<Integer> indexes) {
+      return answer.holdsEntities(column, indexes);
     }
 
     @Override

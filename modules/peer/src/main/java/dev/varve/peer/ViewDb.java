@@ -7,6 +7,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Unit;
@@ -50,6 +51,11 @@ record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
   @Override
   public @Nullable Attribute attribute(Object name) {
     return whole.attribute(name);
+  }
+
+  @Override
+  public long entity(Keyword ident) {
+    return whole.entity(ident);
   }
 
   @Override

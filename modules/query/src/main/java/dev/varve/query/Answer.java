@@ -3,6 +3,7 @@ package dev.varve.query;
 import dev.varve.db.Db;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
+import dev.varve.model.KeyedRow;
 import dev.varve.model.Keyword;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +11,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,7 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   private final List<Puller> pullers;
   private final Stage plan;
-  private final IntPredicate entityColumns;
+  private final EntityColumns entityColumns;
 
   Answer(
       Program query,
@@ -56,7 +56,7 @@ public final class Answer implements Iterable<@Nullable Object> {
       Budget budget,
       List<Puller> pullers,
       Stage plan,
-      IntPredicate entityColumns) {
+      EntityColumns entityColumns) {
     this.entityColumns = entityColumns;
     this.query = query;
     this.find = query.find();
@@ -80,9 +80,9 @@ public final class Answer implements Iterable<@Nullable Object> {
     return find.names();
   }
 
-  /** Tells whether the longs in a column are entity ids. */
-  public boolean holdsEntities(int column) {
-    return entityColumns.test(column);
+  /** Tells whether the longs in a column, at some indexes into its lists, may be entity ids. */
+  public boolean holdsEntities(int column, List<Integer> indexes) {
+    return entityColumns.include(column, indexes);
   }
 
   /** Tells whether the texts in a column were made by the function {@code date}. */
@@ -175,7 +175,7 @@ public final class Answer implements Iterable<@Nullable Object> {
     for (Puller puller : pullers) {
       long[] entities = new long[rows.size()];
       Arrays.setAll(
-          entities, i -> Probe.entity(puller.db(), Given.of(rows.get(i)[puller.column()])));
+          entities, i -> puller.db().resolve(Given.of(rows.get(i)[puller.column()]).raw()));
       List<@Nullable Map<Keyword, Object>> pulled =
           Pull.pullWithin(within.allowance(), puller.db(), puller.pattern(), entities);
       for (int i = 0; i < entities.length; i++) {

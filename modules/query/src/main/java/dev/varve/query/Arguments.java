@@ -12,18 +12,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs a query's arguments with its {@code :in}, and makes the first rows from them. */
 final class Arguments {
   private static final int COPY_BYTES = 64;
+  private static final long TYPED_BYTES = 32;
 
   private record Bound(Symbol name, Binding binding, Given value) {}
+
+  /** Each way in which one argument binds, with a value for each of its terms. */
+  private record Typed(List<Term> terms, List<@Nullable Object[]> ways) {}
 
   private final Budget budget;
   private final Map<Symbol, Object> named = new HashMap<>();
   private final List<Bound> bindings = new ArrayList<>();
+  private final List<Typed> typed = new ArrayList<>();
 
   /** Takes one argument for each entry of {@code :in}. */
   Arguments(Program query, List<@Nullable Object> values, Budget budget) {
@@ -58,14 +64,14 @@ final class Arguments {
   }
 
   /** Returns the variables that are bound in the first rows. */
-  BitSet bound(Predicate<Binding> counted) {
+  BitSet bound() {
     BitSet slots = new BitSet();
-    for (Bound bound : bindings) {
-      if (counted.test(bound.binding())) {
-        slots.or(Term.slots(bound.binding().terms()));
-      }
-    }
+    bindings.forEach(bound -> slots.or(Term.slots(bound.binding().terms())));
     return slots;
+  }
+
+  boolean makeOneRow() {
+    return bindings.stream().allMatch(bound -> bound.binding().isSingle());
   }
 
   /** Returns every value that each variable is given. */
@@ -91,16 +97,53 @@ final class Arguments {
     return values;
   }
 
-  /** Writes a row for each combination of the arguments' values. */
-  void rows(int slots, Rows.Out out) {
-    List<Binding> forms = new ArrayList<>(bindings.size());
-    List<Given> values = new ArrayList<>(bindings.size());
+  /** Finds what each value means in the query's body. */
+  void type(TypeGraph graph, Body body) {
     for (Bound bound : bindings) {
-      forms.add(bound.binding());
-      values.add(bound.value());
+      List<Term> terms = bound.binding().terms();
+      List<TypeGraph.Node> nodes = terms.stream().map(term -> graph.node(body, term)).toList();
+      // A slot for each term, so that a variable that comes twice is compared once it is typed.
+      int[] slots = {0};
+      Binding apart = bound.binding().renamed(_ -> new Term.Variable(bound.name(), slots[0]++));
+      List<@Nullable Object[]> ways = new ArrayList<>();
+      Consumer<@Nullable Object[]> keep =
+          way -> {
+            for (int i = 0; i < way.length; i++) {
+              way[i] =
+                  Typing.of(graph, nodes.get(i), (Given) Objects.requireNonNull(way[i]), budget);
+            }
+            budget.hold(TYPED_BYTES * way.length);
+            ways.add(way);
+          };
+      Syntax.at(
+          "the argument for " + bound.name(),
+          () -> {
+            apart.bind(new Object[terms.size()], bound.value(), budget, keep);
+            return typed.add(new Typed(terms, ways));
+          });
     }
-    Binding.bindEach(forms, values, new Object[slots], budget, out::add);
+  }
+
+  /** Writes a row for each combination of the arguments' typed values. */
+  void rows(int slots, Rows.Out out) {
+    combine(new Object[slots], typed, out);
     out.flush();
+  }
+
+  private void combine(@Nullable Object[] row, List<Typed> left, Rows.Out out) {
+    if (left.isEmpty()) {
+      out.add(row);
+      return;
+    }
+    List<Term> terms = left.getFirst().terms();
+    for (@Nullable Object[] way : left.getFirst().ways()) {
+      budget.tick();
+      @Nullable Object[] next = row.clone();
+      if (IntStream.range(0, way.length)
+          .allMatch(i -> Rows.unify(next, terms.get(i), Objects.requireNonNull(way[i])))) {
+        combine(next, left.subList(1, left.size()), out);
+      }
+    }
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** How an argument or a function's result is spread over variables. */
@@ -27,6 +28,15 @@ sealed interface Binding {
       case Tuple(List<Binding> parts) ->
           parts.stream().flatMap(part -> part.terms().stream()).toList();
       case Each(Binding each) -> each.terms();
+    };
+  }
+
+  default Binding renamed(UnaryOperator<Term> rename) {
+    return switch (this) {
+      case Scalar(Term term) -> new Scalar(rename.apply(term));
+      case Each(Binding each) -> new Each(each.renamed(rename));
+      case Tuple(List<Binding> parts) ->
+          new Tuple(parts.stream().map(part -> part.renamed(rename)).toList());
     };
   }
 
@@ -81,7 +91,7 @@ sealed interface Binding {
   }
 
   /** Passes on a row for each combination of the ways in which several values fit. */
-  static void bindEach(
+  private static void bindEach(
       List<Binding> bindings,
       List<?> values,
       @Nullable Object[] row,

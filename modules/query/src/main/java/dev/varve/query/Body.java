@@ -1,11 +1,11 @@
 package dev.varve.query;
 
 import dev.varve.model.Symbol;
+import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -64,13 +64,22 @@ record Body(List<Term.Variable> head, List<Clause> clauses, List<Symbol> variabl
     out.accept(row);
   }
 
-  /** Returns what a finished row has for the parameters that were asked for. */
-  static List<Object> answer(@Nullable Object[] row, List<Term.Variable> asked) {
-    List<Object> values = new ArrayList<>(asked.size());
-    for (Term.Variable variable : asked) {
-      values.add(Objects.requireNonNullElse(Given.plain(variable.in(row)), Given.Nil.NIL));
+  /**
+   * What a row at the end of a body has for the parameters that were asked for.
+   *
+   * @param values in which one that a failure left unbound is null
+   * @param failure that of a function, which the caller's other clauses may yet excuse
+   */
+  record Outcome(List<@Nullable Object> values, @Nullable VarveException failure) {
+    static Outcome of(
+        @Nullable Object[] row, List<Term.Variable> asked, @Nullable VarveException failure) {
+      List<@Nullable Object> values = new ArrayList<>(asked.size());
+      for (Term.Variable variable : asked) {
+        Object held = variable.in(row);
+        values.add(held instanceof Given given ? given.value() : held);
+      }
+      return new Outcome(values, failure);
     }
-    return values;
   }
 
   private static String why(Clause stuck, BitSet bound) {

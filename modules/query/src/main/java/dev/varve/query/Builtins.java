@@ -10,6 +10,7 @@ import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -127,9 +128,9 @@ final class Builtins {
     define("odd?", 1, 1, args -> args.whole(0) % 2 != 0);
     define(
         "long int", 1, 1, args -> Numbers.decimal(args.number(0)).toBigInteger().longValueExact());
-    define("Math/floor", 1, 1, args -> Math.floor(args.number(0).doubleValue()));
-    define("Math/ceil", 1, 1, args -> Math.ceil(args.number(0).doubleValue()) + 0.0);
-    define("Math/round", 1, 1, args -> Math.round(args.number(0).doubleValue()));
+    define("Math/floor", 1, 1, args -> Numbers.whole(args.number(0), RoundingMode.FLOOR));
+    define("Math/ceil", 1, 1, args -> Numbers.whole(args.number(0), RoundingMode.CEILING));
+    define("Math/round", 1, 1, args -> Numbers.round(args.number(0)));
     define(
         "Math/sqrt",
         1,
@@ -237,7 +238,8 @@ final class Builtins {
   }
 
   private static void collections() {
-    define("ground identity untuple", 1, 1, args -> args.value(0));
+    define("ground untuple", 1, 1, args -> args.value(0));
+    ALL.put("identity", new Builtin("ground", 1, 1, false, Builtins::identity));
     define(
         "tuple vector list",
         0,
@@ -300,7 +302,7 @@ final class Builtins {
           return e == Ids.NONE ? null : e;
         });
     reading("ident", 2, 2, args -> Objects.requireNonNull(args.db()).schema().ident(entity(args)));
-    reading("missing?", 3, 3, args -> facts(args, 2).isEmpty());
+    reading("missing?", 3, 3, args -> facts(args, 2).isEmpty() && !isNobody(args));
     reading(
         "get-else",
         4,
@@ -310,7 +312,7 @@ final class Builtins {
             throw VarveException.invalid("the default cannot be nil");
           }
           Datom found = sole(args, 2);
-          return found == null ? args.value(3) : found.v();
+          return found != null ? found.v() : isNobody(args) ? null : args.value(3);
         });
     reading(
         "get-some",
@@ -325,6 +327,13 @@ final class Builtins {
                 .orElse(null));
   }
 
+  /** A name that has no entity matches nothing, here as in a data pattern. */
+  private static @Nullable Object identity(Builtin.Arguments args) {
+    return args.held().getFirst() instanceof Given given && given.isNameOfNothing()
+        ? null
+        : args.value(0);
+  }
+
   private static long entity(Builtin.Arguments args) {
     if (args.held().get(1) instanceof Keyword keyword) {
       throw VarveException.invalid(
@@ -332,6 +341,12 @@ final class Builtins {
     }
     return Probe.entity(
         Objects.requireNonNull(args.db()), Objects.requireNonNull(args.held().get(1)));
+  }
+
+  /** A lookup ref that finds nothing has no values, and lacks none. */
+  private static boolean isNobody(Builtin.Arguments args) {
+    return (args.held().get(1) instanceof Given || args.value(1) instanceof List)
+        && entity(args) == Ids.NONE;
   }
 
   private static List<Datom> facts(Builtin.Arguments args, int attributeAt) {
@@ -355,10 +370,12 @@ final class Builtins {
 
   /** Asks about the members of a vector too, which is all that JSON can send. */
   private static boolean contains(Builtin.Arguments args) {
-    boolean given = args.held().getFirst() instanceof Given;
+    Object held = args.held().getFirst();
     for (Object item : args.items(0)) {
       if (Ordering.same(
-          given && item != null ? new Given(item) : item, args.held().get(1), args.db())) {
+          held instanceof Given given && item != null ? given.part(item, item) : item,
+          args.held().get(1),
+          args.db())) {
         return true;
       }
     }

@@ -16,11 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls a function on each row, to keep or drop the row or to bind the result. */
 final class CallStep implements Step {
-  /** Hears of a row on which the function failed. */
-  interface Failures {
-    void accept(@Nullable Object[] row, VarveException failure);
-  }
-
   private static final long MAX_ARGUMENT_BYTES = 8 << 20;
   private static final Set<String> READ_ONE_ATTRIBUTE = Set.of("get-else", "missing?");
 

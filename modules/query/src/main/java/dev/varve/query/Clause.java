@@ -3,6 +3,7 @@ package dev.varve.query;
 import dev.varve.model.Symbol;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One condition of a body. */
@@ -15,6 +16,23 @@ sealed interface Clause {
 
   /** Tells whether it can run once these variables are bound. */
   boolean canRun(BitSet bound);
+
+  /** Returns the same clause with other terms. */
+  default Clause renamed(UnaryOperator<Term> rename) {
+    return switch (this) {
+      case Pattern pattern ->
+          new Pattern(text(), pattern.source(), pattern.terms().stream().map(rename).toList());
+      case Use use ->
+          new Use(text(), use.rule(), use.args().stream().map(rename).toList(), use.negated());
+      case Call call ->
+          new Call(
+              text(),
+              call.source(),
+              call.function(),
+              call.args().stream().map(rename).toList(),
+              call.binding() == null ? null : call.binding().renamed(rename));
+    };
+  }
 
   /** {@code [e a v tx added]}, or the columns of a source that is a list of tuples. */
   record Pattern(String text, Symbol source, List<Term> terms) implements Clause {

@@ -6,8 +6,8 @@ import dev.varve.model.VarveException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What one run of a query is given: its named arguments and its budget. */
-record Context(Map<Symbol, Object> named, Budget budget, Steering steering) {
+/** What one run of a query is given: its named arguments, its budget and its clauses. */
+record Context(Map<Symbol, Object> named, Budget budget, Steering steering, TypedBodies bodies) {
   Source source(Symbol name) {
     if (named.get(name) instanceof Source source) {
       return source;

@@ -14,6 +14,7 @@ import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -122,14 +123,15 @@ public final class Datalog {
     }
   }
 
-  private static List<String> readInputs(Object query) {
+  /** As {@link #inputs}, with nothing remembered. */
+  public static List<String> readInputs(Object query) {
     return new QueryParser(brief(query))
         .inputs().stream()
             .map(form -> form instanceof Symbol(String name) ? name : Edn.print(form))
             .toList();
   }
 
-  private static Program parse(Object query, @Nullable Object rules) {
+  static Program parse(Object query, @Nullable Object rules) {
     return new QueryParser(query).parse(rules == null ? null : brief(rules));
   }
 
@@ -148,23 +150,25 @@ public final class Datalog {
 
   private Answer run(
       Program query, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
-    Context context = new Context(arguments.named(), budget, steering);
+    Context context = new Context(arguments.named(), budget, steering, new TypedBodies());
     Find find = query.find();
     int slots = query.flat().variables().size();
-    Checks.run(context, query, arguments.values());
+    Map<Term, List<Given>> given = arguments.values();
+    Checks.run(context, query, given);
     List<Answer.Puller> pullers = pullers(context, find);
+    TypeGraph types = new TypeGraph(context, query, given);
+    context.bodies().fill(context, types, arguments.bound());
+    arguments.type(types, query.flat());
 
     long start = Math.min(find.offset(), MOST_ROWS) + Math.min(limits.skip(), MOST_ROWS);
     long end =
         start
             + Math.min(
                 Math.min(limits.rows(), find.limit()), find.shape().isSingle() ? 1 : MOST_ROWS);
-    boolean oneFirstRow =
-        (streamed || find.aggregates())
-            && arguments.bound(binding -> !binding.isSingle()).isEmpty();
+    boolean oneFirstRow = (streamed || find.aggregates()) && arguments.makeOneRow();
     boolean mayRepeat =
         find.aggregates()
-            && !(oneFirstRow && Distinctness.isCertain(context, query, arguments.bound(_ -> true)));
+            && !(oneFirstRow && Distinctness.isCertain(context, query, arguments.bound()));
     Results results =
         new Results(
             query,
@@ -190,7 +194,7 @@ public final class Datalog {
                     .flatMapToInt(
                         puller -> IntStream.of(Pull.selected(puller.db(), puller.pattern()))),
             0);
-    Stage first = new Stage(plan, query.flat().clauses(), arguments.bound(_ -> true));
+    Stage first = new Stage(plan, context.bodies().of(query.flat()), arguments.bound());
     if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
       first.allow(new Split(plan, results));
     }
@@ -206,7 +210,7 @@ public final class Datalog {
         budget,
         pullers,
         first,
-        column -> EntityColumns.includes(context, query, column));
+        new EntityColumns(query, types, budget));
   }
 
   private static List<Answer.Puller> pullers(Context context, Find find) {

@@ -1,49 +1,57 @@
 package dev.varve.query;
 
-import dev.varve.model.Attribute;
-import java.util.HashSet;
-import java.util.Set;
+import dev.varve.model.ValueType;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
-/** Finds the columns that hold entity ids. They are longs, so their values cannot tell. */
+/**
+ * Finds the places in an answer that may hold entity ids. They are longs, so their values cannot
+ * tell. Thread-safe.
+ */
 final class EntityColumns {
-  private final Context context;
-  private final Set<Body> entered = new HashSet<>();
+  private record Place(int column, List<Integer> path) {}
 
-  private EntityColumns(Context context) {
-    this.context = context;
+  private final Program query;
+  private final TypeGraph graph;
+
+  /** Closed by the time that anyone asks. */
+  private final Budget budget;
+
+  private final Map<Place, Boolean> known = new HashMap<>();
+
+  EntityColumns(Program query, TypeGraph graph, Budget budget) {
+    this.query = query;
+    this.graph = graph;
+    this.budget = budget;
   }
 
-  static boolean includes(Context context, Program query, int column) {
-    Find.Column found = query.find().columns().get(column);
-    boolean keepsValues =
-        !(found instanceof Find.Aggregated aggregated) || aggregated.function().keepsValues();
-    return keepsValues && new EntityColumns(context).isEntity(query.body(), found.variable());
+  /** Takes the indexes that lead into a column's lists, outermost first. */
+  synchronized boolean include(int column, List<Integer> indexes) {
+    List<Integer> within = indexes;
+    if (query.find().columns().get(column) instanceof Find.Aggregated aggregated) {
+      if (!aggregated.function().keepsValues()) {
+        return false;
+      }
+      boolean collects = aggregated.count() != null || aggregated.function() == Aggregate.DISTINCT;
+      within = collects && !indexes.isEmpty() ? indexes.subList(1, indexes.size()) : indexes;
+    }
+    List<Integer> path = List.of();
+    for (int index : within) {
+      path = graph.into(path, index);
+    }
+    return known.computeIfAbsent(new Place(column, path), this::meetsEntities);
   }
 
-  private boolean isEntity(Body body, Term variable) {
-    if (!entered.add(body)) {
-      return false;
+  private boolean meetsEntities(Place place) {
+    Term variable = query.find().columns().get(place.column()).variable();
+    try (Budget rest = budget.rest()) {
+      return graph.met(graph.node(query.flat(), variable), place.path(), rest).stream()
+          .map(TypeGraph.Met::type)
+          .anyMatch(type ->
+              type instanceof TypeGraph.Stored stored
+                  ? stored.type() == ValueType.REF
+                  : !(type instanceof TypeGraph.Other));
     }
-    boolean entity = body.clauses().stream().anyMatch(clause -> isEntity(clause, variable));
-    entered.remove(body);
-    return entity;
-  }
-
-  private boolean isEntity(Clause clause, Term variable) {
-    if (clause instanceof Clause.Use use) {
-      int position = use.args().indexOf(variable);
-      return position >= 0
-          && use.rule().bodies.stream().anyMatch(body -> isEntity(body, body.head().get(position)));
-    }
-    if (!(clause instanceof Clause.Pattern pattern
-        && context.source(pattern.source()) instanceof Source.Facts facts)) {
-      return false;
-    }
-    int position = pattern.terms().indexOf(variable);
-    Attribute attribute =
-        pattern.at(Probe.A) instanceof Term.Constant name
-            ? Probe.attribute(facts.db(), name.value())
-            : null;
-    return position == Probe.V ? attribute != null && attribute.isRef() : position >= 0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import dev.varve.model.VarveException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,30 +30,42 @@ import org.jspecify.annotations.Nullable;
 final class Fixpoint {
   private static final int ENTRY_BYTES = 96;
 
+  /** A failure keeps its stack trace. */
+  private static final int FAILURE_BYTES = 4096;
+
   /** One question to a rule, and its answers so far: the values of the other parameters. */
   final class Goal {
-    private final Set<List<?>> seen = new HashSet<>();
-    private final List<List<Object>> answers = new ArrayList<>();
+    private final Set<Object> seen = new HashSet<>();
+    private final List<Body.Outcome> answers = new ArrayList<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private Set<List<?>> carriedOnFrom = Set.of();
     private boolean hasNews;
+    private @Nullable VarveException failure;
 
     boolean holds() {
       return !answers.isEmpty();
     }
 
     /** Has each answer passed to a consumer, which writes to the given rows. */
-    void await(Consumer<List<Object>> consumer, Rows.Out out, long heldBytes) {
+    void await(Consumer<Body.Outcome> consumer, Rows.Out out, long heldBytes) {
       hold(ENTRY_BYTES + heldBytes);
       waiters.add(new Waiter(consumer, out));
       waitedOn.add(this);
       announce();
     }
 
-    private void answer(List<Object> values) {
-      if (seen.add(Rows.key(values))) {
-        hold(ENTRY_BYTES + Rows.bytes(values));
-        answers.add(values);
+    /** Returns a failure among its answers, or null. */
+    @Nullable VarveException failure() {
+      return failure;
+    }
+
+    private void answer(Body.Outcome answer) {
+      List<?> key = Rows.key(answer.values());
+      if (seen.add(answer.failure() == null ? key : new Failed(key))) {
+        hold(
+            (answer.failure() == null ? ENTRY_BYTES : FAILURE_BYTES) + Rows.bytes(answer.values()));
+        failure = failure == null ? answer.failure() : failure;
+        answers.add(answer);
         announce();
       }
     }
@@ -65,6 +78,8 @@ final class Fixpoint {
     }
   }
 
+  private record Failed(List<?> key) {}
+
   /** The values from which a goal is to run its rule's bodies. */
   private record Start(Table table, Goal goal, List<Object> known) {}
 
@@ -72,16 +87,21 @@ final class Fixpoint {
   private record End(Table table, List<Term.Variable> asked) implements Rows.Sink {
     @Override
     public void accept(List<@Nullable Object[]> rows) {
-      rows.forEach(row -> goalOf(row).answer(Body.answer(row, asked)));
+      rows.forEach(row -> goalOf(row).answer(Body.Outcome.of(row, asked, null)));
+    }
+
+    @Override
+    public void fail(@Nullable Object[] row, VarveException failure) {
+      goalOf(row).answer(Body.Outcome.of(row, asked, failure));
     }
   }
 
   private static final class Waiter {
-    final Consumer<List<Object>> consumer;
+    final Consumer<Body.Outcome> consumer;
     final Rows.Out out;
     int delivered;
 
-    Waiter(Consumer<List<Object>> consumer, Rows.Out out) {
+    Waiter(Consumer<Body.Outcome> consumer, Rows.Out out) {
       this.consumer = consumer;
       this.out = out;
     }
@@ -102,7 +122,7 @@ final class Fixpoint {
         Stage.Plan plan =
             new Stage.Plan(context, Fixpoint.this, Term.slots(asked), new End(this, asked), false);
         context.budget().work(body.clauses().size());
-        stages.add(new Stage(plan, body.clauses(), Rule.slots(body, parameters)));
+        stages.add(new Stage(plan, context.bodies().of(body), Rule.slots(body, parameters)));
       }
     }
 

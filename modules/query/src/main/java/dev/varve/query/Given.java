@@ -4,6 +4,7 @@ import dev.varve.db.Db;
 import dev.varve.model.Bytes;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
@@ -20,6 +21,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +35,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A value that the caller wrote, as an argument or a constant. It takes the type of whatever it is
  * matched or compared with. A value that came from the database or a function never does.
+ *
+ * @param raw as it was written, which each data pattern reads in its own attribute and source
+ * @param value what it means to functions and in the answer, once {@link Typing} has found that
+ * @param namesNothing whether some name in it has no entity, and so is still a name in the value
  */
-record Given(Object raw) {
+record Given(Object raw, Object value, boolean namesNothing) {
   /** Stands in a row for a variable that is bound to nil. */
   enum Nil {
     NIL
+  }
+
+  Given(Object raw) {
+    this(raw, raw, false);
   }
 
   static Given of(@Nullable Object written) {
@@ -46,13 +56,23 @@ record Given(Object raw) {
 
   /** Returns what stands for this in a {@link Rows#key}. */
   Given key() {
-    return new Given(Objects.requireNonNull(Values.spelling(raw)));
+    return new Given(
+        Objects.requireNonNull(Values.spelling(raw)),
+        Objects.requireNonNull(Values.spelling(value)),
+        namesNothing);
   }
 
   /** Returns what a row holds as a plain value. */
   static @Nullable Object plain(@Nullable Object held) {
-    Object value = held instanceof Given given ? given.raw : held;
+    Object value = held instanceof Given given ? given.value : held;
     return value instanceof Nil ? null : value;
+  }
+
+  /** As {@link #plain}, but an entity keeps the name that the caller knows it by. */
+  static @Nullable Object asNamed(@Nullable Object held) {
+    return held instanceof Given given && given.value instanceof Long && namesEntity(given.raw)
+        ? given.raw
+        : plain(held);
   }
 
   /**
@@ -60,31 +80,52 @@ record Given(Object raw) {
    * be.
    */
   static @Nullable Object like(@Nullable Object held, @Nullable Object other, @Nullable Db db) {
-    if (!(held instanceof Given(Object raw)) || other instanceof Given || other == null) {
+    if (!(held instanceof Given given) || other instanceof Given || other == null) {
       return plain(held);
     }
-    if (db != null && other instanceof Long && namesEntity(raw)) {
-      return db.resolve(raw);
-    }
-    if (raw instanceof List<?> slots && other instanceof List<?> others) {
+    Object raw = given.raw;
+    if (raw instanceof List<?> slots
+        && given.value instanceof List<?> values
+        && other instanceof List<?> others) {
       List<@Nullable Object> typed = new ArrayList<>();
-      for (Object slot : slots) {
+      for (int i = 0; i < slots.size(); i++) {
         typed.add(
-            like(of(slot), typed.size() < others.size() ? others.get(typed.size()) : null, db));
+            like(
+                given.part(slots.get(i), values.get(i)),
+                i < others.size() ? others.get(i) : null,
+                db));
       }
       return typed;
     }
     ValueType type = typeOf(other);
-    if (type == null
-        || type == typeOf(raw)
-        || (raw instanceof Number && type != ValueType.DOUBLE && type != ValueType.FLOAT)) {
+    if (type == null || type == typeOf(given.value)) {
       return plain(held);
+    }
+    if (type == ValueType.LONG && namesEntity(raw) && (given.namesNothing || db != null)) {
+      return db == null || given.namesNothing ? Ids.NONE : db.resolve(raw);
+    }
+    if (raw instanceof Number number && type != ValueType.DOUBLE && type != ValueType.FLOAT) {
+      return other instanceof Number same && Numbers.compare(number, same) == 0 ? same : number;
     }
     try {
       return Coercion.to(type, raw);
     } catch (VarveException e) {
       return plain(held);
     }
+  }
+
+  /** Tells whether all of it is one name that has no entity. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isNameOfNothing() {
+    return namesNothing && value == raw;
+  }
+
+  /** Returns an item of this collection, from how that was written and what it means. */
+  Given part(@Nullable Object written, @Nullable Object meant) {
+    return new Given(
+        Objects.requireNonNullElse(written, Nil.NIL),
+        Objects.requireNonNullElse(meant, Nil.NIL),
+        namesNothing);
   }
 
   static boolean namesEntity(Object raw) {
@@ -114,7 +155,10 @@ record Given(Object raw) {
     };
   }
 
-  /** Converts Java's other spellings to the classes of values. A set becomes a sorted one. */
+  /**
+   * Converts Java's other spellings to the classes of values. A set becomes a sorted one. Nothing
+   * in the result can be changed, since a constant is shared and may end up in an answer.
+   */
   static @Nullable Object normal(@Nullable Object written, int depth) {
     if (depth > ValueCodec.MAX_DEPTH) {
       throw new VarveException(
@@ -135,12 +179,14 @@ record Given(Object raw) {
         Collection<@Nullable Object> copy =
             items instanceof Set ? new TreeSet<>(Ordering::compare) : new ArrayList<>();
         items.forEach(item -> copy.add(normal(item, depth + 1)));
-        yield copy;
+        yield copy instanceof Set<@Nullable Object> set
+            ? Collections.<@Nullable Object>unmodifiableSet(set)
+            : Collections.<@Nullable Object>unmodifiableList((List<@Nullable Object>) copy);
       }
       case Map<?, ?> map -> {
         Map<@Nullable Object, @Nullable Object> copy = new TreeMap<>(Ordering::compare);
         map.forEach((key, value) -> copy.put(normal(key, depth + 1), normal(value, depth + 1)));
-        yield copy;
+        yield Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(copy);
       }
       default -> {
         if (typeOf(written) == null) {

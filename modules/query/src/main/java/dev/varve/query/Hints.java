@@ -66,8 +66,13 @@ final class Hints {
     Scan.Bound from = null;
     Scan.Bound to = null;
     for (Limit limit : limits) {
+      Object held = Objects.requireNonNull(limit.term().in(row));
+      // A comparison takes a name for the entity that it means, in whichever source that was found.
       Object value =
-          Probe.valueIfItFits(db, attribute, Objects.requireNonNull(limit.term().in(row)));
+          Probe.valueIfItFits(
+              db,
+              attribute,
+              attribute.isRef() && held instanceof Given given ? given.value() : held);
       if (value != null
           && limit.lower()
           && (from == null || Values.compare(value, from.value()) > 0)) {

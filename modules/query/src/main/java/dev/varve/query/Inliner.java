@@ -52,7 +52,7 @@ final class Inliner {
             term instanceof Term.Variable own
                 ? renamed.computeIfAbsent(own, _ -> newVariable(own.name()))
                 : term;
-    body.clauses().forEach(inner -> add(renamed(inner, rename)));
+    body.clauses().forEach(inner -> add(inner.renamed(rename)));
   }
 
   private boolean canReplace(Clause.Use use) {
@@ -67,34 +67,5 @@ final class Inliner {
   private Term newVariable(Symbol name) {
     variables.add(name);
     return new Term.Variable(name, variables.size() - 1);
-  }
-
-  private static Clause renamed(Clause clause, UnaryOperator<Term> rename) {
-    return switch (clause) {
-      case Clause.Pattern pattern ->
-          new Clause.Pattern(pattern.text(), pattern.source(), renamed(pattern.terms(), rename));
-      case Clause.Use use ->
-          new Clause.Use(use.text(), use.rule(), renamed(use.args(), rename), use.negated());
-      case Clause.Call call ->
-          new Clause.Call(
-              call.text(),
-              call.source(),
-              call.function(),
-              renamed(call.args(), rename),
-              call.binding() == null ? null : renamed(call.binding(), rename));
-    };
-  }
-
-  private static Binding renamed(Binding binding, UnaryOperator<Term> rename) {
-    return switch (binding) {
-      case Binding.Scalar(Term term) -> new Binding.Scalar(rename.apply(term));
-      case Binding.Each(Binding each) -> new Binding.Each(renamed(each, rename));
-      case Binding.Tuple(List<Binding> parts) ->
-          new Binding.Tuple(parts.stream().map(part -> renamed(part, rename)).toList());
-    };
-  }
-
-  private static List<Term> renamed(List<Term> terms, UnaryOperator<Term> rename) {
-    return terms.stream().map(rename).toList();
   }
 }

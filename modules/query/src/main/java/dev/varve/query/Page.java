@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Page {
   private final Term.Variable key;
+  private final Function<@Nullable Object[], @Nullable Object> keyIn;
   private final Comparator<@Nullable Object> order;
   private final long wanted;
   private final Supplier<@Nullable Object @Nullable []> lastWanted;
@@ -26,14 +28,17 @@ final class Page {
   /**
    * Starts with no rows.
    *
+   * @param keyIn gives the key of a row as the answer will have it
    * @param lastWanted gives the last tuple of a full page, or null while the page is not full
    */
   Page(
       Term.Variable key,
+      Function<@Nullable Object[], @Nullable Object> keyIn,
       Find.Order by,
       long wanted,
       Supplier<@Nullable Object @Nullable []> lastWanted) {
     this.key = key;
+    this.keyIn = keyIn;
     this.order = by.descending() ? (a, b) -> Ordering.compare(b, a) : Ordering::compare;
     this.position = by.position();
     this.wanted = wanted;
@@ -74,6 +79,6 @@ final class Page {
   }
 
   private @Nullable Object keyOf(@Nullable Object[] row) {
-    return Given.plain(key.in(row));
+    return keyIn.apply(row);
   }
 }

@@ -444,7 +444,8 @@ final class PatternJoin implements Step {
     if (!history) {
       return from.scan(scan, steering.uses(Steering.Method.LEAP, true) ? sieve : Sieve.OPEN);
     }
-    if (Given.plain(tx) instanceof Long id && Ids.isTransaction(id) && Ids.t(id) <= from.t()) {
+    long id = tx == null ? Ids.NONE : Probe.entity(db, tx);
+    if (Ids.isTransaction(id) && Ids.t(id) <= from.t()) {
       return from.asOf(Ids.t(id)).history(scan, Ids.t(id) - 1);
     }
     return from.history(scan, -1);

@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import dev.varve.db.Db;
+import dev.varve.db.Names;
 import dev.varve.model.Attribute;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
@@ -86,7 +87,7 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
   /** Returns the entity that something in a row stands for, or {@link Ids#NONE}. */
   static long entity(Db db, Object held) {
     if (held instanceof Given given) {
-      return db.resolve(given.raw());
+      return Names.known(db).resolve(given.raw());
     }
     return held instanceof Long id && id >= 0 && id < Ids.LIMIT ? id : Ids.NONE;
   }
@@ -101,7 +102,7 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
   /** Returns something in a row as a value of an attribute, or null if no datom can have it. */
   static @Nullable Object value(Db db, Attribute attribute, Object held) {
     if (held instanceof Given given) {
-      return db.coerce(attribute, given.raw());
+      return Names.known(db).coerce(attribute, given.raw());
     }
     return Given.typeOf(held) == (attribute.isRef() ? ValueType.LONG : attribute.type())
         ? held

@@ -67,7 +67,7 @@ final class Results implements Rows.Sink {
     for (@Nullable Object[] row : rows) {
       @Nullable Object[] tuple = new Object[variables.size()];
       for (int i = 0; i < tuple.length; i++) {
-        tuple[i] = Given.plain(row[variables.get(i).slot()]);
+        tuple[i] = valueIn(row, i);
       }
       if (recent != null && recent.repeats(tuple)) {
         continue;
@@ -91,7 +91,12 @@ final class Results implements Rows.Sink {
       return null;
     }
     Find.Order by = find.order().isEmpty() ? new Find.Order(0, false) : find.order().getFirst();
-    return new Page(variables.get(by.position()), by, wanted, answer::ceiling);
+    return new Page(
+        variables.get(by.position()),
+        row -> valueIn(row, by.position()),
+        by,
+        wanted,
+        answer::ceiling);
   }
 
   /**
@@ -172,6 +177,16 @@ final class Results implements Rows.Sink {
     for (int i = 0; i < theirs.size(); i++) {
       own.get(i).absorb(theirs.get(i));
     }
+  }
+
+  /** Only a plain column shows a name. Whatever counts, pulls or keeps rows apart takes the id. */
+  private @Nullable Object valueIn(@Nullable Object[] row, int position) {
+    Object held = row[variables.get(position).slot()];
+    return held instanceof Given
+            && position < find.columns().size()
+            && find.columns().get(position) instanceof Find.Plain
+        ? Given.asNamed(held)
+        : Given.plain(held);
   }
 
   private List<Sorter> sorters() {

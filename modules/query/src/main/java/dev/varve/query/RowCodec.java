@@ -99,7 +99,11 @@ final class RowCodec {
         out.writeByte(CHARACTERS).writeVarLong(text.length());
         text.chars().forEach(out::writeVarLong);
       }
-      case Given given -> writeValue(out.writeByte(GIVEN), given.raw());
+      case Given given -> {
+        writeValue(out.writeByte(GIVEN), given.raw());
+        writeValue(out, given.isNameOfNothing() ? null : given.value());
+        out.writeByte(given.namesNothing() ? 1 : 0);
+      }
       case Given.Nil _ -> out.writeByte(NIL);
       case Collection<?> items -> writeAll(out.writeByte(items instanceof Set ? SET : LIST), items);
       case Map<?, ?> map -> {
@@ -130,7 +134,10 @@ final class RowCodec {
         }
         yield new String(characters);
       }
-      case GIVEN -> new Given(Objects.requireNonNull(readValue(in)));
+      case GIVEN -> {
+        Object raw = Objects.requireNonNull(readValue(in));
+        yield new Given(raw, Objects.requireNonNullElse(readValue(in), raw), in.readByte() != 0);
+      }
       case NIL -> Given.Nil.NIL;
       case LIST -> Collections.<@Nullable Object>unmodifiableList(readAll(in));
       case SET -> new ValueSet(readAll(in));
@@ -141,7 +148,7 @@ final class RowCodec {
         for (int i = 0; i < keys.size(); i++) {
           map.put(keys.get(i), values.get(i));
         }
-        yield map;
+        yield Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(map);
       }
       default -> ValueCodec.readNullable(in);
     };

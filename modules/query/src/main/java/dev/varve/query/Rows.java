@@ -3,6 +3,7 @@ package dev.varve.query;
 import dev.varve.model.Bytes;
 import dev.varve.model.Keyword;
 import dev.varve.model.Values;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Outlined;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -23,6 +24,11 @@ final class Rows {
   /** Where a step sends its rows, a batch at a time. */
   interface Sink {
     void accept(List<@Nullable Object[]> rows);
+
+    /** At the end of a body, takes a row on which a function failed and that no clause rejects. */
+    default void fail(@Nullable Object[] row, VarveException failure) {
+      throw failure;
+    }
   }
 
   /** Gathers rows into batches. */

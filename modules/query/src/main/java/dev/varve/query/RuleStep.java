@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -20,6 +21,7 @@ final class RuleStep implements Step {
   private final List<Term> known = new ArrayList<>();
   private final List<Term> asked = new ArrayList<>();
   private final boolean last;
+  private final Failures failures;
   private @Nullable Fixpoint rules;
   private @Nullable Union union;
 
@@ -27,7 +29,9 @@ final class RuleStep implements Step {
   private int together;
 
   /** Takes whether no other clause of the body is left to run. */
-  RuleStep(Stage.Plan plan, Clause.Use use, BitSet knownParameters, boolean last) {
+  RuleStep(
+      Stage.Plan plan, Clause.Use use, BitSet knownParameters, boolean last, Failures failures) {
+    this.failures = failures;
     this.plan = plan;
     this.budget = plan.context().budget();
     this.use = use;
@@ -78,15 +82,20 @@ final class RuleStep implements Step {
     return lines;
   }
 
-  void join(@Nullable Object[] row, List<Object> answer, Rows.Out out) {
+  void join(@Nullable Object[] row, Body.Outcome answer, Rows.Out out) {
     budget.tick();
     @Nullable Object[] next = row.clone();
     for (int i = 0; i < asked.size(); i++) {
-      if (!Rows.unify(next, asked.get(i), answer.get(i))) {
+      Object value = answer.values().get(i);
+      if (value != null && !Rows.unify(next, asked.get(i), value)) {
         return;
       }
     }
-    out.add(next);
+    if (answer.failure() == null) {
+      out.add(next);
+    } else {
+      failures.accept(next, answer.failure());
+    }
   }
 
   /** Only inside a table must rows wait for answers. A negation needs finished ones even there. */
@@ -126,7 +135,10 @@ final class RuleStep implements Step {
     }
     long grownBytes = rules().complete() - before;
     for (int i = 0; i < goals.size(); i++) {
-      if (!goals.get(i).holds()) {
+      VarveException failure = goals.get(i).failure();
+      if (failure != null) {
+        failures.accept(rows.get(i), failure);
+      } else if (!goals.get(i).holds()) {
         out.add(rows.get(i));
       }
     }

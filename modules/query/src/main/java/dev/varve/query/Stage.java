@@ -48,7 +48,7 @@ final class Stage implements Rows.Sink {
     }
 
     Plan forPart(Budget budget, Rows.Sink partEnd) {
-      Context own = new Context(context.named(), budget, context.steering());
+      Context own = new Context(context.named(), budget, context.steering(), context.bodies());
       return new Plan(own, null, wanted, partEnd, false, null, Pulled.NOTHING, 0);
     }
 
@@ -74,13 +74,28 @@ final class Stage implements Rows.Sink {
 
   private record Choice(Clause clause, Step step, Stage next, Rows.Out out) {}
 
+  private record Doubt(@Nullable String failure, BitSet bound) {}
+
+  /** The end of the clauses that are asked about a failed row. */
+  private record Failing(Rows.Sink end, VarveException failure) implements Rows.Sink {
+    @Override
+    public void accept(List<@Nullable Object[]> rows) {
+      rows.forEach(row -> end.fail(row, failure));
+    }
+
+    @Override
+    public void fail(@Nullable Object[] row, VarveException other) {
+      end.fail(row, other);
+    }
+  }
+
   private final Plan plan;
   private final List<Clause> left;
   private final BitSet bound;
 
   private final @Nullable Clause before;
 
-  private final Map<String, Stage> doubts = new HashMap<>();
+  private final Map<Doubt, Stage> doubts = new HashMap<>();
   private @Nullable Choice choice;
   private @Nullable Split split;
   private long rowsIn;
@@ -223,6 +238,11 @@ final class Stage implements Rows.Sink {
       }
       return null;
     }
+    Planner.Option first = options.getFirst();
+    options.removeIf(option -> context.bodies().waits(option.clause(), left));
+    if (options.isEmpty()) {
+      options.add(first);
+    }
     int forced = context.steering().next(options.size());
     Planner.Option best =
         forced >= 0
@@ -265,31 +285,39 @@ final class Stage implements Rows.Sink {
           };
       case Clause.Call call ->
           new CallStep(plan, call, (row, failure) -> doubt(call, row, failure));
-      case Clause.Use use -> new RuleStep(plan, use, use.known(bound), left.size() == 1);
+      case Clause.Use use ->
+          new RuleStep(
+              plan,
+              use,
+              use.known(bound),
+              left.size() == 1,
+              (row, failure) -> doubt(use, row, failure));
     };
   }
 
   /**
-   * A function has failed on a row. Another plan might have dropped that row first, so the failure
-   * counts only if the clauses that are left accept it.
+   * A function has failed on a row, in a clause or in the rule that it uses. Another plan might
+   * have dropped that row first, so the failure counts only if the clauses that are left accept it,
+   * and then those of each caller.
    */
-  private void doubt(Clause.Call call, @Nullable Object[] row, VarveException failure) {
-    Rows.Sink fail =
-        _ -> {
-          throw failure;
-        };
-    Stage rest = doubts.get(failure.getMessage());
+  private void doubt(Clause clause, @Nullable Object[] row, VarveException failure) {
+    BitSet known = clause.slots();
+    known.stream().filter(slot -> row[slot] == null).boxed().toList().forEach(known::clear);
+    known.or(bound);
+    Doubt doubt = new Doubt(failure.getMessage(), known);
+    Stage rest = doubts.get(doubt);
     if (rest == null) {
+      Rows.Sink end = new Failing(plan.end(), failure);
       rest =
           new Stage(
-              new Plan(plan.context(), plan.rules(), new BitSet(), fail, true),
-              without(call),
-              bound);
+              new Plan(plan.context(), plan.rules(), plan.wanted(), end, true),
+              without(clause),
+              known);
       if (doubts.size() < KEPT_DOUBTS) {
-        doubts.put(failure.getMessage(), rest);
+        doubts.put(doubt, rest);
       }
     }
-    rest.accept(Collections.singletonList(row));
+    rest.accept(Collections.singletonList(row.clone()));
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -1,10 +1,16 @@
 package dev.varve.query;
 
+import dev.varve.model.VarveException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One clause, ready to run at one place in a plan. */
 interface Step {
+  /** Hears of a row on which a function failed. */
+  interface Failures {
+    void accept(@Nullable Object[] row, VarveException failure);
+  }
+
   /** What a seek costs among so many that few are cached, in datoms walked. */
   int COLD_SEEK_COST = 10 * PatternJoin.SEEK_COST;
 

@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins rows with the tuples of a source that the caller gave. Like a database's values, they keep
- * their types.
+ * Joins rows with the tuples of a source that the caller gave. They have been typed, and like a
+ * database's values they keep those types.
  */
 final class TupleJoin implements Step {
   private final Budget budget;

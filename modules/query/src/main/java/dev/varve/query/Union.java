@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -43,9 +44,8 @@ final class Union {
     this.out = out;
     for (Body body : rule.bodies) {
       List<Term.Variable> asked = body.asked(parameters);
-      Stage.Plan plan =
-          outer.inside(Term.slots(asked), (List<@Nullable Object[]> rows) -> tell(rows, asked));
-      stages.add(new Stage(plan, body.clauses(), Rule.slots(body, parameters)));
+      Stage.Plan plan = outer.inside(Term.slots(asked), new End(asked));
+      stages.add(new Stage(plan, outer.context().bodies().of(body), Rule.slots(body, parameters)));
     }
   }
 
@@ -67,14 +67,36 @@ final class Union {
     return Stage.describe(stages);
   }
 
-  private void tell(List<@Nullable Object[]> rows, List<Term.Variable> asked) {
-    Set<Told> told = new HashSet<>();
-    for (@Nullable Object[] row : rows) {
-      Askers askers = (Askers) Objects.requireNonNull(row[row.length - 1]);
-      List<Object> answer = Body.answer(row, asked);
-      if (told.add(new Told(askers, Rows.key(answer)))) {
-        askers.rows.forEach(asker -> step.join(asker, answer, out));
+  private static Askers askersOf(@Nullable Object[] row) {
+    return (Askers) Objects.requireNonNull(row[row.length - 1]);
+  }
+
+  /** The end of one body. */
+  private final class End implements Rows.Sink {
+    private final List<Term.Variable> asked;
+
+    End(List<Term.Variable> asked) {
+      this.asked = asked;
+    }
+
+    @Override
+    public void accept(List<@Nullable Object[]> rows) {
+      Set<Told> told = new HashSet<>();
+      for (@Nullable Object[] row : rows) {
+        Body.Outcome answer = Body.Outcome.of(row, asked, null);
+        if (told.add(new Told(askersOf(row), Rows.key(answer.values())))) {
+          tell(row, answer);
+        }
       }
+    }
+
+    @Override
+    public void fail(@Nullable Object[] row, VarveException failure) {
+      tell(row, Body.Outcome.of(row, asked, failure));
+    }
+
+    private void tell(@Nullable Object[] row, Body.Outcome answer) {
+      askersOf(row).rows.forEach(asker -> step.join(asker, answer, out));
     }
   }
 }

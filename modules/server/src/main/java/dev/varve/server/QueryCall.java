@@ -58,7 +58,7 @@ final class QueryCall {
     Database db = request.speculate(saved);
     List<@Nullable Object> args = new ArrayList<>();
     for (Object arg : request.optional("args") == null ? List.of() : request.list("args")) {
-      Request source = request.source(arg);
+      Request source = request.source(args.size());
       args.add(source == null ? arg : source(db, source));
     }
     boolean stream = csv || request.flag("stream");

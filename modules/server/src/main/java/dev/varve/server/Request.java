@@ -9,15 +9,18 @@ import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import dev.varve.query.Datalog;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one call, read by type. A field that is null counts as absent. */
@@ -61,18 +64,27 @@ final class Request {
   }
 
   /**
-   * Reads an argument of a query that names a view of the database, or returns null for any other.
+   * Reads the argument of a query at an index if it names a view of the database, or gives null.
    */
-  @Nullable Request source(@Nullable Object arg) {
-    return arg instanceof Map<?, ?> given
-            && given.keySet().stream().allMatch(key -> SOURCE_FIELDS.contains(name(key)))
+  @Nullable Request source(int index) {
+    List<?> args = list("args");
+    if (!(args.get(index) instanceof Map<?, ?> given
+        && given.keySet().stream().allMatch(key -> SOURCE_FIELDS.contains(name(key))))) {
+      return null;
+    }
+    // Only :in tells such a map from one that is bound to variables. It may leave out $.
+    List<String> inputs = new ArrayList<>(Datalog.readInputs(required("query")));
+    if (inputs.size() > args.size()) {
+      inputs.remove("$");
+    }
+    return index < inputs.size() && inputs.get(index).startsWith("$")
         ? new Request(route, given, client, startNs, sentAfterNs)
         : null;
   }
 
   List<Request> sources() {
     return fields.get("args") instanceof List<?> args
-        ? args.stream().map(this::source).filter(Objects::nonNull).toList()
+        ? IntStream.range(0, args.size()).mapToObj(this::source).filter(Objects::nonNull).toList()
         : List.of();
   }
 

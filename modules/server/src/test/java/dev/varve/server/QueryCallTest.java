@@ -9,6 +9,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryCallTest {
   private Connection connection;
@@ -59,6 +61,63 @@ class QueryCallTest {
             ask(
                 "'query': '[:find ?c ?k (pull ?c [:claim/count]) :where [?c :claim/count ?k]]', 'asOf': 2, 'longsAsStrings': true"))
         .contains("[[1048576,'9007199254740993',{'claim/count':'9007199254740993'}]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          (pull ?c [[:db/id :as :id] [:claim/count :as :n]]) . :where            | {'id':1048576,'n':'2'}
+          (pull ?c [[:claim/share :as :s]]) . :where                             | {'s':[1048576,'5']}
+          ?x . :where [(get-else $ ?c :claim/twin 0) ?x]                         | 1048576
+          ?x . :where [?c ?a ?x] [?a :db/ident :claim/twin]                      | 1048576
+          ?x . :where [?c :claim/share ?x]                                       | [1048576,'5']
+          [?x ?n] :where [?c :claim/share ?s] [(untuple ?s) [?x ?n]]             | [1048576,'5']
+          [?x (count ?c)] :where [(entid $ ?c) ?x]                               | [1048576,'1']
+          [(distinct ?c) (distinct ?n)] :where [?c :claim/count ?n]              | [[1048576],['2']]
+          """)
+  void anIdStaysANumberHoweverItIsRead(String query, String result) {
+    http.ok(
+        "transact",
+        """
+        {'data': [{'db/ident': 'claim/twin', 'db/valueType': 'ref', 'db/cardinality': 'one'},
+         {'db/ident': 'claim/share', 'db/valueType': 'tuple', 'db/tupleTypes': ['ref', 'long'], 'db/cardinality': 'one'}]}
+        """);
+    http.ok(
+        "transact",
+        "{'data': [{'db/id': 1048576, 'claim/twin': 1048576, 'claim/share': [1048576, 5]}]}");
+
+    assertThat(ask("'query': '[:find " + query + " [?c :claim/twin]]', 'longsAsStrings': true"))
+        .endsWith("'result':" + result + "}");
+  }
+
+  @Test
+  void layeredRulesAreNotWalkedOnceForEachPath() {
+    StringBuilder rules = new StringBuilder("[[(r40 ?n) [_ :claim/count ?n]]");
+    for (int i = 0; i < 80; i++) {
+      rules.append("[(r%d ?n) (r%d ?n) [(> ?n %d)]]".formatted(i / 2, i / 2 + 1, i % 2));
+    }
+
+    assertThat(
+            ask(
+                "'query': '[:find ?n :in $ % :where (r0 ?n)]', 'longsAsStrings': true, 'timeoutMs': 60000, 'args': ['"
+                    + rules
+                    + "]']"))
+        .endsWith("'result':[['2'],['3']]}");
+  }
+
+  @Test
+  void aMapIsADatabaseOnlyWhereASourceBelongs() {
+    String pairs = "'query': '[:find ?k ?v :in $ [[?k ?v] ...]]', 'args': ";
+
+    assertThat(ask(pairs + "[{}]")).endsWith("'result':[]}");
+    assertThat(ask(pairs + "[{'since': 1}]")).endsWith("'result':[['since',1]]}");
+    assertThat(
+            ask(
+                "'query': '[:find (count ?c) . :in $all :where [$all ?c :claim/count]]', 'args': [{}]"))
+        .endsWith("'result':2}");
   }
 
   @Test

@@ -189,6 +189,12 @@ final class QueryComparison {
   /** Excuses Datomic's {@code =} only if Datomic gives Varve's answer to the query without it. */
   private void judge(
       Question question, Outcome datomic, Outcome varve, Supplier<Outcome> withoutEquals) {
+    if (question.toString().contains("(median ")
+        && !same(datomic, varve)
+        && same(withoutHalves(datomic), withoutHalves(varve))) {
+      report.difference(Difference.HALF_A_MEDIAN);
+      return;
+    }
     Outcome reference = datomic;
     if (!datomic.refused() && !varve.refused() && !same(datomic, varve)) {
       Outcome again = withoutEquals.get();
@@ -198,6 +204,17 @@ final class QueryComparison {
       }
     }
     report.judge(origin + " " + question, reference, varve);
+  }
+
+  /** Datomic drops the half from a median of whole numbers. */
+  private static Outcome withoutHalves(Outcome outcome) {
+    return outcome.map(answer ->
+        Answers.rewrite(
+            answer,
+            node ->
+                node instanceof Double half && Math.abs(half % 1) == 0.5
+                    ? (Object) half.longValue()
+                    : node));
   }
 
   /** Requires the identical answer from the clauses in another order, and counts the query. */
@@ -234,6 +251,13 @@ final class QueryComparison {
       functions.add("median");
     }
     String function = dice.pick(functions);
+    // Datomic collects the names that were given, and Varve their entities.
+    if (function.equals("distinct")
+        && variable.type().equals("mixed")
+        && (draft.inputs.containsKey(variable.name())
+            || draft.inputs.containsKey("[" + variable.name() + " ...]"))) {
+      function = "count-distinct";
+    }
     draft.features.add("aggregate " + function.replaceAll("\\d", "n"));
     return "(%s %s)".formatted(function, variable.name());
   }

@@ -269,7 +269,7 @@ public final class Pull {
         rows.put(plan.keysMayRepeat ? first : rows.top, step.selection().options().key(), value);
       }
     }
-    Row row = rows.finish(base, first);
+    Row row = rows.finish(plan, base, first);
     return exists || trail.parent() != null || !db.facts(trail.e()).isEmpty() ? row : null;
   }
 
@@ -424,7 +424,7 @@ public final class Pull {
     }
     if (plan == null) {
       charge(ROW_BYTES);
-      return new Row(PullPattern.ID, e);
+      return new Row(null, PullPattern.ID, e);
     }
     Object nested = entity(trail.down(e, plan, step), history);
     return nested instanceof Row row && row.pairs.length == 0 ? null : nested;

@@ -1,6 +1,7 @@
 package dev.varve.db.pull;
 
 import dev.varve.model.Keyword;
+import dev.varve.model.PulledEntity;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Iterator;
@@ -14,12 +15,27 @@ import org.jspecify.annotations.Nullable;
  * One pulled entity: an immutable map that keeps its order, in a single array. A key may also be
  * given as a string, with or without its colon.
  */
-final class Row extends AbstractMap<Keyword, Object> {
+final class Row extends AbstractMap<Keyword, Object> implements PulledEntity {
   /** Each key, followed by its value. */
   final Object[] pairs;
 
-  Row(Object... pairs) {
+  /** What selected its values, or null if it is only an id. */
+  final @Nullable PullPlan plan;
+
+  Row(@Nullable PullPlan plan, Object... pairs) {
+    this.plan = plan;
     this.pairs = pairs;
+  }
+
+  @Override
+  public Keyword nameOf(Keyword key) {
+    for (int i = 0; plan != null && i < plan.steps.length; i++) {
+      PullPlan.Step step = plan.steps[i];
+      if (step.selection().options().key().equals(key)) {
+        return step.attribute() == null ? step.selection().name() : step.attribute().ident();
+      }
+    }
+    return key;
   }
 
   @Override

@@ -117,11 +117,11 @@ final class RowBuilder {
   }
 
   /** Ends the innermost part, whose pairs start at {@code first}. */
-  Row finish(int base, int first) {
+  Row finish(PullPlan plan, int base, int first) {
     Object[] pairs = new Object[top - first];
     System.arraycopy(stack, first, pairs, 0, pairs.length);
     top = base;
-    return new Row(pairs);
+    return new Row(plan, pairs);
   }
 
   private @Nullable Object storedOfMany(Attribute attribute, int wanted) {

@@ -1,7 +1,5 @@
-package dev.varve.query;
+package dev.varve.model;
 
-import dev.varve.model.Keyword;
-import dev.varve.model.Symbol;
 import java.util.AbstractMap;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -14,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * A row of a query that names its columns. As in a pulled entity, a keyword or a symbol may also be
  * given as a string.
  */
-final class KeyedRow extends AbstractMap<Object, @Nullable Object> {
+public final class KeyedRow extends AbstractMap<Object, @Nullable Object> {
   private final Map<Object, @Nullable Object> columns = new LinkedHashMap<>();
   private final Object firstKey;
 
-  KeyedRow(List<Object> keys, @Nullable Object[] values) {
+  public KeyedRow(List<Object> keys, @Nullable Object[] values) {
     firstKey = keys.getFirst();
     for (int i = 0; i < values.length; i++) {
       columns.put(keys.get(i), values[i]);

@@ -1,0 +1,14 @@
+package dev.varve.model;
+
+import java.util.Map;
+
+/** A map that a pull made. */
+public interface PulledEntity {
+  /** Returns the name of the attribute under a key, which {@code :as} may have hidden. */
+  Keyword nameOf(Keyword key);
+
+  /** As {@link #nameOf(Keyword)}, for a map that may have another origin. */
+  static Keyword nameOf(Map<?, ?> map, Keyword key) {
+    return map instanceof PulledEntity pulled ? pulled.nameOf(key) : key;
+  }
+}

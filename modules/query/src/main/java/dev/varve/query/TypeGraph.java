@@ -1,0 +1,386 @@
+package dev.varve.query;
+
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the values of one run of a query can go, and which types they meet there. It is drawn from
+ * the clauses and the schema alone, so it is the same for every plan.
+ *
+ * <p>A node is a variable, a constant or a part of one. A path leads into a node's value, as a
+ * place in a tuple does. For one thread.
+ */
+final class TypeGraph {
+  /** In a path, any item of a collection, any key of a map, and any value of a map. */
+  static final int ITEM = -1;
+
+  static final int KEY = -2;
+  static final int VALUE = -3;
+
+  private static final int DEEPEST_PATH = 3;
+  private static final int STEP_BYTES = 128;
+
+  /** What the values in some place are. */
+  sealed interface Type {}
+
+  /** Values of one type. An entity is a ref, and is named in the database given. */
+  record Stored(ValueType type, @Nullable Db db) implements Type {}
+
+  record AttributeName(Db db) implements Type {}
+
+  /** The values of any attribute, refs too. */
+  record AnyFact() implements Type {}
+
+  /** Whatever some function or other branch gives: one known constant, or with null anything. */
+  record Other(@Nullable Object constant) implements Type {}
+
+  /**
+   * A type that a value meets.
+   *
+   * @param distance the calls on the way there. Passing a value to a rule does not count
+   * @param compared whether one of those calls only compares the value, outside any tuple
+   */
+  record Met(Type type, int distance, boolean compared) {}
+
+  static final class Node {
+    private final List<Type> types = new ArrayList<>(1);
+    private final List<Edge> edges = new ArrayList<>(1);
+
+    List<Type> ownTypes() {
+      return types;
+    }
+  }
+
+  private enum Way {
+    SAME,
+    COMPARED,
+    TO_PART,
+    TO_WHOLE,
+    INTO_RULE,
+    OUT_OF_RULE
+  }
+
+  private record Edge(Way way, Node to, int place, @Nullable Caller caller) {}
+
+  /** One use of a rule, in the body of another or, with null, of the query. */
+  private static final class Caller {
+    final @Nullable Rule within;
+    final Clause.Use use;
+    private @Nullable Set<Rule> reached;
+
+    Caller(@Nullable Rule within, Clause.Use use) {
+      this.within = within;
+      this.use = use;
+    }
+
+    /** Tells whether a value that came in by this use can be returned to another. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean returnsTo(Caller other) {
+      reached = reached == null ? Rule.reachableFrom(List.of(use)) : reached;
+      return other == this || reached.contains(other.within);
+    }
+  }
+
+  /** The caller is the outermost one by which the value has come into a rule. */
+  private record Visit(Node node, List<Integer> path, boolean compared, @Nullable Caller caller) {}
+
+  private record Reached(Visit visit, int distance) {}
+
+  private record Origin(Node node, List<Integer> path) {}
+
+  private final Context context;
+  private final Map<Term, List<Given>> arguments;
+  private final List<Body> bodies = new ArrayList<>();
+  private final IdentityHashMap<Body, Map<Term, Node>> variables = new IdentityHashMap<>();
+
+  /** A constant that was passed to an inlined rule is one object in several clauses. */
+  private final IdentityHashMap<Given, Node> constants = new IdentityHashMap<>();
+
+  private final Map<Origin, List<Met>> found = new HashMap<>();
+  private int places;
+
+  TypeGraph(Context context, Program query, Map<Term, List<Given>> arguments) {
+    this.context = context;
+    this.arguments = arguments;
+    add(null, query.flat());
+    for (Rule rule : Rule.reachableFrom(query.flat().clauses())) {
+      rule.bodies.forEach(body -> add(rule, body));
+    }
+    for (Find.Column column : query.find().columns()) {
+      if (column instanceof Find.Pulled pulled
+          && context.named().get(pulled.source()) instanceof Source.Facts facts) {
+        node(query.flat(), pulled.variable()).types.add(entity(facts.db()));
+      }
+    }
+  }
+
+  /** Returns the bodies that will run: the query's own, and then those of its rules. */
+  List<Body> bodies() {
+    return bodies;
+  }
+
+  Node node(Body body, Term term) {
+    return switch (term) {
+      case Term.Variable _ ->
+          variables
+              .computeIfAbsent(body, _ -> new HashMap<>())
+              .computeIfAbsent(term, _ -> new Node());
+      case Term.Constant(Given given) -> constants.computeIfAbsent(given, _ -> new Node());
+      default -> new Node();
+    };
+  }
+
+  /** Extends a path. The places that no clause names are all alike. */
+  List<Integer> into(List<Integer> path, int place) {
+    List<Integer> longer = new ArrayList<>(path);
+    longer.add(Math.min(place, places));
+    return longer;
+  }
+
+  /** Returns the types that a node's value, or a part of it, meets. The nearest come first. */
+  List<Met> met(Node node, List<Integer> path, Budget budget) {
+    return path.size() > DEEPEST_PATH
+        ? List.of()
+        : found.computeIfAbsent(new Origin(node, path), origin -> search(origin, budget));
+  }
+
+  private static List<Met> search(Origin origin, Budget budget) {
+    List<Met> met = new ArrayList<>();
+    Set<Visit> seen = new HashSet<>();
+    Deque<Reached> waiting = new ArrayDeque<>();
+    waiting.add(new Reached(new Visit(origin.node(), origin.path(), false, null), 0));
+    long heldBytes = 0;
+    for (Reached at = waiting.poll(); at != null; at = waiting.poll()) {
+      Visit visit = at.visit();
+      if (!seen.add(visit)) {
+        continue;
+      }
+      long bytes = (1L + visit.node().edges.size()) * STEP_BYTES;
+      budget.hold(bytes);
+      heldBytes += bytes;
+      for (Type type : visit.node().types) {
+        // What may be anything may have any parts.
+        if (visit.path().isEmpty() || type instanceof AnyFact || type instanceof Other) {
+          met.add(new Met(type, at.distance(), visit.compared()));
+        }
+      }
+      for (Edge edge : visit.node().edges) {
+        Visit next = follow(visit, edge);
+        if (next != null && edge.caller() != null) {
+          waiting.addFirst(new Reached(next, at.distance()));
+        } else if (next != null) {
+          waiting.addLast(new Reached(next, at.distance() + 1));
+        }
+      }
+    }
+    budget.hold((long) met.size() * STEP_BYTES - heldBytes);
+    return met;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static @Nullable Visit follow(Visit from, Edge edge) {
+    List<Integer> path = from.path();
+    Caller caller = from.caller();
+    switch (edge.way()) {
+      case SAME, COMPARED -> {}
+      case TO_PART -> {
+        if (path.isEmpty() || !overlap(path.getFirst(), edge.place())) {
+          return null;
+        }
+        path = path.subList(1, path.size());
+      }
+      case TO_WHOLE -> {
+        if (path.size() == DEEPEST_PATH) {
+          return null;
+        }
+        path = new ArrayList<>(path);
+        path.addFirst(edge.place());
+      }
+      case INTO_RULE -> caller = caller == null ? edge.caller() : caller;
+      case OUT_OF_RULE -> {
+        if (caller != null && edge.caller() != null && !caller.returnsTo(edge.caller())) {
+          return null;
+        }
+        caller = caller == edge.caller() ? null : caller;
+      }
+    }
+    boolean compared = from.compared() || (edge.way() == Way.COMPARED && path.isEmpty());
+    return new Visit(edge.to(), path, compared, caller);
+  }
+
+  private static boolean overlap(int place, int other) {
+    return place == other || Math.min(place, other) == ITEM;
+  }
+
+  private void add(@Nullable Rule within, Body body) {
+    bodies.add(body);
+    for (Clause clause : body.clauses()) {
+      context.budget().tick();
+      switch (clause) {
+        case Clause.Pattern pattern -> addPattern(within != null, body, pattern);
+        case Clause.Call call -> addCall(within != null, body, call);
+        case Clause.Use use -> addUse(body, new Caller(within, use));
+      }
+    }
+  }
+
+  private void addUse(Body body, Caller caller) {
+    for (Body inner : caller.use.rule().bodies) {
+      context.budget().hold((long) STEP_BYTES * inner.head().size());
+      for (int i = 0; i < inner.head().size(); i++) {
+        Node argument = node(body, caller.use.args().get(i));
+        Node parameter = node(inner, inner.head().get(i));
+        argument.edges.add(new Edge(Way.INTO_RULE, parameter, 0, caller));
+        parameter.edges.add(new Edge(Way.OUT_OF_RULE, argument, 0, caller));
+      }
+    }
+  }
+
+  private void addPattern(boolean inRule, Body body, Clause.Pattern pattern) {
+    if (context.source(pattern.source()) instanceof Source.Facts(Db db, boolean _)) {
+      node(body, pattern.at(Probe.E)).types.add(entity(db));
+      node(body, pattern.at(Probe.A)).types.add(new AttributeName(db));
+      addValue(node(body, pattern.at(Probe.V)), db, pattern.at(Probe.A), inRule);
+      node(body, pattern.at(Probe.TX)).types.add(entity(db));
+    } else if (inRule || pattern.terms().stream().anyMatch(Term.Constant.class::isInstance)) {
+      // The pattern picks some of the tuples, and the others may hold anything.
+      pattern.terms().forEach(term -> node(body, term).types.add(new Other(null)));
+    }
+  }
+
+  private void addValue(Node value, Db db, Term name, boolean inRule) {
+    List<Given> names =
+        name instanceof Term.Constant(Given given)
+            ? List.of(given)
+            : inRule ? List.of() : arguments.getOrDefault(name, List.of());
+    Attribute attribute = names.size() == 1 ? Probe.attribute(db, names.getFirst()) : null;
+    if (attribute == null) {
+      value.types.add(names.size() == 1 ? new Other(null) : new AnyFact());
+    } else if (attribute.type() != ValueType.TUPLE) {
+      value.types.add(new Stored(attribute.type(), db));
+    } else {
+      List<ValueType> slots = attribute.tupleTypes();
+      for (int i = 0; i < slots.size(); i++) {
+        part(value, slots.size() == 1 ? ITEM : i).types.add(new Stored(slots.get(i), db));
+      }
+    }
+  }
+
+  private void addCall(boolean inRule, Body body, Clause.Call call) {
+    List<Node> args = call.args().stream().map(term -> node(body, term)).toList();
+    Node result = new Node();
+    if (call.binding() != null) {
+      bind(body, result, call.binding());
+    }
+    Db db = context.database(call);
+    if (db != null && call.function().readsDatabase()) {
+      args.get(1).types.add(entity(db));
+    }
+    switch (call.function().name()) {
+      case "=", "!=", "==", "<", "<=", ">", ">=", "compare" ->
+          args.stream().skip(1).forEach(other -> join(Way.COMPARED, args.getFirst(), other));
+      case "min", "max" -> args.forEach(arg -> join(Way.COMPARED, result, arg));
+      case "contains?" -> {
+        join(Way.COMPARED, part(args.getFirst(), ITEM), args.get(1));
+        join(Way.COMPARED, part(args.getFirst(), KEY), args.get(1));
+      }
+      case "ground" -> {
+        join(Way.SAME, result, args.getFirst());
+        if (inRule) {
+          result.types.add(other(call.args().getFirst()));
+        }
+      }
+      case "tuple" -> {
+        for (int i = 0; i < args.size(); i++) {
+          join(Way.SAME, part(result, i), args.get(i));
+        }
+      }
+      case "first" -> join(Way.SAME, result, part(args.getFirst(), 0));
+      case "second" -> join(Way.SAME, result, part(args.getFirst(), 1));
+      case "last" -> join(Way.SAME, result, part(args.getFirst(), ITEM));
+      case "nth", "get" -> {
+        join(Way.SAME, result, part(args.getFirst(), place(call.args().get(1))));
+        join(Way.SAME, result, part(args.getFirst(), VALUE));
+        join(Way.COMPARED, args.get(1), part(args.getFirst(), KEY));
+        if (args.size() == 3) {
+          addDefault(result, args.getLast(), call.args().getLast());
+        }
+      }
+      case "get-else" -> {
+        addValue(result, context.database(source(call)), call.args().get(2), inRule);
+        addDefault(result, args.getLast(), call.args().getLast());
+      }
+      case "get-some" -> {
+        Db read = context.database(source(call));
+        part(result, 0).types.add(new AttributeName(read));
+        call.args().stream().skip(2).forEach(name -> addValue(part(result, 1), read, name, inRule));
+      }
+      case "entid", "t->tx" -> result.types.add(new Stored(ValueType.REF, db));
+      case "ident", "keyword" -> result.types.add(new Stored(ValueType.KEYWORD, db));
+      default -> result.types.add(new Other(null));
+    }
+  }
+
+  private static void addDefault(Node result, Node fallback, Term term) {
+    join(Way.SAME, result, fallback);
+    result.types.add(other(term));
+  }
+
+  private void bind(Body body, Node value, Binding binding) {
+    switch (binding) {
+      case Binding.Scalar(Term term) -> join(Way.SAME, value, node(body, term));
+      case Binding.Each(Binding each) -> bind(body, part(value, ITEM), each);
+      case Binding.Tuple(List<Binding> parts) -> {
+        for (int i = 0; i < parts.size(); i++) {
+          bind(body, part(value, i), parts.get(i));
+        }
+      }
+    }
+  }
+
+  private Node part(Node whole, int place) {
+    Node part = new Node();
+    places = Math.max(places, place + 1);
+    whole.edges.add(new Edge(Way.TO_PART, part, place, null));
+    part.edges.add(new Edge(Way.TO_WHOLE, whole, place, null));
+    return part;
+  }
+
+  private static void join(Way way, Node one, Node other) {
+    one.edges.add(new Edge(way, other, 0, null));
+    other.edges.add(new Edge(way, one, 0, null));
+  }
+
+  private static int place(Term index) {
+    return index instanceof Term.Constant(Given given) && given.raw() instanceof Long place
+        ? Math.clamp(place, ITEM, Short.MAX_VALUE)
+        : ITEM;
+  }
+
+  private static Type entity(Db db) {
+    return new Stored(ValueType.REF, db);
+  }
+
+  private static Type other(Term term) {
+    return new Other(
+        term instanceof Term.Constant(Given given) && !(given.raw() instanceof Iterable)
+            ? given.raw()
+            : null);
+  }
+
+  private static Symbol source(Clause.Call call) {
+    return ((Term.SourceName) call.args().getFirst()).name();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.varve.query;
+
+import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
+import dev.varve.query.TypeGraph.Met;
+import dev.varve.query.TypeGraph.Node;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A program's bodies as one run sees them, with every constant and given tuple {@link Typing
+ * typed}. It is filled before the run, and any thread may read it then.
+ */
+final class TypedBodies {
+  private final IdentityHashMap<Body, List<Clause>> clauses = new IdentityHashMap<>();
+
+  /** The variables of a clause whose spelling, such as 1.5 or 1.50, may show in what it gives. */
+  private final IdentityHashMap<Clause, BitSet> spellingsRead = new IdentityHashMap<>();
+
+  /** Takes the variables of the query's own body that hold arguments. */
+  void fill(Context context, TypeGraph graph, BitSet arguments) {
+    BitSet given = arguments;
+    for (Body body : graph.bodies()) {
+      List<Clause> typed = new ArrayList<>(body.clauses().size());
+      for (Clause clause : body.clauses()) {
+        typed.add(Syntax.at(clause.text(), () -> typed(context, graph, body, clause)));
+      }
+      clauses.put(body, typed);
+      findSpellings(context.budget(), graph, body, given);
+      given = new BitSet();
+    }
+  }
+
+  List<Clause> of(Body body) {
+    return Objects.requireNonNull(clauses.get(body));
+  }
+
+  /**
+   * Tells whether a clause has to wait for some others, since they could still give a decimal that
+   * it reads another spelling. Which of them ran first would otherwise show in the answer.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  boolean waits(Clause clause, List<Clause> left) {
+    BitSet read = spellingsRead.get(clause);
+    return read != null
+        && left.stream().anyMatch(other -> other != clause && binds(other).intersects(read));
+  }
+
+  private static Clause typed(Context context, TypeGraph graph, Body body, Clause clause) {
+    if (clause instanceof Clause.Pattern pattern) {
+      return context.source(pattern.source()) instanceof Source.Tuples tuples
+          ? ofTypedTuples(context, graph, body, pattern, tuples)
+          : pattern;
+    }
+    return clause.renamed(term ->
+        term instanceof Term.Constant(Given given)
+            ? new Term.Constant(Typing.of(graph, graph.node(body, term), given, context.budget()))
+            : term);
+  }
+
+  /** Each pattern gets a source of its own, since two may give one column different types. */
+  private static Clause ofTypedTuples(
+      Context context, TypeGraph graph, Body body, Clause.Pattern pattern, Source.Tuples source) {
+    Budget budget = context.budget();
+    List<Node> columns = pattern.terms().stream().map(term -> graph.node(body, term)).toList();
+    List<List<?>> tuples = new ArrayList<>();
+    for (List<?> tuple : source.tuples()) {
+      if (tuple.size() >= columns.size()) {
+        List<@Nullable Object> cells = new ArrayList<>(columns.size());
+        columns.forEach(
+            column -> cells.add(Typing.ofCell(graph, column, tuple.get(cells.size()), budget)));
+        budget.hold(40 + 8L * cells.size());
+        tuples.add(cells);
+      }
+    }
+    Symbol name = new Symbol(pattern.source() + " " + context.named().size());
+    context.named().put(name, new Source.Tuples(tuples));
+    return new Clause.Pattern(pattern.text(), name, pattern.terms());
+  }
+
+  private void findSpellings(Budget budget, TypeGraph graph, Body body, BitSet given) {
+    List<Clause> all = of(body);
+    for (Clause clause : all) {
+      List<Term> args =
+          switch (clause) {
+            case Clause.Pattern _ -> List.of();
+            case Clause.Call call -> call.binding() == null ? List.of() : call.args();
+            case Clause.Use use -> use.args();
+          };
+      for (Term arg : args) {
+        if (arg instanceof Term.Variable variable
+            && !given.get(variable.slot())
+            && mayBeDecimal(budget, graph, graph.node(body, arg))) {
+          spellingsRead.computeIfAbsent(clause, _ -> new BitSet()).set(variable.slot());
+        }
+      }
+    }
+  }
+
+  private static boolean mayBeDecimal(Budget budget, TypeGraph graph, Node variable) {
+    return variable.ownTypes().stream().allMatch(TypedBodies::allowsDecimals)
+        && Stream.of(List.<Integer>of(), List.of(TypeGraph.ITEM))
+            .flatMap(path -> graph.met(variable, path, budget).stream())
+            .filter(met -> !met.compared())
+            .map(Met::type)
+            .anyMatch(TypedBodies::allowsDecimals);
+  }
+
+  private static boolean allowsDecimals(TypeGraph.Type type) {
+    return type instanceof TypeGraph.Stored stored
+        ? stored.type() == ValueType.BIGDEC
+        : !(type instanceof TypeGraph.AttributeName);
+  }
+
+  private static BitSet binds(Clause clause) {
+    return switch (clause) {
+      case Clause.Pattern pattern -> pattern.slots();
+      case Clause.Call call ->
+          call.binding() == null ? new BitSet() : Term.slots(call.binding().terms());
+      case Clause.Use use -> use.negated() ? new BitSet() : use.slots();
+    };
+  }
+}
