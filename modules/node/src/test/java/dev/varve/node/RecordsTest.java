@@ -209,4 +209,82 @@ class RecordsTest {
     assertThatThrownBy(() -> db.pull(Unlisted.class, CLAIM))
         .hasMessageEndingWith("cannot hold :peril/hail");
   }
+
+  @Test
+  void aColumnWithANamespaceIsFoundOrMissed() {
+    record Line(String number, long visits) {}
+    @Ident("claim")
+    record Named(String number, long visits) {}
+    String query =
+        "[:find ?n ?v :keys claim/number claim/visits :where [?c :claim/visits ?v] [?c :claim/number ?n] :limit 1]";
+
+    assertThat(connection.db().query(Named.class, query)).containsExactly(new Named("C-1", 2));
+    assertThatThrownBy(() -> connection.db().query(Line.class, query))
+        .hasMessageStartingWith("Line needs a column named number");
+  }
+
+  @Test
+  void aNestedEntityIsThereThoughItLacksEveryValue() {
+    record Bare(@Ident("claim/reserve") Optional<BigDecimal> reserve) {}
+    record Link(
+        @Ident("claim/reserve") Optional<BigDecimal> reserve,
+        @Ident("party/parent") Optional<Link> up) {}
+    @Ident("claim")
+    record Sparse(List<Bare> notes, Optional<Bare> party) {}
+    Bare bare = new Bare(Optional.empty());
+
+    assertThat(connection.db().pull(Sparse.class, CLAIM))
+        .isEqualTo(new Sparse(List.of(bare), Optional.of(bare)));
+    assertThat(connection.db().pull(Link.class, List.of("party/name", "Shop")).up())
+        .contains(new Link(Optional.empty(), Optional.empty()));
+  }
+
+  @Test
+  void twoComponentsReadOneRefInTwoWays() {
+    record Name(@Ident("party/name") String name) {}
+    record Above(@Ident("party/parent") Name parent) {}
+    record Views(@Ident("claim/party") Name who, @Ident("claim/party") Above above) {}
+
+    assertThat(connection.db().pull(Views.class, CLAIM))
+        .isEqualTo(new Views(new Name("Shop"), new Above(new Name("Group"))));
+  }
+
+  @Test
+  void aRenamedAttributeIsReadByEitherNameOnAnyDate(@TempDir Path dir) {
+    record Name(@Ident("party/name") String name) {}
+    record Old(@Ident("claim/client") Name who) {}
+    record New(@Ident("claim/insured") Name who) {}
+    String all = "[:find [(pull ?c [*]) ...] :where [?c :claim/client]]";
+    try (Connection own = Embedded.open(dir)) {
+      own.transact(
+          """
+          [{:db/ident :claim/client :db/valueType :db.type/ref :db/cardinality :db.cardinality/one :db/isComponent true}
+           {:db/ident :party/name :db/valueType :db.type/string :db/cardinality :db.cardinality/one}]
+          """);
+      long t = own.transact("[{:db/ident :the/claim :claim/client {:party/name \"Ann\"}}]").t();
+      own.transact("[[:db/add :claim/client :db/ident :claim/insured]]");
+      Name ann = new Name("Ann");
+
+      assertThat(own.db().query(Old.class, all)).containsExactly(new Old(ann));
+      assertThat(own.db().asOf(t).query(New.class, all)).containsExactly(new New(ann));
+      assertThat(Records.pattern(New.class, own.db().asOf(t).schema(), own.db().schema()))
+          .startsWith("[{:claim/insured [:party/name");
+    }
+  }
+
+  @Test
+  void aDefaultCannotBeChangedThroughAResult() {
+    Database db = connection.db();
+    Object pulled =
+        db.pull("[[:claim/reserve :default [[]]]]", CLAIM).get(Keyword.of("claim/reserve"));
+    Object queried =
+        db.query("[:find ?r . :in $ ?c :where [(get-else $ ?c :claim/reserve [[]]) ?r]]", CLAIM);
+
+    for (Object outer : List.of(pulled, queried)) {
+      for (Object list : List.of(outer, ((List<?>) outer).getFirst())) {
+        assertThatThrownBy(() -> ((List<?>) list).add(null))
+            .isInstanceOf(UnsupportedOperationException.class);
+      }
+    }
+  }
 }

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a value of a result to the type of one record component. See {@link Records}. */
@@ -56,33 +57,34 @@ final class ComponentReader {
     return target == Keyword.class || target == String.class || target.isEnum();
   }
 
-  @Nullable Object read(@Nullable Object value) {
+  @Nullable Object read(@Nullable Object value, UnaryOperator<Keyword> pulledAs) {
     if (declared == List.class || declared == Set.class) {
       Collection<?> given =
           value instanceof Collection<?> many ? many : value == null ? List.of() : List.of(value);
       List<@Nullable Object> items = new ArrayList<>(given.size());
       for (Object item : given) {
-        items.add(item == null ? null : convert(item));
+        items.add(item == null ? null : convert(item, pulledAs));
       }
       return declared == List.class ? Collections.unmodifiableList(items) : new ValueSet(items);
     }
     if (value == null && declared.isPrimitive()) {
       throw refusal("has no value: declare it as " + target.getSimpleName() + " to allow that");
     }
-    Object converted = value == null ? null : convert(value);
+    Object converted = value == null ? null : convert(value, pulledAs);
     return declared == Optional.class ? Optional.ofNullable(converted) : converted;
   }
 
-  private Object convert(Object value) {
+  private Object convert(Object value, UnaryOperator<Keyword> pulledAs) {
     if (target.isInstance(value)) {
       return value;
     }
     Object converted =
         switch (value) {
           case Map<?, ?> ref when takesKeywords() ->
-              ref.get(IDENT) instanceof Keyword ident ? convert(ident) : null;
+              ref.get(IDENT) instanceof Keyword ident ? convert(ident, pulledAs) : null;
           case Map<?, ?> ref when target == Long.class -> ref.get(ID);
-          case Map<?, ?> _, List<?> _ when target.isRecord() -> RecordShape.of(target).read(value);
+          case Map<?, ?> _, List<?> _ when target.isRecord() ->
+              RecordShape.of(target).read(value, pulledAs);
           case Keyword keyword when target == String.class -> keyword.text();
           case Keyword keyword -> constants.get(plain(keyword.name()));
           case Long number when target == Integer.class && number == number.intValue() ->

@@ -6,7 +6,6 @@ import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -107,11 +106,7 @@ public interface Database {
   }
 
   /** Runs a query with the default limits, and reads each row as a record. See {@link Records}. */
-  default <R extends Record> List<R> query(Class<R> type, String edn, Object... args) {
-    List<R> records = new ArrayList<>();
-    query(Query.of(edn, args)).forEach(row -> records.add(Records.read(type, row)));
-    return records;
-  }
+  <R extends Record> List<R> query(Class<R> type, String edn, Object... args);
 
   /**
    * Applies a transaction to this value without saving it. Nobody else sees the outcome.

@@ -3,19 +3,24 @@ package dev.varve.api;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.KeyedRow;
 import dev.varve.model.Keyword;
+import dev.varve.model.PulledEntity;
 import dev.varve.model.Schema;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,42 +96,60 @@ final class RecordShape {
     }
     outer.push(type);
     edn.append('[');
-    for (Component component : components) {
-      Class<?> target = component.reader().target();
-      Keyword name = component.attribute(schema, newest);
-      Attribute attribute = schema.attribute(name);
-      // A reverse name is not in the schema, nor is an attribute that was created after the basis.
+    List<Keyword> names = components.stream().map(one -> one.attribute(schema, newest)).toList();
+    boolean recurses = false;
+    for (int i = 0; i < names.size(); i++) {
+      ComponentReader reader = components.get(i).reader();
+      Keyword name = names.get(i);
+      Attribute attribute = (schema.attribute(name) != null ? schema : newest).attribute(name);
+      // A reverse name is not in the schema.
       boolean ref =
           attribute == null ? name.name().startsWith("_") : attribute.type() == ValueType.REF;
-      if (!ref || !(target.isRecord() || component.reader().takesKeywords())) {
-        edn.append(name).append(' ');
+      String selection =
+          names.indexOf(name) == i
+              ? Edn.print(name)
+              : "[%s :as %s]".formatted(Edn.print(name), ownKey(i));
+      if (!ref || !(reader.target().isRecord() || reader.takesKeywords())) {
+        edn.append(selection).append(' ');
         continue;
       }
-      edn.append('{').append(name).append(' ');
-      if (component.reader().takesKeywords()) {
+      edn.append('{').append(selection).append(' ');
+      if (reader.takesKeywords()) {
         edn.append("[:db/id :db/ident]");
-      } else if (target == type) {
+      } else if (reader.target() == type) {
         edn.append("...");
+        recurses = true;
       } else {
-        of(target).pattern(schema, newest, outer, edn);
+        of(reader.target()).pattern(schema, newest, outer, edn);
       }
       edn.append("} ");
     }
-    edn.append(']');
     outer.pop();
+    // A pull leaves out a nested entity that matches nothing. Where a recursion ends, an id would
+    // make one more record, with no values.
+    if (recurses) {
+      edn.append("[:db/ident :as :record/exists :default true]");
+    } else if (!outer.isEmpty() && !names.contains(ComponentReader.ID)) {
+      edn.append(ComponentReader.ID);
+    }
+    edn.append(']');
   }
 
-  Object read(@Nullable Object result) {
+  /** The key of a component whose attribute an earlier one reads too, perhaps in another way. */
+  private static Keyword ownKey(int component) {
+    return new Keyword("record/component" + component);
+  }
+
+  /** Takes a way to find the name that an attribute had when the result was pulled. */
+  Object read(@Nullable Object result, UnaryOperator<Keyword> pulledAs) {
     @Nullable Object[] values = new Object[components.size()];
-    if (result instanceof Map<?, ?> entity) {
-      boolean isRow =
-          !entity.isEmpty() && entity.keySet().stream().noneMatch(this::couldBeAnAttribute);
+    if (result instanceof Map<?, ?> map) {
       for (int i = 0; i < values.length; i++) {
-        values[i] = components.get(i).reader().read(valueIn(entity, components.get(i), isRow));
+        values[i] = components.get(i).reader().read(valueIn(map, i, pulledAs), pulledAs);
       }
     } else if (result instanceof List<?> row && row.size() == values.length) {
       for (int i = 0; i < values.length; i++) {
-        values[i] = components.get(i).reader().read(row.get(i));
+        values[i] = components.get(i).reader().read(row.get(i), pulledAs);
       }
     } else {
       throw VarveException.invalid(
@@ -143,30 +166,32 @@ final class RecordShape {
   }
 
   /** Finds a component's value in a pulled entity, or in a row whose columns have names. */
-  private @Nullable Object valueIn(Map<?, ?> map, Component component, boolean isRow) {
+  private @Nullable Object valueIn(Map<?, ?> map, int place, UnaryOperator<Keyword> pulledAs) {
+    Component component = components.get(place);
+    boolean isRow = map instanceof KeyedRow;
+    List<Object> keys = new ArrayList<>(List.of(ownKey(place)));
     for (Keyword spelling : component.spellings()) {
-      Object value = map.get(spelling);
-      if (value != null) {
-        return value;
-      }
-    }
-    if (!isRow) {
-      return null;
+      keys.add(isRow ? spelling.text() : spelling);
+      keys.add(pulledAs.apply(spelling));
     }
     for (String column : component.columns()) {
-      if (map.containsKey(column)) {
-        return map.get(column);
+      // An attribute with no namespace is not a column of the same name, as a key from :as is.
+      Keyword key = new Keyword(column);
+      if (isRow || !map.containsKey(key) || !PulledEntity.nameOf(map, key).equals(key)) {
+        keys.add(column);
       }
     }
-    throw VarveException.invalid(
-        "%s needs a column named %s, and the row has only %s"
-            .formatted(type.getSimpleName(), component.columns().getLast(), map.keySet()));
-  }
-
-  private boolean couldBeAnAttribute(Object key) {
-    return key instanceof Keyword keyword
-        && (keyword.text().indexOf('/') > 0
-            || components.stream().anyMatch(one -> one.spellings().contains(keyword)));
+    for (Object key : keys) {
+      if (map.containsKey(key)) {
+        return map.get(key);
+      }
+    }
+    if (isRow) {
+      throw VarveException.invalid(
+          "%s needs a column named %s, and the row has only %s"
+              .formatted(type.getSimpleName(), component.columns().getLast(), map.keySet()));
+    }
+    return null;
   }
 
   private static List<Keyword> spellings(RecordComponent component) {

@@ -1,6 +1,9 @@
 package dev.varve.api;
 
+import dev.varve.model.Attribute;
+import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,21 @@ public final class Records {
 
   /** Reads a pulled entity, or a row of a query, as a record. */
   public static <R extends Record> R read(Class<R> type, @Nullable Object result) {
-    return type.cast(RecordShape.of(type).read(result));
+    return type.cast(RecordShape.of(type).read(result, name -> name));
+  }
+
+  /**
+   * As above, for a result whose pattern was not the record's. A wildcard gives each attribute the
+   * name that it had at the basis, and the newest schema knows all its others.
+   */
+  public static <R extends Record> R read(
+      Class<R> type, @Nullable Object result, Schema schema, Schema newest) {
+    UnaryOperator<Keyword> pulledAs =
+        name -> {
+          Attribute known = (schema.attribute(name) != null ? schema : newest).attribute(name);
+          Attribute then = known == null ? null : schema.attribute(known.id());
+          return then == null ? name : then.ident();
+        };
+    return type.cast(RecordShape.of(type).read(result, pulledAs));
   }
 }

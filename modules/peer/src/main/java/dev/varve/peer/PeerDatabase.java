@@ -34,6 +34,7 @@ import dev.varve.query.Source;
 import dev.varve.runtime.Host;
 import dev.varve.tx.TxRules;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -180,6 +181,15 @@ final class PeerDatabase implements Database {
   public <R extends Record> @Nullable R pull(Class<R> type, Object entity) {
     Map<Keyword, Object> pulled = pull(patternOf(type), entity);
     return pulled == null ? null : Records.read(type, pulled);
+  }
+
+  @Override
+  public <R extends Record> List<R> query(Class<R> type, String edn, Object... args) {
+    List<R> records = new ArrayList<>();
+    for (Object row : query(Query.of(edn, args))) {
+      records.add(Records.read(type, row, schema(), origin.db().schema()));
+    }
+    return records;
   }
 
   @Override
