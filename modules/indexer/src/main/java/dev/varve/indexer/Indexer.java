@@ -1,5 +1,8 @@
 package dev.varve.indexer;
 
+import dev.varve.storage.SegmentId;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
@@ -39,6 +42,10 @@ public final class Indexer implements AutoCloseable {
   private final IndexerConfig config;
   private final Workshop workshop;
   private final Duration beat;
+
+  /** Outlasts a term, since indexers that wait for a lost run keep replacing each other. */
+  private final Map<SegmentId.Job, Long> unreachableSinceNs = new ConcurrentHashMap<>();
+
   private volatile boolean closed;
   private volatile @Nullable Term term;
   private volatile boolean elected;
@@ -180,7 +187,7 @@ public final class Indexer implements AutoCloseable {
   private void startDuties(Term current) {
     Crew crew = new Crew(host, current, others, config);
     Flusher flusher = new Flusher(host, current, log, workshop, crew, config);
-    Rebuilder rebuilder = new Rebuilder(host, current, log, store, config);
+    Rebuilder rebuilder = new Rebuilder(host, current, log, store, config, unreachableSinceNs);
     Duration stallLimit = config.timing().lease().multipliedBy(STALL_LEASES);
     current.repeat(
         "renewing the lease",
@@ -188,6 +195,8 @@ public final class Indexer implements AutoCloseable {
           // A flush may be waiting for a lost run, and a successor would start that run again.
           if (!flusher.isStuck(stallLimit) || rebuilder.hasWorkedWithin(stallLimit)) {
             current.update(catalog -> catalog);
+          } else {
+            current.endIfReplaced();
           }
           return beat;
         });

@@ -34,9 +34,10 @@ final class Losses {
   private final RunOpener opener;
   private final Duration patience;
   private final Map<RunRef, List<SegmentId>> segmentsOfRuns = new HashMap<>();
-  private final Map<SegmentId.Job, Long> unreachableSinceNs = new HashMap<>();
+  private final Map<SegmentId.Job, Long> unreachableSinceNs;
 
-  Losses(Host host, SegmentStore store, RunOpener opener, Duration patience) {
+  Losses(Host host, SegmentStore store, RunOpener opener, Duration patience, Map<SegmentId.Job, Long> unreachableSinceNs) {
+    this.unreachableSinceNs = unreachableSinceNs;
     this.host = host;
     this.store = store;
     this.opener = opener;

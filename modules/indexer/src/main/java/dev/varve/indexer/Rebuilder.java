@@ -1,5 +1,6 @@
 package dev.varve.indexer;
 
+import java.util.Map;
 import dev.varve.index.log.SealedReader;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.log.StretchWriter;
@@ -46,7 +47,7 @@ final class Rebuilder {
   private final List<SegmentId.Job> jobs = new ArrayList<>();
   private volatile @Nullable Long workedNs;
 
-  Rebuilder(Host host, Term term, LogTail tail, SegmentStore store, IndexerConfig config) {
+  Rebuilder(Host host, Term term, LogTail tail, SegmentStore store, IndexerConfig config, Map<SegmentId.Job, Long> unreachableSinceNs) {
     this.host = host;
     this.term = term;
     this.tail = tail;
@@ -54,7 +55,7 @@ final class Rebuilder {
     this.config = config;
     writer = new RunWriter(host, store, config.runs());
     opener = new RunOpener(host, store, config.runs());
-    losses = new Losses(host, store, opener, config.timing().grace());
+    losses = new Losses(host, store, opener, config.timing().grace(), unreachableSinceNs);
     rebuiltCount = host.metrics().counter("indexer_rebuilt", "Lost runs and stretches made again");
     host.metrics()
         .gauge(

@@ -115,6 +115,19 @@ final class Term {
 
   /** Commits a change. Blocks. If it throws, the change was not made or the term has ended. */
   void update(UnaryOperator<Catalog> change) {
+    inTurn(() -> commit(change.apply(catalog).plus(tombstones())));
+  }
+
+  /** Ends the term if another indexer has taken over, and changes nothing. Blocks. */
+  void endIfReplaced() {
+    inTurn(() -> {
+      if (host.await(refs.read(Catalog.REF)).version() != version) {
+        end();
+      }
+    });
+  }
+
+  private void inTurn(Runnable step) {
     CompletableFuture<Unit> turn;
     CompletableFuture<Unit> done = new CompletableFuture<>();
     synchronized (this) {
@@ -123,7 +136,7 @@ final class Term {
     }
     try {
       host.await(turn);
-      commit(change.apply(catalog).plus(tombstones()));
+      step.run();
     } finally {
       done.complete(Unit.UNIT);
     }

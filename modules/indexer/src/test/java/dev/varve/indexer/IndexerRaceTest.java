@@ -65,6 +65,19 @@ class IndexerRaceTest {
   }
 
   @Test
+  void anIndexerThatWasReplacedWhileItCouldNotFlushStandsByAgain() {
+    try (var _ = world.network().drop(SimNetwork.requests("tail").and(m -> m.from().equals("first")))) {
+      rig.write(20);
+      rig.awaitIndexed();
+      world.runFor(Duration.ofSeconds(5));
+    }
+    assertThat(first.indexer().active()).isFalse();
+    second.host().kill();
+    rig.write(20);
+    rig.settleAndCheck();
+  }
+
+  @Test
   void aPublicationArrivesAfterItsSegmentsWereCollected() {
     SimNetwork.Trap swap = pauseFirstAt("publish");
     double flushed = first.host().metrics().values().get("indexer_flushed_facts");
