@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * Shares a backlog's flushes and merges between the active indexer and the standbys. Thread-safe.
  *
  * <p>A task goes to whoever has the least to do. A standby that fails one is left out for a while,
- * and the task is tried again under new names.
+ * and the task is tried again under new names. So is one that is slow over a flush, for which all later ones wait.
  */
 final class Crew {
   private static final Logger LOG = LoggerFactory.getLogger(Crew.class);
@@ -54,6 +54,7 @@ final class Crew {
   private final Term term;
   private final IndexerConfig config;
   private final List<Member> members = new ArrayList<>();
+  private volatile long ownFlushNs;
 
   Crew(Host host, Term term, List<Address> standbys, IndexerConfig config) {
     this.host = host;
@@ -97,7 +98,12 @@ final class Crew {
       }
       try {
         if (member.address == null) {
-          return here.get();
+          long startNs = host.nowNs();
+          Task.Made made = here.get();
+          if (shared && task instanceof Task.Flush) {
+            ownFlushNs = host.nowNs() - startNs;
+          }
+          return made;
         }
         if (start(task, member, member.address)) {
           return await(task, member, member.address);
@@ -140,9 +146,13 @@ final class Crew {
 
   private Task.Made await(Task task, Member member, Address address) {
     try {
+      long startNs = host.nowNs();
       Task.Made made;
       do {
         term.checkNotEnded();
+        if (task instanceof Task.Flush && isOverdue(host.nowNs() - startNs)) {
+          throw new VarveException(ErrorCode.UNAVAILABLE, "it is too slow over a flush");
+        }
         made = host.await(host.network().call(address, Helper.AWAIT, task.job(), patience(config)));
       } while (made.equals(Task.Made.NOT_YET));
       return made;
@@ -150,6 +160,12 @@ final class Crew {
       rest(member, e);
       throw e;
     }
+  }
+
+  /** Goes by this indexer's own last flush of a full piece, and awaits the first if it is under way. */
+  private synchronized boolean isOverdue(long tookNs) {
+    return tookNs > Math.max(patience(config).toNanos(), 2 * ownFlushNs)
+        && (ownFlushNs > 0 || members.getFirst().flushes == 0);
   }
 
   private synchronized void rest(Member member, VarveException why) {

@@ -1,5 +1,6 @@
 package dev.varve.indexer;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.simhost.SimHost;
@@ -44,6 +45,17 @@ class CrewTest {
       hosts.get(1).resume();
       rig.settleAndCheck();
     }
+  }
+
+  @Test
+  void aStandbyThatAnswersButHardlyWorksHoldsNoFlushUp() {
+    Rig rig = new Rig(1, true);
+    startThree(rig);
+    rig.putTime = () -> Duration.ofMillis(20);
+    rig.extraPutTime = Map.of("b", Duration.ofMinutes(10));
+    rig.write(500);
+    rig.awaitIndexed();
+    assertThat(rig.readLog(rig.reader)).isEqualTo(rig.log.frames());
   }
 
   private static List<SimHost> startThree(Rig rig) {

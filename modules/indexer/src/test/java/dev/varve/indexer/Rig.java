@@ -65,6 +65,7 @@ final class Rig {
   RefReader.Ref staleRef;
   boolean copying = true;
   Supplier<Duration> putTime = () -> Duration.ZERO;
+  Map<String, Duration> extraPutTime = Map.of();
   Position position;
   private final List<SegmentId.Job> lost = new ArrayList<>();
   private Catalog last;
