@@ -66,12 +66,12 @@ final class Acceptor {
       new PriorityQueue<>(Comparator.comparing(e -> e.append.record().mark(), Mark.ORDER));
   private long earlyBytes;
 
-  Acceptor(Host host, Executor loop, LogConfig config, GroupView view, Store store) {
+  Acceptor(Host host, Executor loop, LogConfig config, GroupView view, Store store, Standing.@Nullable Seat seat) {
     this.host = host;
     this.config = config;
     this.store = store;
     this.chain = store.chain();
-    this.standing = new Standing(host, view, store);
+    this.standing = new Standing(host, view, store, seat);
     this.clock = new MedianClock(host, store::group);
 
     this.lease = new Lease(config.lease(), host.nowNs());
@@ -105,6 +105,14 @@ final class Acceptor {
       reader.scrub();
     }
     retryEarly();
+  }
+
+  /** Tells whether this log ends in transactions that only a new epoch can commit, and nobody tries. */
+  boolean isStranded() {
+    return standing.isVoting()
+        && chain.mark().t() > chain.committed().t()
+        && store.promised() > chain.mark().epoch()
+        && writer() == null;
   }
 
   CompletableFuture<Vote> promise(Promise request) {

@@ -32,7 +32,22 @@ final class Journal {
 
   private static final Duration TURN = Duration.ofMillis(200);
 
-  private record Write(long file, int offset, ByteWriter bytes, CompletableFuture<Unit> synced) {}
+  /** Entries that share a sync. */
+  private static final class Write {
+    final long file;
+    final int offset;
+    final ByteWriter bytes = new ByteWriter(4096);
+    final CompletableFuture<Unit> synced = new CompletableFuture<>();
+    @Nullable Reach reach;
+
+    Write(long file, int offset) {
+      this.file = file;
+      this.offset = offset;
+    }
+  }
+
+  /** How far the journal had got: the count of its states, and the end of its log. */
+  record Reach(long states, Mark mark) {}
 
   private final Host host;
   private final Executor loop;
@@ -46,6 +61,8 @@ final class Journal {
   private int size;
   private long states;
   private long writes;
+  private Mark lastMark = Mark.ORIGIN;
+  private @Nullable Reach synced;
   private long unsyncedBytes;
   private volatile Disk.@Nullable OpenFile open;
 
@@ -67,7 +84,7 @@ final class Journal {
   Place append(Entry entry) {
     Write write = waiting.peekLast();
     if (write == null || write.file != file) {
-      write = new Write(file, size, new ByteWriter(4096), new CompletableFuture<>());
+      write = new Write(file, size);
       if (!failed.isDone()) {
         waiting.add(write);
         writes++;
@@ -76,7 +93,9 @@ final class Journal {
       }
     }
     states += entry instanceof Entry.State ? 1 : 0;
+    lastMark = entry instanceof Entry.Logged logged ? logged.record().mark() : lastMark;
     Place place = JournalFormat.write(write.bytes, file, write.offset, states, entry);
+    write.reach = new Reach(states, lastMark);
     size = place.end();
     unsyncedBytes += place.length();
     return place;
@@ -94,6 +113,11 @@ final class Journal {
   /** Counts the groups of entries so far. */
   long writes() {
     return writes;
+  }
+
+  /** Returns how far the last synced write went, or null if there has been none. */
+  @Nullable Reach synced() {
+    return synced;
   }
 
   int fileSize() {
@@ -167,6 +191,7 @@ final class Journal {
 
   private void wrote(Write write) {
     writing = false;
+    synced = write.reach;
     unsyncedBytes -= write.bytes.size();
     writeNext();
     write.synced.complete(Unit.UNIT);

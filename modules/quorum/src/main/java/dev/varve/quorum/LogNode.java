@@ -40,6 +40,7 @@ public final class LogNode implements AutoCloseable {
   private final GroupView view;
   private final Loop loop;
   private final Loop diskLoop;
+  private final Caretaker caretaker;
   private final LongAdder diskFailures;
   private volatile @Nullable Acceptor acceptor;
   private volatile String trouble = "it is reading its disk";
@@ -58,6 +59,7 @@ public final class LogNode implements AutoCloseable {
     this.view = GroupView.of(host, cluster);
     this.loop = host.newStrand("log");
     this.diskLoop = host.newLoop("log-disk");
+    this.caretaker = new Caretaker(host, new QuorumClient(host, cluster, config).log());
     this.diskFailures =
         host.metrics().counter("log_disk_failures", "Times the log stood aside for its disk");
   }
@@ -136,6 +138,11 @@ public final class LogNode implements AutoCloseable {
                 throw new VarveException(
                     ErrorCode.FORBIDDEN, "a transactor may not change the ref " + call.name());
               }
+              if (request instanceof Protocol.Append append
+                  && caller.role() == Role.STORAGE
+                  && !append.record().isWatermark()) {
+                throw new VarveException(ErrorCode.FORBIDDEN, "storage may append no transaction");
+              }
               current();
               return Unit.done().thenComposeAsync(_ -> handler.apply(current(), request), loop);
             });
@@ -173,7 +180,12 @@ public final class LogNode implements AutoCloseable {
     long lastFile = disk.files().isEmpty() ? 0 : disk.files().getLast();
     Journal journal = new Journal(host, loop, diskLoop, lastFile, disk.states());
     journal.failed().thenAccept(failure -> reopenLater(failure.getMessage()));
-    acceptor = new Acceptor(host, loop, config, view, new Store(disk, journal, config));
+    Acceptor last = acceptor;
+    Standing.Seat seat = last == null ? null : last.standing().seat();
+    if (seat != null && !seat.isKeptBy(disk)) {
+      seat = null;
+    }
+    acceptor = new Acceptor(host, loop, config, view, new Store(disk, journal, config), seat);
     journal.durable().thenRun(() -> diskTrouble = null);
     tick();
   }
@@ -192,6 +204,7 @@ public final class LogNode implements AutoCloseable {
     Acceptor current = acceptor;
     if (current != null) {
       current.tick();
+      caretaker.tick(current.isStranded());
       trimmedElsewhereT = current.gossip().trimmedElsewhereT();
     }
   }

@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class Protocol {
   static final Rpc<Unit, Report> PROBE = Rpc.open("log.probe", Unit.class, Report.class);
   static final Rpc<Promise, Vote> PROMISE =
-      Rpc.restricted("log.promise", Promise.class, Vote.class, Role.TRANSACTOR);
+      Rpc.restricted("log.promise", Promise.class, Vote.class, Role.TRANSACTOR, Role.STORAGE);
   static final Rpc<Append, Vote> APPEND =
-      Rpc.restricted("log.append", Append.class, Vote.class, Role.TRANSACTOR);
+      Rpc.restricted("log.append", Append.class, Vote.class, Role.TRANSACTOR, Role.STORAGE);
   static final Rpc<Beat, Vote> BEAT =
-      Rpc.restricted("log.beat", Beat.class, Vote.class, Role.TRANSACTOR);
+      Rpc.restricted("log.beat", Beat.class, Vote.class, Role.TRANSACTOR, Role.STORAGE);
   static final Rpc<Claim, Unit> RELEASE =
-      Rpc.restricted("log.release", Claim.class, Unit.class, Role.TRANSACTOR);
+      Rpc.restricted("log.release", Claim.class, Unit.class, Role.TRANSACTOR, Role.STORAGE);
   static final Rpc<Suspect, Unit> SUSPECT =
       Rpc.restricted("log.suspect", Suspect.class, Unit.class, Role.TRANSACTOR);
   static final Rpc<Long, Vote> TRIM =

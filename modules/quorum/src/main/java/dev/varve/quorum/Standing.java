@@ -1,5 +1,9 @@
 package dev.varve.quorum;
 
+import org.jspecify.annotations.Nullable;
+import dev.varve.runtime.Unit;
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import dev.varve.quorum.Protocol.Report;
 import dev.varve.runtime.Host;
 import dev.varve.storage.tail.Group.Member;
@@ -19,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * When the group begins to change, each member goes on voting and meets the rule once more, to take
  * over. The change ends when a majority of the new members have.
  *
+ * <p>A journal that fails and is opened again is no start: the process knows what it had synced, and
+ * keeps its {@link Seat} if that is all there.
+ *
  * <p>A lone member meets the rule by itself, though its disk may be from before the group grew. So
  * it first hears from every storage node that may have joined.
  */
@@ -27,6 +34,16 @@ final class Standing {
 
   private static final Duration EXPLAIN_AFTER = Duration.ofSeconds(5);
   private static final Duration EXPLAIN_EVERY = Duration.ofSeconds(30);
+
+  /** A voting incarnation, and what it had synced when its journal failed. */
+  record Seat(long incarnation, Journal.Reach synced) {
+    /** Tells whether a disk still holds all that this incarnation has voted for. */
+    boolean isKeptBy(Replay.Result disk) {
+      return disk.damage().equals(Damage.NONE)
+          && disk.states() >= synced.states()
+          && !synced.mark().isAfter(disk.chain().mark());
+    }
+  }
 
   private final Host host;
   private final GroupView view;
@@ -38,12 +55,32 @@ final class Standing {
   private long explainAtNs;
   private boolean recovered;
   private boolean ruleMet;
+  private @Nullable Seat resumed;
 
-  Standing(Host host, GroupView view, Store store) {
+  /** The sync of all that this incarnation caught up with. */
+  private CompletableFuture<Unit> seated = new CompletableFuture<>();
+
+  Standing(Host host, GroupView view, Store store, @Nullable Seat seat) {
     this.host = host;
     this.view = view;
     this.store = store;
-    reincarnate();
+    if (seat == null) {
+      reincarnate();
+    } else {
+      incarnation = seat.incarnation;
+      recovered = true;
+      resumed = seat;
+      seated = Unit.done();
+    }
+  }
+
+  /** Returns what lets this incarnation go on once its journal is opened again, if anything does. */
+  @Nullable Seat seat() {
+    if (!recovered || seated.state() != Future.State.SUCCESS) {
+      return null;
+    }
+    Journal.Reach synced = store.journal().synced();
+    return synced == null ? resumed : new Seat(incarnation, synced);
   }
 
   boolean isVoting() {
@@ -125,9 +162,11 @@ final class Standing {
       store.promise(store.promised() + Store.EPOCHS_SKIPPED_ON_RECOVERY);
     }
     LOG.info("{} has caught up to t = {} and votes", host.name(), store.chain().mark().t());
+    boolean wasVoting = recovered;
     recovered = true;
     ruleMet = true;
     store.healed();
+    seated = wasVoting ? seated : store.journal().durable();
   }
 
   private void explainWait() {
