@@ -34,8 +34,7 @@ public final class Census {
   private final IntObjectHashMap<Counts> attributes = new IntObjectHashMap<>();
 
   private static final class Counts {
-    final UltraLogLog distinct = UltraLogLog.create(9);
-    final Frequent frequent = new Frequent();
+    final ValueSketch values = new ValueSketch();
     final long[] retired = new long[4];
     long datoms;
     long pointers;
@@ -69,8 +68,7 @@ public final class Census {
     counts.firstE = Math.min(counts.firstE, e);
     counts.lastE = Math.max(counts.lastE, e);
     counts.pointers += LongValues.isLong(rows, i) ? 1 : 0;
-    counts.distinct.add(hash);
-    counts.frequent.count(AttributeStats.token(hash, rows.added(i)), 1);
+    counts.values.count(hash, AttributeStats.token(hash, rows.added(i)));
   }
 
   public void add(Census other) {
@@ -83,9 +81,8 @@ public final class Census {
       to.pointers += from.pointers;
       to.firstE = Math.min(to.firstE, from.firstE);
       to.lastE = Math.max(to.lastE, from.lastE);
-      to.distinct.add(from.distinct);
       Arrays.setAll(to.retired, i -> to.retired[i] + from.retired[i]);
-      to.frequent.add(from.frequent);
+      to.values.add(from.values);
     }
   }
 
@@ -110,9 +107,10 @@ public final class Census {
     List<AttributeStats> all = new ArrayList<>();
     for (int a : ids()) {
       Counts counts = counts(a);
+      ValueSketch.Summary summary = counts.values.summary();
       long distinct =
           Math.clamp(
-              Math.round(counts.distinct.getDistinctCountEstimate()),
+              Math.round(summary.distinct().getDistinctCountEstimate()),
               1,
               Math.max(1, counts.datoms));
       all.add(
@@ -125,7 +123,7 @@ public final class Census {
               counts.pointers,
               counts.retired,
               distinct,
-              counts.frequent.above(Math.max(1, counts.datoms / RAREST), COMMON_VALUES)));
+              summary.frequent().above(Math.max(1, counts.datoms / RAREST), COMMON_VALUES)));
     }
     return all;
   }

@@ -1,5 +1,6 @@
 package dev.varve.index.run.write;
 
+import dev.varve.runtime.Unit;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.Workers;
 import dev.varve.index.run.format.BlockEncoder;
@@ -25,8 +26,6 @@ import java.util.function.Supplier;
 
 /** Merges sources into a run's sections, in parallel by order and range of keys. */
 public final class RunBuilder {
-  /** A run of billions has thousands of tasks, whose counts are not all held at once. */
-  private static final int TASKS_AT_ONCE = 256;
 
   /** The filters being filled may take this many times what a read sorts. */
   private static final int FILTER_SORTS = 16;
@@ -65,23 +64,16 @@ public final class RunBuilder {
   RunRef build(SegmentId.Job job, Span span, int workers) {
     int segmentBytes = output.config.segmentBytes();
     long rowsPerTask = Math.clamp(span.datoms() / workers, segmentBytes / 16, segmentBytes * 2L);
-    List<Supplier<Part>> tasks = new ArrayList<>();
+    List<Supplier<Unit>> tasks = new ArrayList<>();
     for (Order order : Order.values()) {
       byte[] start = Key.LOWEST;
       for (byte[] end : cuts(order, rowsPerTask)) {
         byte[] from = start;
-        tasks.add(() -> write(order, from, end));
+        tasks.add(() -> add(write(order, from, end)));
         start = end;
       }
     }
-    for (int first = 0; first < tasks.size(); first += TASKS_AT_ONCE) {
-      List<Supplier<Part>> next =
-          tasks.subList(first, Math.min(tasks.size(), first + TASKS_AT_ONCE));
-      for (Part part : Workers.run(output.host, workers, next)) {
-        audit.add(part.audit());
-        census.add(part.census());
-      }
-    }
+    Workers.run(output.host, workers, tasks);
     audit.check(job, span.datoms(), span.digest());
     List<CommonValue> common = commonValues.write(sources, span, output, workers);
     filters.write(sources, output);
@@ -99,6 +91,13 @@ public final class RunBuilder {
             census.familyBytes(),
             census.zones(),
             common));
+  }
+
+  /** A run of billions has thousands of tasks, whose counts are not all held at once. */
+  private synchronized Unit add(Part part) {
+    audit.add(part.audit());
+    census.add(part.census());
+    return Unit.UNIT;
   }
 
   /** Returns the key at which each task ends. EAVT is cut between shards. */
