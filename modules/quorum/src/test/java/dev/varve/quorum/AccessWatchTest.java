@@ -100,6 +100,24 @@ class AccessWatchTest {
     assertThat(watch.list()).isEqualTo(REVOKED);
   }
 
+  @Test
+  void aNodeThatStayedUpFollowsTheListAfterARecoveryHasPutItBack() {
+    AccessWatch watch = watch(rig.world.host("peer", Role.PEER));
+    var old = rig.world.disk("s1").copy();
+    rig.host("s2").kill();
+    revoke();
+    rig.run(1000);
+    rig.host("s3").kill();
+    rig.startFrom("s1", old);
+    rig.start("s2");
+    rig.run(500);
+    rig.await(rig.admin().recoverWithout("s3"));
+    AccessList later = new AccessList(List.of(), List.of("later read 01"), List.of());
+    rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, later.encode()));
+    rig.run(3000);
+    assertThat(watch.list()).isEqualTo(later.merge(REVOKED));
+  }
+
   private void revoke() {
     rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, REVOKED.encode()));
     rig.run(1000);

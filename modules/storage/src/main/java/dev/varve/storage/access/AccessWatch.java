@@ -29,6 +29,7 @@ public final class AccessWatch {
   private final CompletableFuture<Unit> answered = new CompletableFuture<>();
   private volatile @Nullable AccessList list;
   private volatile long version;
+  private volatile long recoveries;
 
   private AccessWatch(Host host, Cluster cluster, Revocations revoked) {
     this.host = host;
@@ -70,12 +71,23 @@ public final class AccessWatch {
   }
 
   private void hear(List<Glanced> answers) {
+    long now = answers.stream().mapToLong(answer -> answer.group().recoveries()).max().orElse(0);
+    if (now > recoveries) {
+      // The ref may have gone back, and its versions will be given again.
+      recoveries = now;
+      boolean askedPastIt = version > 0;
+      version = 0;
+      if (askedPastIt) {
+        return;
+      }
+    }
     for (Glanced answer : answers) {
       RefReader.Ref newer = answer.newer();
       if (newer != null && newer.version() > version) {
         AccessList heard = AccessList.of(newer);
         revoked.addAll(heard.revokedCertificates());
-        list = heard;
+        AccessList last = list;
+        list = last == null ? heard : heard.merge(new AccessList(List.of(), last.revokedTokens(), List.of()));
         version = newer.version();
       }
     }
