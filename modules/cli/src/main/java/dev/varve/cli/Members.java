@@ -1,5 +1,8 @@
 package dev.varve.cli;
 
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.varve.audit.Margin;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -353,12 +356,23 @@ final class Members {
         description = "The member that is gone.")
     private String name = "";
 
+    /** Returns the last transaction that each running node holds. */
+    private static Map<String, Long> seen(ClusterDir dir) {
+      Map<String, Long> seen = new TreeMap<>();
+      for (Client.Health health : new Client(dir).health(dir.nodes())) {
+        Stream.of("t", "indexedT")
+            .flatMap(figure -> Stream.ofNullable(health.number(figure)))
+            .forEach(t -> seen.merge(health.node().name(), t, Math::max));
+      }
+      return seen;
+    }
+
     @Override
     public Integer call() {
       option.get().cluster().node(name);
       try (Admin admin = Admin.of(option.get(), option.get().recoverer())) {
         admin.log();
-        if (!admin.host().await(admin.quorum().recoverWithout(name))) {
+        if (!admin.host().await(admin.quorum().recoverWithout(name, seen(option.get())))) {
           Console.print("Writes do not wait for " + name + ", so nothing was given up.");
           return 0;
         }

@@ -1,5 +1,6 @@
 package dev.varve.quorum;
 
+import java.util.Collections;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.Canvass.Electorate;
@@ -88,7 +89,7 @@ final class GroupAdmin {
   }
 
   /** Returns false if nothing was waiting for the node. */
-  boolean recoverWithout(String name) {
+  boolean recoverWithout(String name, Map<String, Long> seen) {
     LogStatus status = status();
     Group group = status.group();
     Map<String, State> states = new TreeMap<>();
@@ -116,9 +117,27 @@ final class GroupAdmin {
               + ": start the others");
     }
     Group reduced = group.without(name);
+    checkNobodyIsAhead(reduced, name, seen);
     tell(reduced, Protocol.POLL, new Stamp(host.name(), false, reduced, Map.of()));
     view.learn(reduced);
     return true;
+  }
+
+  /** A node that holds transactions which are given up would mix them with those that replace them. */
+  private void checkNobodyIsAhead(Group reduced, String name, Map<String, Long> seen) {
+    long keptT =
+        probe(reduced.everyone()).stream()
+            .mapToLong(node -> node.report == null ? 0 : node.report.mark().t())
+            .max()
+            .orElse(0);
+    Map<String, Long> ahead = new TreeMap<>(seen);
+    ahead.values().removeIf(t -> t <= keptT);
+    if (!ahead.isEmpty()) {
+      throw VarveException.invalid(
+          ("transactions %d to %d were saved, and no member that answers has them. Bring %s back if you can. To give them up, first stop"
+                  + " %s and every application with a peer inside, and run this again: their numbers will be given again")
+              .formatted(keptT + 1, Collections.max(ahead.values()), name, String.join(", ", ahead.keySet())));
+    }
   }
 
   private <Q> void tell(Group group, Rpc<Q, ?> rpc, Q news) {

@@ -1,5 +1,6 @@
 package dev.varve.quorum;
 
+import java.util.Map;
 import dev.varve.model.Frame;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -60,7 +61,12 @@ public final class QuorumClient {
    * if a quorum votes.
    */
   public CompletableFuture<Boolean> recoverWithout(String node) {
-    return host.spawn(() -> admin.recoverWithout(node));
+    return recoverWithout(node, Map.of());
+  }
+
+  /** As {@link #recoverWithout(String)}, and refuses if running nodes, by name, have seen a t that would be lost. */
+  public CompletableFuture<Boolean> recoverWithout(String node, Map<String, Long> seen) {
+    return host.spawn(() -> admin.recoverWithout(node, seen));
   }
 
   /** Tells whether a node is in the group, or ever was. */

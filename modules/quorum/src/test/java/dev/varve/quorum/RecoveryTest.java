@@ -1,5 +1,7 @@
 package dev.varve.quorum;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Map;
 import static dev.varve.quorum.Rig.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class RecoveryTest {
   private final Rig rig = new Rig(1, 3, 1);
 
-  private LogWriter recover() {
+  private void loseTheEnd() {
     rig.run(500);
     LogWriter writer = rig.writer("a");
     rig.write(writer, 1, 1);
@@ -31,6 +33,10 @@ class RecoveryTest {
     rig.startFrom("s2", old);
     rig.start("s3");
     rig.run(500);
+  }
+
+  private LogWriter recover() {
+    loseTheEnd();
     rig.await(rig.admin().recoverWithout("s1"));
     rig.run(500);
     LogWriter next = rig.writer("b");
@@ -75,6 +81,16 @@ class RecoveryTest {
     rig.run(500);
     rig.host("s2").kill();
     assertThat(rig.writer("c").start().t()).isEqualTo(2);
+  }
+
+  @Test
+  void nothingIsGivenUpThatARunningNodeHolds() {
+    loseTheEnd();
+    assertThatThrownBy(() -> rig.await(rig.admin().recoverWithout("s1", Map.of("p1", 6L, "p2", 1L))))
+        .hasMessageContainingAll("transactions 2 to 6", "stop p1 and");
+    rig.host("s1").resume();
+    rig.run(1000);
+    assertThat(rig.writer("b").start().t()).isEqualTo(6);
   }
 
   @Test
