@@ -1,5 +1,6 @@
 package dev.varve.node;
 
+import dev.varve.runtime.SteadyClock;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.audit.BackupSource;
@@ -67,7 +68,7 @@ public final class Embedded {
 
   /** As {@link #open(Path)}, with other settings. */
   public static Connection open(Path directory, NodeConfig nodes, PeerConfig peer) {
-    return open(directory, InstantSource.system(), nodes, peer);
+    return open(directory, SteadyClock.SYSTEM, nodes, peer);
   }
 
   private static Connection open(
@@ -98,7 +99,7 @@ public final class Embedded {
     if (Files.exists(directory)) {
       throw VarveException.invalid(directory + " exists: restore into a new directory");
     }
-    Embedded embedded = new Embedded(InstantSource.system());
+    Embedded embedded = new Embedded(SteadyClock.SYSTEM);
     Path draft;
     DatabaseInfo restored;
     try (DirectoryDisk from = DirectoryDisk.forReading(backup)) {

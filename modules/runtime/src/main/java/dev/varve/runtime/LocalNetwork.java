@@ -18,7 +18,7 @@ public final class LocalNetwork {
   private final InstantSource clock;
 
   public LocalNetwork() {
-    this(InstantSource.system());
+    this(SteadyClock.SYSTEM);
   }
 
   /** Gives every host this wall clock. Their timers still follow real time. */

@@ -109,7 +109,7 @@ public final class SystemHost implements Host {
         new SystemHost(
             name,
             dataDir,
-            InstantSource.system(),
+            SteadyClock.SYSTEM,
             host -> new TlsNetwork(host, cluster.database(), listen, credentials, revoked));
     revoked.follow(started);
     return started;

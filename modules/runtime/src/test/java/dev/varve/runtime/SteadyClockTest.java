@@ -1,0 +1,51 @@
+package dev.varve.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class SteadyClockTest {
+  private static final Duration YEAR = Duration.ofDays(365);
+
+  private Duration awake = Duration.ofHours(1);
+  private Duration slept = Duration.ZERO;
+  private Duration error = Duration.ZERO;
+  private final SteadyClock clock = new SteadyClock(() -> truth().plus(error), () -> awake, () -> awake.plus(slept));
+
+  private Instant truth() {
+    return Instant.parse("2026-01-01T00:00:00Z").plus(awake).plus(slept);
+  }
+
+  @Test
+  void shortJumpsAheadAreNotFollowed() {
+    for (int second = 0; second < 200; second++) {
+      error = second % 50 < 40 ? YEAR : Duration.ZERO;
+      awake = awake.plusSeconds(1);
+      assertThat(clock.instant()).isEqualTo(truth());
+    }
+  }
+
+  @Test
+  void aStepThatLastsIsFollowed() {
+    error = YEAR;
+    assertThat(clock.instant()).isEqualTo(truth());
+    awake = awake.plusMinutes(1);
+    assertThat(clock.instant()).isEqualTo(truth().plus(YEAR));
+  }
+
+  @Test
+  void aSleepIsFollowedAtOnce() {
+    slept = Duration.ofDays(3);
+    assertThat(clock.instant()).isEqualTo(truth());
+  }
+
+  @Test
+  void aShortStepBackIsFollowedAndSoIsItsEnd() {
+    error = YEAR.negated();
+    assertThat(clock.instant()).isEqualTo(truth().minus(YEAR));
+    error = Duration.ZERO;
+    assertThat(clock.instant()).isEqualTo(truth());
+  }
+}
