@@ -1,8 +1,5 @@
 package dev.varve.cli;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.varve.audit.Margin;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -23,7 +20,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * Shares a backlog's flushes and merges between the active indexer and the standbys. Thread-safe.
  *
  * <p>A task goes to whoever has the least to do. A standby that fails one is left out for a while,
- * and the task is tried again under new names. So is one that is slow over a flush, for which all later ones wait.
+ * and the task is tried again under new names. So is one that is slow over a flush, for which all
+ * later ones wait.
  */
 final class Crew {
   private static final Logger LOG = LoggerFactory.getLogger(Crew.class);
@@ -162,7 +163,9 @@ final class Crew {
     }
   }
 
-  /** Goes by this indexer's own last flush of a full piece, and awaits the first if it is under way. */
+  /**
+   * Goes by this indexer's own last flush of a full piece, and awaits the first if it is under way.
+   */
   private synchronized boolean isOverdue(long tookNs) {
     return tookNs > Math.max(patience(config).toNanos(), 2 * ownFlushNs)
         && (ownFlushNs > 0 || members.getFirst().flushes == 0);

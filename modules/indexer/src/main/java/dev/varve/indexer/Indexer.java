@@ -1,8 +1,5 @@
 package dev.varve.indexer;
 
-import dev.varve.storage.SegmentId;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
@@ -13,9 +10,12 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
+import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -36,7 +36,12 @@ final class Losses {
   private final Map<RunRef, List<SegmentId>> segmentsOfRuns = new HashMap<>();
   private final Map<SegmentId.Job, Long> unreachableSinceNs;
 
-  Losses(Host host, SegmentStore store, RunOpener opener, Duration patience, Map<SegmentId.Job, Long> unreachableSinceNs) {
+  Losses(
+      Host host,
+      SegmentStore store,
+      RunOpener opener,
+      Duration patience,
+      Map<SegmentId.Job, Long> unreachableSinceNs) {
     this.unreachableSinceNs = unreachableSinceNs;
     this.host = host;
     this.store = store;

@@ -1,6 +1,5 @@
 package dev.varve.indexer;
 
-import java.util.Map;
 import dev.varve.index.log.SealedReader;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.log.StretchWriter;
@@ -19,6 +18,7 @@ import dev.varve.storage.SegmentStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -47,7 +47,13 @@ final class Rebuilder {
   private final List<SegmentId.Job> jobs = new ArrayList<>();
   private volatile @Nullable Long workedNs;
 
-  Rebuilder(Host host, Term term, LogTail tail, SegmentStore store, IndexerConfig config, Map<SegmentId.Job, Long> unreachableSinceNs) {
+  Rebuilder(
+      Host host,
+      Term term,
+      LogTail tail,
+      SegmentStore store,
+      IndexerConfig config,
+      Map<SegmentId.Job, Long> unreachableSinceNs) {
     this.host = host;
     this.term = term;
     this.tail = tail;

@@ -1,11 +1,11 @@
 package dev.varve.indexer;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.simhost.SimHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Standbys take on part of a backlog, and losing one costs only time. */

@@ -66,7 +66,8 @@ class IndexerRaceTest {
 
   @Test
   void anIndexerThatWasReplacedWhileItCouldNotFlushStandsByAgain() {
-    try (var _ = world.network().drop(SimNetwork.requests("tail").and(m -> m.from().equals("first")))) {
+    try (var _ =
+        world.network().drop(SimNetwork.requests("tail").and(m -> m.from().equals("first")))) {
       rig.write(20);
       rig.awaitIndexed();
       world.runFor(Duration.ofSeconds(5));

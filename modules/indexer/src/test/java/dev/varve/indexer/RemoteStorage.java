@@ -102,7 +102,8 @@ final class RemoteStorage implements LogStore, Refs, SegmentStore {
 
   @Override
   public CompletableFuture<Unit> put(SegmentId id, List<Block> blocks) {
-    return host.delay(rig.putTime.get().plus(rig.extraPutTime.getOrDefault(host.name(), Duration.ZERO)))
+    return host.delay(
+            rig.putTime.get().plus(rig.extraPutTime.getOrDefault(host.name(), Duration.ZERO)))
         .thenCompose(_ -> call("put", () -> rig.segments.put(id, rig.damage.apply(id, blocks))));
   }
 

@@ -1,6 +1,5 @@
 package dev.varve.node;
 
-import dev.varve.runtime.SteadyClock;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.audit.BackupSource;
@@ -19,6 +18,7 @@ import dev.varve.runtime.DirectoryDisk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.LocalNetwork;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.SteadyClock;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

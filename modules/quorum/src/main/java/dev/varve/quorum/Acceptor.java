@@ -66,7 +66,13 @@ final class Acceptor {
       new PriorityQueue<>(Comparator.comparing(e -> e.append.record().mark(), Mark.ORDER));
   private long earlyBytes;
 
-  Acceptor(Host host, Executor loop, LogConfig config, GroupView view, Store store, Standing.@Nullable Seat seat) {
+  Acceptor(
+      Host host,
+      Executor loop,
+      LogConfig config,
+      GroupView view,
+      Store store,
+      Standing.@Nullable Seat seat) {
     this.host = host;
     this.config = config;
     this.store = store;
@@ -107,7 +113,9 @@ final class Acceptor {
     retryEarly();
   }
 
-  /** Tells whether this log ends in transactions that only a new epoch can commit, and nobody tries. */
+  /**
+   * Tells whether this log ends in transactions that only a new epoch can commit, and nobody tries.
+   */
   boolean isStranded() {
     return standing.isVoting()
         && chain.mark().t() > chain.committed().t()

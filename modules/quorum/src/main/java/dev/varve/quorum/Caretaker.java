@@ -40,10 +40,16 @@ final class Caretaker {
       log.acquire(host.name(), false)
           .whenComplete((writer, failure) -> {
             if (writer != null) {
-              LOG.info("{} has committed the log up to t = {}, for want of a writer", host.name(), writer.start().t());
+              LOG.info(
+                  "{} has committed the log up to t = {}, for want of a writer",
+                  host.name(),
+                  writer.start().t());
               writer.close();
             } else {
-              LOG.debug("{} cannot commit the log: {}", host.name(), VarveException.from(failure).getMessage());
+              LOG.debug(
+                  "{} cannot commit the log: {}",
+                  host.name(),
+                  VarveException.from(failure).getMessage());
             }
             working = false;
           });

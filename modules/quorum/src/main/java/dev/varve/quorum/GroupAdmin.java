@@ -1,6 +1,5 @@
 package dev.varve.quorum;
 
-import java.util.Collections;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.Canvass.Electorate;
@@ -15,6 +14,7 @@ import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +123,9 @@ final class GroupAdmin {
     return true;
   }
 
-  /** A node that holds transactions which are given up would mix them with those that replace them. */
+  /**
+   * A node that holds transactions which are given up would mix them with those that replace them.
+   */
   private void checkNobodyIsAhead(Group reduced, String name, Map<String, Long> seen) {
     long keptT =
         probe(reduced.everyone()).stream()
@@ -136,7 +138,11 @@ final class GroupAdmin {
       throw VarveException.invalid(
           ("transactions %d to %d were saved, and no member that answers has them. Bring %s back if you can. To give them up, first stop"
                   + " %s and every application with a peer inside, and run this again: their numbers will be given again")
-              .formatted(keptT + 1, Collections.max(ahead.values()), name, String.join(", ", ahead.keySet())));
+              .formatted(
+                  keptT + 1,
+                  Collections.max(ahead.values()),
+                  name,
+                  String.join(", ", ahead.keySet())));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.varve.quorum;
 
-import java.util.Map;
 import dev.varve.model.Frame;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -11,6 +10,7 @@ import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,10 @@ public final class QuorumClient {
     return recoverWithout(node, Map.of());
   }
 
-  /** As {@link #recoverWithout(String)}, and refuses if running nodes, by name, have seen a t that would be lost. */
+  /**
+   * As {@link #recoverWithout(String)}, and refuses if running nodes, by name, have seen a t that
+   * would be lost.
+   */
   public CompletableFuture<Boolean> recoverWithout(String node, Map<String, Long> seen) {
     return host.spawn(() -> admin.recoverWithout(node, seen));
   }

@@ -1,11 +1,8 @@
 package dev.varve.quorum;
 
-import org.jspecify.annotations.Nullable;
-import dev.varve.runtime.Unit;
-import java.util.concurrent.Future;
-import java.util.concurrent.CompletableFuture;
 import dev.varve.quorum.Protocol.Report;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
 import java.time.Duration;
@@ -13,6 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * When the group begins to change, each member goes on voting and meets the rule once more, to take
  * over. The change ends when a majority of the new members have.
  *
- * <p>A journal that fails and is opened again is no start: the process knows what it had synced, and
- * keeps its {@link Seat} if that is all there.
+ * <p>A journal that fails and is opened again is no start: the process knows what it had synced,
+ * and keeps its {@link Seat} if that is all there.
  *
  * <p>A lone member meets the rule by itself, though its disk may be from before the group grew. So
  * it first hears from every storage node that may have joined.
@@ -74,7 +74,9 @@ final class Standing {
     }
   }
 
-  /** Returns what lets this incarnation go on once its journal is opened again, if anything does. */
+  /**
+   * Returns what lets this incarnation go on once its journal is opened again, if anything does.
+   */
   @Nullable Seat seat() {
     if (!recovered || seated.state() != Future.State.SUCCESS) {
       return null;

@@ -22,8 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random runs in which members come and go, apart from {@link SimulationTest} so that its seeds keep
- * their meaning. {@code -Dvarve.firstSeed} and {@code -Dvarve.seeds} choose the runs.
+ * Random runs in which members come and go, apart from {@link SimulationTest} so that its seeds
+ * keep their meaning. {@code -Dvarve.firstSeed} and {@code -Dvarve.seeds} choose the runs.
  */
 class MembershipSimulationTest {
   private static final List<String> WRITERS_AND_READERS = List.of("t1", "t2", "p1", "p2");
@@ -41,7 +41,8 @@ class MembershipSimulationTest {
     History history = new History();
     Workload workload = new Workload(rig, history);
     Nemesis.CLIENTS.forEach(workload::start);
-    List<String> spares = new ArrayList<>(rig.cluster.nodes().stream().map(Cluster.Node::name).toList());
+    List<String> spares =
+        new ArrayList<>(rig.cluster.nodes().stream().map(Cluster.Node::name).toList());
     List<String> members = new ArrayList<>(List.of(spares.removeFirst()));
     Map<String, SimDisk.Image> backups = new HashMap<>();
     while (!spares.isEmpty()) {
@@ -69,7 +70,9 @@ class MembershipSimulationTest {
             .network()
             .partition(
                 side,
-                Stream.concat(others.stream(), Nemesis.CLIENTS.stream()).filter(name -> !side.contains(name)).toList());
+                Stream.concat(others.stream(), Nemesis.CLIENTS.stream())
+                    .filter(name -> !side.contains(name))
+                    .toList());
         if (backups.containsKey(forgetful) && random.nextInt(4) > 0) {
           rig.startFrom(forgetful, backups.get(forgetful));
         } else {
@@ -131,7 +134,8 @@ class MembershipSimulationTest {
     Rig rig = new Rig(seed, seed % 2 == 0 ? 3 : 5, 0);
     RandomGenerator random = rig.world.random();
     rig.run(500);
-    List<String> order = shuffled(rig.cluster.nodes().stream().map(Cluster.Node::name).toList(), random);
+    List<String> order =
+        shuffled(rig.cluster.nodes().stream().map(Cluster.Node::name).toList(), random);
     rig.host(order.removeLast()).kill();
     rig.run(random.nextInt(50_000, 90_000));
     String wrong = order.removeLast();
@@ -157,7 +161,8 @@ class MembershipSimulationTest {
   private static void awaitWork(Rig rig, History history, List<String> members) {
     long t = history.furthest().t();
     rig.world.runUntil(
-        () -> history.furthest().t() > t + 20 && members.stream().allMatch(rig::votes), Duration.ofSeconds(20));
+        () -> history.furthest().t() > t + 20 && members.stream().allMatch(rig::votes),
+        Duration.ofSeconds(20));
     // A vote counts as regained once it is on the disk.
     rig.run(100);
   }

@@ -1,9 +1,8 @@
 package dev.varve.quorum;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Map;
 import static dev.varve.quorum.Rig.batch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.runtime.Role;
@@ -11,6 +10,7 @@ import dev.varve.simhost.SimDisk;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.tail.TailClient;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** An operator gives up s1, which alone holds transactions 2 to 6 and is only frozen. */
@@ -86,7 +86,8 @@ class RecoveryTest {
   @Test
   void nothingIsGivenUpThatARunningNodeHolds() {
     loseTheEnd();
-    assertThatThrownBy(() -> rig.await(rig.admin().recoverWithout("s1", Map.of("p1", 6L, "p2", 1L))))
+    assertThatThrownBy(
+            () -> rig.await(rig.admin().recoverWithout("s1", Map.of("p1", 6L, "p2", 1L))))
         .hasMessageContainingAll("transactions 2 to 6", "stop p1 and");
     rig.host("s1").resume();
     rig.run(1000);

@@ -1,9 +1,9 @@
 package dev.varve.quorum;
 
-import dev.varve.runtime.Unit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.LogWriter;
 import org.junit.jupiter.api.Test;

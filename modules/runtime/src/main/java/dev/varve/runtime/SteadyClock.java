@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class SteadyClock implements InstantSource {
   public static final InstantSource SYSTEM =
-      new SteadyClock(InstantSource.system(), () -> Duration.ofNanos(System.nanoTime()), SteadyClock::uptime);
+      new SteadyClock(
+          InstantSource.system(), () -> Duration.ofNanos(System.nanoTime()), SteadyClock::uptime);
 
   private static final Duration SMALL_STEP = Duration.ofSeconds(1);
   private static final Duration PROBATION = Duration.ofMinutes(1);
@@ -61,7 +62,8 @@ public final class SteadyClock implements InstantSource {
     Duration up = uptime.get();
     Duration doubtedAt = last.doubtedAt == null ? elapsed : last.doubtedAt;
     boolean ahead = now.isAfter(expected);
-    if ((ahead && isNear(now, last.boot.plus(up))) || elapsed.minus(doubtedAt).compareTo(PROBATION) >= 0) {
+    if ((ahead && isNear(now, last.boot.plus(up)))
+        || elapsed.minus(doubtedAt).compareTo(PROBATION) >= 0) {
       trust = new Trust(now.minus(elapsed), now.minus(up), null);
       return now;
     }
@@ -69,7 +71,10 @@ public final class SteadyClock implements InstantSource {
       trust = new Trust(last.timerZero, last.boot, doubtedAt);
       if (ahead) {
         LoggerFactory.getLogger(SteadyClock.class)
-            .warn("The clock has jumped ahead to {}, and is followed if it stays there for {} s", now, PROBATION.toSeconds());
+            .warn(
+                "The clock has jumped ahead to {}, and is followed if it stays there for {} s",
+                now,
+                PROBATION.toSeconds());
       }
     }
     return ahead ? expected : now;

@@ -12,7 +12,8 @@ class SteadyClockTest {
   private Duration awake = Duration.ofHours(1);
   private Duration slept = Duration.ZERO;
   private Duration error = Duration.ZERO;
-  private final SteadyClock clock = new SteadyClock(() -> truth().plus(error), () -> awake, () -> awake.plus(slept));
+  private final SteadyClock clock =
+      new SteadyClock(() -> truth().plus(error), () -> awake, () -> awake.plus(slept));
 
   private Instant truth() {
     return Instant.parse("2026-01-01T00:00:00Z").plus(awake).plus(slept);

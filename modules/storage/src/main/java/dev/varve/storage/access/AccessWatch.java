@@ -87,7 +87,10 @@ public final class AccessWatch {
         AccessList heard = AccessList.of(newer);
         revoked.addAll(heard.revokedCertificates());
         AccessList last = list;
-        list = last == null ? heard : heard.merge(new AccessList(List.of(), last.revokedTokens(), List.of()));
+        list =
+            last == null
+                ? heard
+                : heard.merge(new AccessList(List.of(), last.revokedTokens(), List.of()));
         version = newer.version();
       }
     }

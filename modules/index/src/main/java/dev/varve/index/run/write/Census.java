@@ -1,7 +1,6 @@
 package dev.varve.index.run.write;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import dev.varve.index.run.format.AttributeStats;
 import dev.varve.index.run.format.Key;
 import dev.varve.index.run.format.Layout;

@@ -1,6 +1,5 @@
 package dev.varve.index.run.write;
 
-import dev.varve.runtime.Unit;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.Workers;
 import dev.varve.index.run.format.BlockEncoder;
@@ -15,6 +14,7 @@ import dev.varve.index.run.read.Cursor;
 import dev.varve.index.run.verify.Audit;
 import dev.varve.model.Ids;
 import dev.varve.model.Schema;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.SegmentId;
 import java.util.ArrayList;
 import java.util.Comparator;
