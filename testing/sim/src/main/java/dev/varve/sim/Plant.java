@@ -48,7 +48,7 @@ public enum Plant {
           List.of(
               new Patch(
                   "dev.varve.quorum.Acceptor",
-                  "Journal.durable",
+                  "Store.saved",
                   (code, call) ->
                       code.pop()
                           .invokestatic(
