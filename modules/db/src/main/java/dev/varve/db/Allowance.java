@@ -13,13 +13,30 @@ public final class Allowance implements AutoCloseable {
   private static final long STEP_BYTES = 64 << 10;
 
   private final ReadMemory memory;
+  private final @Nullable Allowance whole;
   private long usedBytes;
   private long heldBytes;
   private boolean isLong;
   private @Nullable LongConsumer watcher;
 
   Allowance(ReadMemory memory) {
+    this(memory, null);
+  }
+
+  private Allowance(ReadMemory memory, @Nullable Allowance whole) {
     this.memory = memory;
+    this.whole = whole;
+  }
+
+  /**
+   * Opens a share for what the read holds for a moment. It does not count towards the read's limit,
+   * and what the read holds does not crowd it out.
+   */
+  Allowance part() {
+    Allowance part = new Allowance(memory, this);
+    part.markLong();
+    part.watch(_ -> take(0));
+    return part;
   }
 
   /**
@@ -39,7 +56,7 @@ public final class Allowance implements AutoCloseable {
       }
       long before = heldBytes;
       heldBytes = 0;
-      memory.grow(before, usedBytes);
+      memory.grow(before, usedBytes, whole == null ? 0 : whole.heldBytes);
       heldBytes = usedBytes;
     }
   }

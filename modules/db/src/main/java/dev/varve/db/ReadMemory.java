@@ -39,9 +39,14 @@ public final class ReadMemory {
     metrics.gauge("db_read_bytes", "Heap held by reads in progress", () -> (double) takenBytes());
   }
 
-  /** Raises a read's share. A read that is refused loses what it held, at once. */
-  synchronized void grow(long heldBytes, long wantedBytes) {
-    long othersBytes = takenBytes - heldBytes;
+  /**
+   * Raises a read's share. A read that is refused loses what it held, at once.
+   *
+   * @param besideBytes what the same read holds in another share
+   */
+  synchronized void grow(long heldBytes, long wantedBytes, long besideBytes) {
+    long othersBytes = takenBytes - heldBytes - besideBytes;
+    long allBytes = takenBytes - heldBytes + wantedBytes;
     if (wantedBytes > readBytes) {
       release(heldBytes);
       throw new VarveException(
@@ -62,13 +67,13 @@ public final class ReadMemory {
           "other large reads hold " + (othersBytes >> 20) + " MiB of this peer's memory");
     }
     if (wantedBytes <= SMALL_READ_BYTES) {
-      heap.hold(HELD, othersBytes + wantedBytes);
-    } else if (!heap.tryHold(HELD, othersBytes + wantedBytes)) {
+      heap.hold(HELD, allBytes);
+    } else if (!heap.tryHold(HELD, allBytes)) {
       throw refuse(
           heldBytes,
           "unindexed facts and other calls leave too little of this process's heap for this read");
     }
-    takenBytes = othersBytes + wantedBytes;
+    takenBytes = allBytes;
     readAhead.shrinkTo(readBytes + readBytes / 3 - takenBytes);
   }
 

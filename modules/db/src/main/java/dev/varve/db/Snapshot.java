@@ -188,14 +188,11 @@ public final class Snapshot implements Db {
     Attribute only = schema.attribute(a);
     List<Attribute> attributes =
         a == Scan.ANY ? schema.attributes() : only == null ? List.of() : List.of(only);
-    try (Allowance own = allowance()) {
-      return scanner()
-          .giantEntity(
-              e,
-              attributes,
-              baseT,
-              imagined.select(Scan.entity(e, a), baseT),
-              pins == null ? own : pins.allowance);
+    List<Datom> unsaved = imagined.select(Scan.entity(e, a), baseT);
+    // Whether a history is giant depends on later facts, so it must not decide what a read may
+    // hold.
+    try (Allowance own = pins == null ? allowance() : pins.allowance.part()) {
+      return scanner().giantEntity(e, attributes, baseT, unsaved, own);
     }
   }
 

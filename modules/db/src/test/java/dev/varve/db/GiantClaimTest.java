@@ -16,6 +16,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -59,6 +60,19 @@ class GiantClaimTest {
     // The slices, and one by one the members that share a slice with the giant root.
     assertThat(host.metrics().values().get("db_fetched_keys")).isLessThan(1024.0 + 40);
     assertThat(Changes.diff(db.asOf(2), db, CLAIM)).hasSize(40_000);
+    assertThat(host.metrics().values().get("db_read_bytes")).isZero();
+  }
+
+  @Test
+  void readingItsListAgainAndAgainTakesTheMemoryOfOneRead() {
+    storage.flush(ledger.frames, ledger.schema(ledger.t()));
+    Db db = open(16 << 20).asOf(2);
+    long[] again = new long[50];
+    Arrays.fill(again, CLAIM);
+
+    assertThat(Pull.pullMany(db, PullPattern.parse("[[:claim/notes :limit 1]]"), again))
+        .hasSize(50)
+        .doesNotContainNull();
     assertThat(host.metrics().values().get("db_read_bytes")).isZero();
   }
 
