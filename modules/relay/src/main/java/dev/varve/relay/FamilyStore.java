@@ -6,6 +6,7 @@ import dev.varve.db.history.Layer;
 import dev.varve.feed.CacheFile;
 import dev.varve.feed.Cell;
 import dev.varve.model.Ids;
+import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import java.lang.invoke.VarHandle;
@@ -124,6 +125,9 @@ final class FamilyStore {
         return History.of(layers);
       } catch (Replaced _) {
         // The next placement holds at least as much.
+      } catch (VarveException _) {
+        // Its pages are damaged, and storage has it too.
+        return null;
       }
     }
     return null;
@@ -184,8 +188,13 @@ final class FamilyStore {
   }
 
   void clear() {
-    while (!byLastWrite.isEmpty()) {
-      remove(byLastWrite.getFirst());
+    try {
+      while (!byLastWrite.isEmpty()) {
+        remove(byLastWrite.getFirst());
+      }
+    } finally {
+      // Touching a file that was cut short faults.
+      placements.clear();
     }
   }
 
@@ -194,7 +203,7 @@ final class FamilyStore {
     int keptPages = old.start(kept) / Pages.PAGE_BYTES;
     int start = keptPages * Pages.PAGE_BYTES;
     ByteWriter tail = new ByteWriter(Pages.PAGE_BYTES + History.of(layers).heapBytes());
-    tail.writeRaw(pages.copy(old.pages, start, old.start(kept) - start));
+    tail.writeRaw(intact(pages.copy(old.pages, start, old.start(kept) - start)));
     int[] bounds = Arrays.copyOf(old.bounds, 2 * (kept + layers.size()) + 1);
     long[] seals = Arrays.copyOf(old.seals, bounds.length - 1);
     for (int i = 0; i < layers.size(); i++) {
@@ -280,6 +289,14 @@ final class FamilyStore {
     if (placements.get(family) != placement) {
       throw new Replaced();
     }
-    return bytes;
+    return intact(bytes);
+  }
+
+  private byte[] intact(byte @Nullable [] copied) {
+    if (copied == null) {
+      pages.markDamaged();
+      throw VarveException.corrupt("a page of this relay's cache is not as it was written");
+    }
+    return copied;
   }
 }

@@ -1,10 +1,12 @@
 package dev.varve.relay;
 
 import dev.varve.feed.CacheFile;
+import dev.varve.feed.Cell;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.ref.Cleaner;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,10 @@ final class Pages {
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment[] slabs;
+
+  /** For each slab, those of its pages. They are private, since others can change a file. */
+  private final MemorySegment[] checksums;
+
   private final @Nullable SharedCache file;
   private int capacity;
   private final FreePages free = new FreePages();
@@ -43,6 +49,7 @@ final class Pages {
             0,
             Integer.MAX_VALUE);
     slabs = new MemorySegment[Math.ceilDiv(capacity, SLAB_PAGES)];
+    checksums = new MemorySegment[slabs.length];
   }
 
   static int needed(int bytes) {
@@ -95,33 +102,49 @@ final class Pages {
   /** Fills some pages, from a place on, with the first bytes of an array. */
   void write(int[] pages, int from, byte[] bytes, int length) {
     for (int i = from, done = 0; done < length; i++, done += PAGE_BYTES) {
+      byte[] page = Arrays.copyOfRange(bytes, done, done + PAGE_BYTES);
+      int slab = pages[i] / SLAB_PAGES;
+      checksums[slab].setAtIndex(
+          ValueLayout.JAVA_INT, pages[i] % SLAB_PAGES, Cell.checksum(page, 0, PAGE_BYTES));
       MemorySegment.copy(
-          bytes,
-          done,
-          slabs[pages[i] / SLAB_PAGES],
-          ValueLayout.JAVA_BYTE,
-          offsetOf(pages[i]),
-          Math.min(PAGE_BYTES, length - done));
+          page, 0, slabs[slab], ValueLayout.JAVA_BYTE, offsetOf(pages[i]), PAGE_BYTES);
     }
   }
 
-  /** Copies a range of the bytes that some pages hold one after another. */
-  byte[] copy(int[] pages, int start, int length) {
+  /**
+   * Copies a range of the bytes that some pages hold one after another.
+   *
+   * @return null if one of them is being written, or has been damaged, or its file has been closed
+   */
+  byte @Nullable [] copy(int[] pages, int start, int length) {
     byte[] bytes = new byte[length];
+    byte[] whole = new byte[PAGE_BYTES];
     for (int done = 0; done < length; ) {
       int page = pages[(start + done) / PAGE_BYTES];
+      int slab = page / SLAB_PAGES;
+      try {
+        MemorySegment.copy(
+            slabs[slab], ValueLayout.JAVA_BYTE, offsetOf(page), whole, 0, PAGE_BYTES);
+      } catch (IllegalStateException _) {
+        return null;
+      }
+      if (Cell.checksum(whole, 0, PAGE_BYTES)
+          != checksums[slab].getAtIndex(ValueLayout.JAVA_INT, page % SLAB_PAGES)) {
+        return null;
+      }
       int within = (start + done) % PAGE_BYTES;
       int part = Math.min(length - done, PAGE_BYTES - within);
-      MemorySegment.copy(
-          slabs[page / SLAB_PAGES],
-          ValueLayout.JAVA_BYTE,
-          offsetOf(page) + within,
-          bytes,
-          done,
-          part);
+      System.arraycopy(whole, within, bytes, done, part);
       done += part;
     }
     return bytes;
+  }
+
+  /** Takes note that a page which nobody was writing could not be copied. */
+  void markDamaged() {
+    if (file != null) {
+      file.markDamaged();
+    }
   }
 
   /** Takes one more slab. If the system has none, the capacity stays where it has got to. */
@@ -136,6 +159,7 @@ final class Pages {
       capacity = backed;
     } else {
       slabs[backed / SLAB_PAGES] = slab;
+      checksums[backed / SLAB_PAGES] = arena.allocate(ValueLayout.JAVA_INT, pages);
       free.add(backed, backed + pages);
       backed += pages;
     }

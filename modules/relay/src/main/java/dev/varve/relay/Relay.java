@@ -38,6 +38,8 @@ public final class Relay implements AutoCloseable {
   /** Batches a few transactions together without a wait that anyone would notice. */
   private static final Duration PACE = Duration.ofMillis(1);
 
+  private static final Duration WATCH_PACE = Duration.ofMillis(200);
+
   /** A family that takes more is read by slice, through the heap's cache. */
   private static final int FAMILY_BYTES_PER_DATOM = 16;
 
@@ -80,8 +82,7 @@ public final class Relay implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    closers.forEach(Runnable::run);
-    closers.clear();
+    letGo();
   }
 
   private void open() {
@@ -133,6 +134,7 @@ public final class Relay implements AutoCloseable {
     closers.addAll(List.of(loader::close, follower::close));
     if (file != null) {
       closers.add(file::close);
+      watch(file, follower, db);
     }
     t = () -> follower.position().t();
     isWarm = loader::isWarm;
@@ -164,6 +166,35 @@ public final class Relay implements AutoCloseable {
     network.serve(CacheFile.OFFER, (_, _) -> CompletableFuture.completedFuture(offer));
     network.serve(Timed.CLOCK, (_, _) -> CompletableFuture.completedFuture(host.nowNs()));
     gate.serve(RelayProtocol.OPEN, _ -> CompletableFuture.completedFuture(database));
+  }
+
+  /** Starts afresh, with a new file, once this one is found damaged. */
+  private void watch(SharedCache file, Follower follower, RelayDb db) {
+    host.schedule(
+        WATCH_PACE,
+        () -> {
+          if (isClosed()) {
+            return;
+          }
+          if (!file.isDamaged()) {
+            watch(file, follower, db);
+            return;
+          }
+          LOG.warn(
+              "Something else has changed {}, so the cache starts afresh", file.offer().handle());
+          follower
+              .stop()
+              .thenRun(() -> {
+                letGo();
+                db.tiered.release();
+                open();
+              });
+        });
+  }
+
+  private synchronized void letGo() {
+    closers.forEach(Runnable::run);
+    closers.clear();
   }
 
   /** Passes on what the relay's follower takes in. */

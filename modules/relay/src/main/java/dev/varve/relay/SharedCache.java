@@ -28,6 +28,7 @@ final class SharedCache implements AutoCloseable {
   final SharedNews news;
   private final SharedMemory.Writer file;
   private final LongAdder refusals;
+  private volatile boolean damaged;
 
   SharedCache(SharedMemory.Writer file, Metrics metrics) {
     this.file = file;
@@ -91,17 +92,40 @@ final class SharedCache implements AutoCloseable {
     return null;
   }
 
-  /** Copies a cell that has been written. */
-  void load(long offset, Cell cell) {
-    MemorySegment.copy(file.memory(), JAVA_BYTE, offset, cell.bytes, 0, Cell.START);
-    MemorySegment.copy(file.memory(), JAVA_BYTE, offset, cell.bytes, 0, cell.end());
+  /** Copies a cell that has been written, and tells whether it is as it was then. */
+  boolean load(long offset, Cell cell) {
+    try {
+      MemorySegment.copy(file.memory(), JAVA_BYTE, offset, cell.bytes, 0, Cell.START);
+      int end = Math.clamp(cell.end(), 0, cell.bytes.length);
+      MemorySegment.copy(file.memory(), JAVA_BYTE, offset, cell.bytes, 0, end);
+      if (cell.isWhole(end)) {
+        return true;
+      }
+      markDamaged();
+    } catch (IllegalStateException _) {
+      // The file is unmapped as the relay stops.
+    }
+    return false;
+  }
+
+  void markDamaged() {
+    damaged = true;
+  }
+
+  /** Tells whether something other than this relay has changed the file. */
+  boolean isDamaged() {
+    return damaged || file.isTruncated();
   }
 
   /** Seals a cell and writes it to a reserved place, where it shows after all earlier writes. */
   void store(long offset, Cell cell, int end) {
     cell.seal(end);
     VarHandle.storeStoreFence();
-    MemorySegment.copy(cell.bytes, 0, file.memory(), JAVA_BYTE, offset, end);
+    try {
+      MemorySegment.copy(cell.bytes, 0, file.memory(), JAVA_BYTE, offset, end);
+    } catch (IllegalStateException _) {
+      // As above, and nobody reads it any more.
+    }
   }
 
   @Override

@@ -101,8 +101,8 @@ final class SharedTable {
     if (!reserved.get(number)) {
       return -1;
     }
-    file.load(file.layout.bucket(number), bucket);
-    if (bucket.fields.getInt(Cell.START) != epoch) {
+    if (!file.load(file.layout.bucket(number), bucket)
+        || bucket.fields.getInt(Cell.START) != epoch) {
       return -1;
     }
     end = bucket.end();

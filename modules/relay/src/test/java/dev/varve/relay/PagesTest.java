@@ -1,6 +1,7 @@
 package dev.varve.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
@@ -46,6 +47,24 @@ class PagesTest {
 
     @Override
     public void close() {}
+  }
+
+  @Test
+  void aFileThatWasEmptiedGivesNothingAndIsKnownToBeDamaged() {
+    Cramped memory = new Cramped(8 << 20);
+    SharedCache file = new SharedCache(memory, new Metrics());
+    FamilyStore store = new FamilyStore(new Pages(8 << 20, file), file.table, 1 << 20, 1 << 20);
+    store.append(1, change(1, 1, 2000));
+    assertThat(store.read(1)).isNotNull();
+    assertThat(file.isDamaged()).isFalse();
+
+    memory.memory().fill((byte) 0);
+
+    assertThat(store.read(1)).isNull();
+    assertThat(store.read(1, Ids.of(1, 0))).isNull();
+    assertThat(file.isDamaged()).isTrue();
+    assertThatThrownBy(() -> store.append(1, change(1, 2, 2000)))
+        .hasMessageContaining("not as it was written");
   }
 
   /** Open families grow to some 30 KB each, close, and are pushed out, ten times the store over. */

@@ -25,6 +25,11 @@ public interface SharedMemory {
     /** Takes memory from the system for a part of the file, and tells whether there was any. */
     boolean reserve(long offset, long length);
 
+    /** Tells whether somebody has cut the file short. Touching what it has lost then faults. */
+    default boolean isTruncated() {
+      return false;
+    }
+
     /** Removes the file and frees its memory, even if others have it open. */
     @Override
     void close();

@@ -234,6 +234,16 @@ public final class SystemSharedMemory implements SharedMemory {
     }
 
     @Override
+    public boolean isTruncated() {
+      try {
+        return Files.size(path) < memory.byteSize();
+      } catch (IOException _) {
+        // A file that has lost only its name is still whole.
+        return false;
+      }
+    }
+
+    @Override
     public synchronized void close() {
       if (closed) {
         return;
