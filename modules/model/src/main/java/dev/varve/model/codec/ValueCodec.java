@@ -89,7 +89,7 @@ public final class ValueCodec {
       case null -> out.writeByte(NULL);
       case Long number -> out.writeByte(LONG).writeSigned(number);
       case String text -> out.writeByte(STRING).writeString(wellFormed(text));
-      case Keyword keyword -> out.writeByte(KEYWORD).writeString(keyword.text());
+      case Keyword keyword -> out.writeByte(KEYWORD).writeString(wellFormed(keyword.text()));
       case Instant instant -> out.writeByte(INSTANT).writeSigned(Instants.toMicros(instant));
       case BigDecimal decimal ->
           out.writeByte(BIGDEC)
@@ -106,8 +106,8 @@ public final class ValueCodec {
       case Double number -> out.writeByte(DOUBLE).writeLong(Double.doubleToLongBits(number));
       case Float number -> out.writeByte(FLOAT).writeInt(Float.floatToIntBits(number));
       case BigInteger number -> out.writeByte(BIGINT).writeBytes(number.toByteArray());
-      case URI uri -> out.writeByte(URI_TAG).writeString(uri.toString());
-      case Symbol symbol -> out.writeByte(SYMBOL).writeString(symbol.text());
+      case URI uri -> out.writeByte(URI_TAG).writeString(wellFormed(uri.toString()));
+      case Symbol symbol -> out.writeByte(SYMBOL).writeString(wellFormed(symbol.text()));
       case TempId id -> out.writeByte(TEMPID).writeString(id.partition()).writeSigned(id.number());
       case Collection<?> items -> {
         out.writeByte(LIST).writeVarLong(items.size());

@@ -21,11 +21,13 @@ import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.feed.Timed;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
 import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.FifoCache;
 import dev.varve.runtime.HeapBudget;
@@ -34,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -208,6 +211,10 @@ final class RelayedDb implements Backend {
           relays.read(
               place -> fetch(place, missing, t, null).histories,
               () -> await(direct.reaching(t).load(missing.keySet(), t)));
+      if (Collections.disjoint(more.keySet(), missing.keySet())) {
+        throw new VarveException(
+            ErrorCode.INTERNAL, "a reply has none of the histories that were asked for");
+      }
       for (Map.Entry<Key, History> each : more.entrySet()) {
         if (missing.remove(each.getKey()) != null) {
           found.put(each.getKey(), each.getValue());

@@ -1,0 +1,20 @@
+package dev.varve.model.codec;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
+import java.net.URI;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HalfPairTest {
+  @Test
+  void noTextIsSentAsAnotherText() {
+    String cut = "a/b\ud83d";
+    for (Object value : List.of(cut, URI.create(cut), new Keyword(cut), new Symbol(cut))) {
+      assertThatThrownBy(() -> ValueCodec.write(new ByteWriter(), value))
+          .hasMessageContaining("half a surrogate pair");
+    }
+  }
+}
