@@ -5,6 +5,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The database as of one transaction: an immutable value that gives the same answers on every peer,
- * forever. Thread-safe. A method blocks while it fetches what is not cached.
+ * forever. Thread-safe. A method blocks while it fetches what is not cached, and fails with {@code
+ * TIMEOUT} if that outlasts {@link #within its limit}.
  *
  * <p>An entity is given as an id, an ident (a keyword, or a string that starts with a colon) or a
  * lookup ref: a list of a unique attribute and its value. An attribute is a keyword or a string.
@@ -40,6 +42,13 @@ public interface Database {
    * one at which a transaction beyond this value had been saved is invalid.
    */
   Database asOf(Instant instant);
+
+  /**
+   * Returns this value with another time limit than {@link Basis#DEFAULT_TIMEOUT}. That holds for
+   * each read of it and of what comes from it, and for each step of an iterator. A query has its
+   * own.
+   */
+  Database within(Duration limit);
 
   /** Returns a view whose {@link #datoms} are every assertion and retraction. It cannot pull. */
   Database history();

@@ -28,7 +28,9 @@ final class Bases {
   private final AtomicLong ownT = new AtomicLong();
 
   Bases(Host host, DatabaseInfo database, RefReader refs, Following follower, WriterClient writer) {
-    this.numbering = new Numbering(database, () -> host.await(ParentEnd.peek(refs)));
+    this.numbering =
+        new Numbering(
+            database, () -> TimeLimit.usual(host).read(() -> host.await(ParentEnd.peek(refs))));
     this.host = host;
     this.database = database;
     this.follower = follower;
@@ -56,7 +58,14 @@ final class Bases {
     Position synced =
         basis.sync() ? host.await(writer.sync(basis.timeout())) : Position.start(false);
     Position goal = synced.max(new Position(t, micros, false));
-    follower.await(goal, basis.timeout().minusNanos(host.nowNs() - startNs));
+    try {
+      follower.await(goal, basis.timeout().minusNanos(host.nowNs() - startNs));
+    } catch (VarveException e) {
+      // A read that runs out of time here is told what it lacked.
+      if (host.timeLeftNs() > 0) {
+        throw e;
+      }
+    }
     Position held = follower.position();
     if (goal.isAfter(held)) {
       throw notReady(held, goal);

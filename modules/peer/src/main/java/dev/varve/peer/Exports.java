@@ -55,7 +55,7 @@ final class Exports {
     for (int i = 0; i < notaries.size() && !first.isDone(); i++) {
       calls.add(
           host.network()
-              .call(notaries.get(i).address(), rpc, request, timeout)
+              .call(notaries.get(i).address(), rpc, request, beforeDeadline(timeout))
               .whenComplete((reply, failure) -> {
                 if (failure == null) {
                   first.complete(reply);
@@ -77,6 +77,11 @@ final class Exports {
               + causes.stream().map(VarveException::getMessage).toList());
     }
     return host.await(first);
+  }
+
+  /** Leaves the caller time to say which notaries were silent. */
+  private Duration beforeDeadline(Duration timeout) {
+    return Duration.ofNanos(Math.clamp(host.timeLeftNs() / 20 * 19, 0, timeout.toNanos()));
   }
 
   Export export(Db db, ExportRequest request) {

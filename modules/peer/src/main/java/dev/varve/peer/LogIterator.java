@@ -1,9 +1,9 @@
 package dev.varve.peer;
 
-import dev.varve.api.Basis;
 import dev.varve.api.Provenance;
 import dev.varve.api.Transaction;
 import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.Batch;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -11,6 +11,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,12 +20,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Streams a stretch of the log that the peer knows to be committed. */
 final class LogIterator implements Iterator<Transaction> {
   private static final int FIRST_READ_BYTES = 16 << 10;
   private static final int MAX_READ_BYTES = 1 << 20;
   private static final Duration RETRY = Duration.ofMillis(10);
+  private static final Duration TIME_FOR_A_TRY = Duration.ofMillis(250);
 
   private final Host host;
   private final StoredDatabase stored;
@@ -34,6 +38,9 @@ final class LogIterator implements Iterator<Transaction> {
   private final Deque<Frame> fetched = new ArrayDeque<>();
   private long afterT;
   private int readBytes = FIRST_READ_BYTES;
+
+  /** Outlasts a step that runs out of time, so that asking again does not start it afresh. */
+  private @Nullable CompletableFuture<Batch> reading;
 
   /** Takes a schema that is as new as {@code lastT}. */
   LogIterator(
@@ -57,7 +64,7 @@ final class LogIterator implements Iterator<Transaction> {
       throw new NoSuchElementException();
     }
     if (fetched.isEmpty()) {
-      fetch();
+      TimeLimit.usual(host).read(this::fetch);
     }
     Frame frame = fetched.removeFirst();
     afterT = frame.t();
@@ -75,28 +82,33 @@ final class LogIterator implements Iterator<Transaction> {
     return Provenance.of(frame.t(), own);
   }
 
-  /** The feed can be ahead of what storage knows to be committed, for a moment. */
-  private void fetch() {
-    long deadlineNs = host.nowNs() + Basis.DEFAULT_TIMEOUT.toNanos();
-    while (!fetched.addAll(read(deadlineNs))) {
-      if (host.nowNs() - deadlineNs > 0) {
-        throw new VarveException(
-            ErrorCode.UNAVAILABLE, "no storage node that answers has transaction " + (afterT + 1));
+  /**
+   * The feed can be ahead of what storage knows to be committed, for a moment, and storage that is
+   * restarting has nothing for now.
+   */
+  private Deque<Frame> fetch() {
+    while (fetched.isEmpty()) {
+      CompletableFuture<Batch> read = reading != null ? reading : stored.log(afterT, readBytes);
+      reading = read;
+      host.await(read.handle((_, _) -> Unit.UNIT));
+      reading = null;
+      String why = "no storage node that answers has transaction " + (afterT + 1);
+      try {
+        fetched.addAll(host.await(read).frames());
+      } catch (VarveException e) {
+        if (e.code() != ErrorCode.UNAVAILABLE) {
+          throw e;
+        }
+        why = e.getMessage();
       }
-      host.await(host.delay(RETRY));
+      if (fetched.isEmpty()) {
+        if (host.timeLeftNs() < TIME_FOR_A_TRY.toNanos()) {
+          throw new VarveException(ErrorCode.UNAVAILABLE, why);
+        }
+        host.await(host.delay(RETRY));
+      }
     }
     readBytes = Math.min(MAX_READ_BYTES, readBytes * 4);
-  }
-
-  /** Storage that is restarting has nothing for now, until time is up. */
-  private List<Frame> read(long deadlineNs) {
-    try {
-      return host.await(stored.log(afterT, readBytes)).frames();
-    } catch (VarveException e) {
-      if (e.code() != ErrorCode.UNAVAILABLE || host.nowNs() - deadlineNs > 0) {
-        throw e;
-      }
-      return List.of();
-    }
+    return fetched;
   }
 }

@@ -216,11 +216,15 @@ public final class Peer implements Connection {
 
   @Override
   public Checkpoint checkpoint(Basis basis) {
-    return exports.checkpoint(db(basis).t());
+    return new TimeLimit(host, basis.timeout()).read(() -> exports.checkpoint(db(basis).t()));
   }
 
   @Override
   public Export export(Basis basis, ExportRequest request) {
+    return new TimeLimit(host, basis.timeout()).read(() -> gather(basis, request));
+  }
+
+  private Export gather(Basis basis, ExportRequest request) {
     bases.numbering.checkEntities(request.entity(), basis.database());
     request.transactions().forEach(t -> bases.numbering.checked(t, basis.database()));
     long named = Objects.requireNonNullElse(request.since(), 0L);

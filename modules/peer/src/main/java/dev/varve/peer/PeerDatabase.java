@@ -33,6 +33,7 @@ import dev.varve.query.Datalog;
 import dev.varve.query.Source;
 import dev.varve.runtime.Host;
 import dev.varve.tx.TxRules;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,6 +85,7 @@ final class PeerDatabase implements Database {
   private static final long NOT_SINCE = -1;
 
   private final Shared shared;
+  private final TimeLimit time;
 
   /** The value that this one was cut from, with the dates that were settled then. */
   private final Follower.View origin;
@@ -92,8 +94,10 @@ final class PeerDatabase implements Database {
   private final long sinceT;
   private final boolean history;
 
-  private PeerDatabase(Shared shared, Follower.View origin, Cut cut, long sinceT, boolean history) {
+  private PeerDatabase(
+      Shared shared, TimeLimit time, Follower.View origin, Cut cut, long sinceT, boolean history) {
     this.shared = shared;
+    this.time = time;
     this.origin = origin;
     this.cut = cut;
     this.sinceT = sinceT;
@@ -103,7 +107,12 @@ final class PeerDatabase implements Database {
   static PeerDatabase of(Shared shared, Follower.View view) {
     Db db = ((Snapshot) view.db()).withToday(shared.bases()::today);
     return new PeerDatabase(
-        shared, new Follower.View(db, view.position()), new Cut(db), NOT_SINCE, false);
+        shared,
+        TimeLimit.usual(shared.host()),
+        new Follower.View(db, view.position()),
+        new Cut(db),
+        NOT_SINCE,
+        false);
   }
 
   @Override
@@ -118,7 +127,7 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(long t) {
-    return cutAt(db().asOf(numbering().checked(t, shared.numbersFrom())));
+    return time.read(() -> cutAt(db().asOf(numbering().checked(t, shared.numbersFrom()))));
   }
 
   @Override
@@ -133,25 +142,36 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(Instant instant) {
-    long micros = shared.bases().checkedMicros(instant);
-    if (micros > origin.position().settledMicros()) {
-      throw Bases.notReady(origin.position(), new Position(0, micros, false));
-    }
-    long savedT = lineage().savedT();
-    if (savedT < origin.db().t()) {
-      long t = shared.host().await(origin.db().tAt(micros));
-      if (t > savedT) {
-        throw VarveException.invalid(
-            "%s is outside this database value, which ends at t = %d: by then transaction %d had been saved"
-                .formatted(Instants.format(instant), savedT, t));
+    return time.read(() -> {
+      long micros = shared.bases().checkedMicros(instant);
+      if (micros > origin.position().settledMicros()) {
+        throw Bases.notReady(origin.position(), new Position(0, micros, false));
       }
+      long savedT = lineage().savedT();
+      if (savedT < origin.db().t()) {
+        long t = shared.host().await(origin.db().tAt(micros));
+        if (t > savedT) {
+          throw VarveException.invalid(
+              "%s is outside this database value, which ends at t = %d: by then transaction %d had been saved"
+                  .formatted(Instants.format(instant), savedT, t));
+        }
+      }
+      return new PeerDatabase(shared, time, origin, new Cut(db(), micros), sinceT, history);
+    });
+  }
+
+  @Override
+  public Database within(Duration limit) {
+    if (limit.isNegative()) {
+      throw VarveException.invalid("the time limit cannot be negative");
     }
-    return new PeerDatabase(shared, origin, new Cut(db(), micros), sinceT, history);
+    return new PeerDatabase(
+        shared, new TimeLimit(shared.host(), limit), origin, cut, sinceT, history);
   }
 
   @Override
   public Database history() {
-    return new PeerDatabase(shared, origin, cut, sinceT, true);
+    return new PeerDatabase(shared, time, origin, cut, sinceT, true);
   }
 
   @Override
@@ -160,27 +180,32 @@ final class PeerDatabase implements Database {
       throw VarveException.invalid("since cannot be negative");
     }
     return new PeerDatabase(
-        shared, origin, cut, reached(numbering().checked(t, shared.numbersFrom())), history);
+        shared, time, origin, cut, reached(numbering().checked(t, shared.numbersFrom())), history);
   }
 
   @Override
   public Database since(Bookmark bookmark) {
-    return new PeerDatabase(shared, origin, cut, reached(numbering().checked(bookmark)), history);
+    return new PeerDatabase(
+        shared, time, origin, cut, reached(numbering().checked(bookmark)), history);
   }
 
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
-    numbering().checkEntities(entity, shared.numbersFrom());
-    PullPattern parsed = shared.patterns().parse(pattern);
-    List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
-    long e = cut.db(shared.host(), lookups).resolve(entity);
-    return Pull.pull(present("pull"), parsed, e);
+    return time.read(() -> {
+      numbering().checkEntities(entity, shared.numbersFrom());
+      PullPattern parsed = shared.patterns().parse(pattern);
+      List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
+      long e = cut.db(shared.host(), lookups).resolve(entity);
+      return Pull.pull(present("pull"), parsed, e);
+    });
   }
 
   @Override
   public <R extends Record> @Nullable R pull(Class<R> type, Object entity) {
-    Map<Keyword, Object> pulled = pull(patternOf(type), entity);
-    return pulled == null ? null : Records.read(type, pulled);
+    return time.read(() -> {
+      Map<Keyword, Object> pulled = pull(patternOf(type), entity);
+      return pulled == null ? null : Records.read(type, pulled);
+    });
   }
 
   @Override
@@ -194,95 +219,113 @@ final class PeerDatabase implements Database {
 
   @Override
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
-    numbering().checkEntities(entities, shared.numbersFrom());
-    PullPattern parsed = shared.patterns().parse(pattern);
-    boolean prefetches = entities.size() > 1 || !cut.isKnown();
-    List<Scan> lookups = prefetches ? Lookups.scans(origin.db(), entities) : List.of();
-    Db db = cut.db(shared.host(), entities.size() == 1 ? lookups : List.of());
-    if (entities.size() > 1) {
-      shared.host().await(origin.db().prefetch(lookups));
-    }
-    long[] ids = new long[entities.size()];
-    for (int i = 0; i < ids.length; i++) {
-      ids[i] = db.resolve(Objects.requireNonNull(entities.get(i)));
-    }
-    return Pull.pullMany(present("pull"), parsed, ids);
+    return time.read(() -> {
+      numbering().checkEntities(entities, shared.numbersFrom());
+      PullPattern parsed = shared.patterns().parse(pattern);
+      boolean prefetches = entities.size() > 1 || !cut.isKnown();
+      List<Scan> lookups = prefetches ? Lookups.scans(origin.db(), entities) : List.of();
+      Db db = cut.db(shared.host(), entities.size() == 1 ? lookups : List.of());
+      if (entities.size() > 1) {
+        shared.host().await(origin.db().prefetch(lookups));
+      }
+      long[] ids = new long[entities.size()];
+      for (int i = 0; i < ids.length; i++) {
+        ids[i] = db.resolve(Objects.requireNonNull(entities.get(i)));
+      }
+      return Pull.pullMany(present("pull"), parsed, ids);
+    });
   }
 
   @Override
   public @Nullable Entity entity(Object entity) {
-    numbering().checkEntities(entity, shared.numbersFrom());
-    Db db = present("read an entity");
-    long e = db.resolve(entity);
-    return e == Ids.NONE || db.facts(e).isEmpty() ? null : new PeerEntity(db, lineage(), e);
+    return time.read(() -> {
+      numbering().checkEntities(entity, shared.numbersFrom());
+      Db db = present("read an entity");
+      long e = db.resolve(entity);
+      return e == Ids.NONE || db.facts(e).isEmpty() ? null : new PeerEntity(db, lineage(), time, e);
+    });
   }
 
   @Override
   public Iterable<Fact> datoms(Index index, Object... components) {
-    numbering().checkEntities(Arrays.asList(components), shared.numbersFrom());
-    return facts(Scans.of(visible(), index, components));
+    return time.read(() -> {
+      numbering().checkEntities(Arrays.asList(components), shared.numbersFrom());
+      return facts(Scans.of(visible(), index, components));
+    });
   }
 
   @Override
   public Iterable<Fact> indexRange(Object attribute, @Nullable Object start, @Nullable Object end) {
-    return facts(Scans.range(visible(), attribute, start, end));
+    return time.read(() -> facts(Scans.range(visible(), attribute, start, end)));
   }
 
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
-    numbering().checkEntities(request.entity(), shared.numbersFrom());
-    long afterT = numbering().checked(request.fromT() - 1, shared.numbersFrom());
-    if (request.cursor() == null) {
-      reached(afterT);
-    }
-    return Histories.page(
-        db(),
-        cursor -> at(cursor).db(),
-        numbering(),
-        request.from(Math.max(request.fromT(), sinceT + 1)));
+    return time.read(() -> {
+      numbering().checkEntities(request.entity(), shared.numbersFrom());
+      long afterT = numbering().checked(request.fromT() - 1, shared.numbersFrom());
+      if (request.cursor() == null) {
+        reached(afterT);
+      }
+      return Histories.page(
+          db(),
+          cursor -> at(cursor).db(),
+          numbering(),
+          request.from(Math.max(request.fromT(), sinceT + 1)));
+    });
   }
 
   @Override
   public List<Change> diff(Object entity, Database earlier) {
-    numbering().checkEntities(entity, shared.numbersFrom());
-    long fromT = numbering().checked(earlier.bookmark());
-    if (fromT > t()) {
-      throw VarveException.invalid(
-          "a diff goes forward in time, not from t = " + fromT + " to " + t());
-    }
-    Db from = db().asOf(fromT);
-    if (!imagined(from).equals(imagined(((PeerDatabase) earlier).db()))) {
-      throw VarveException.invalid(
-          "a diff starts in this value's own past, and a transaction that was not saved sets the two apart: compare each with the value that both came from");
-    }
-    return Histories.diff(from, db(), entity);
+    return time.read(() -> {
+      numbering().checkEntities(entity, shared.numbersFrom());
+      long fromT = numbering().checked(earlier.bookmark());
+      if (fromT > t()) {
+        throw VarveException.invalid(
+            "a diff goes forward in time, not from t = " + fromT + " to " + t());
+      }
+      Db from = db().asOf(fromT);
+      if (!imagined(from).equals(imagined(((PeerDatabase) earlier).db()))) {
+        throw VarveException.invalid(
+            "a diff starts in this value's own past, and a transaction that was not saved sets the two apart: compare each with the value that both came from");
+      }
+      return Histories.diff(from, db(), entity);
+    });
   }
 
   @Override
   public QueryResult query(Query query) {
-    numbering().checkQuery(query, shared.numbersFrom());
-    return Queries.run(shared.datalog(), this, query);
+    return new TimeLimit(shared.host(), query.timeout())
+        .read(() -> {
+          numbering().checkQuery(query, shared.numbersFrom());
+          return Queries.run(shared.datalog(), this, query);
+        });
   }
 
   @Override
   public QueryResult stream(Query query) {
-    numbering().checkQuery(query, shared.numbersFrom());
-    return Queries.stream(shared.datalog(), this, query);
+    return new TimeLimit(shared.host(), query.timeout())
+        .read(() -> {
+          numbering().checkQuery(query, shared.numbersFrom());
+          return Queries.stream(shared.datalog(), this, query);
+        });
   }
 
   @Override
   public Speculation with(TxRequest request) {
-    Db db = db();
-    Frame frame =
-        shared
-            .rules()
-            .speculate(
-                db,
-                numbering().checked(request, shared.numbersFrom()),
-                shared.host().name(),
-                shared.host().wallMicros(),
-                origin.position().live());
-    return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
+    return time.read(() -> {
+      Db db = db();
+      Frame frame =
+          shared
+              .rules()
+              .speculate(
+                  db,
+                  numbering().checked(request, shared.numbersFrom()),
+                  shared.host().name(),
+                  shared.host().wallMicros(),
+                  origin.position().live());
+      return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
+    });
   }
 
   @SuppressWarnings("ReferenceEquality") // Views share the very cut.
@@ -300,7 +343,10 @@ final class PeerDatabase implements Database {
   PeerDatabase at(Cursor cursor) {
     long t = numbering().checked(cursor.t(), cursor.database());
     Db db = db();
-    Basis reaching = Basis.NEWEST.atLeast(numbering().bookmark(t));
+    Basis reaching =
+        Basis.NEWEST
+            .atLeast(numbering().bookmark(t))
+            .within(Duration.ofNanos(Math.max(0, shared.host().timeLeftNs())));
     return cutAt((t <= db.t() ? db : of(shared, shared.bases().reach(reaching)).db()).asOf(t));
   }
 
@@ -340,7 +386,7 @@ final class PeerDatabase implements Database {
   }
 
   private PeerDatabase cutAt(Db db) {
-    return new PeerDatabase(shared, origin, new Cut(db), sinceT, history);
+    return new PeerDatabase(shared, time, origin, new Cut(db), sinceT, history);
   }
 
   @Override
@@ -349,7 +395,9 @@ final class PeerDatabase implements Database {
   }
 
   private Db db() {
-    return cut.db(shared.host(), List.of());
+    return cut.isKnown()
+        ? cut.db(shared.host(), List.of())
+        : time.read(() -> cut.db(shared.host(), List.of()));
   }
 
   /** Returns what holds, which a history view does not say. */
@@ -371,13 +419,15 @@ final class PeerDatabase implements Database {
     if (narrowed.t() != null) {
       reached(numbering().checked(narrowed.t(), shared.numbersFrom()));
     }
-    Db db = visible();
+    Db db = db();
     return () -> {
+      // Each datom that is passed over is a step too, since there may be any number of those.
       Iterator<Datom> datoms =
-          history ? db.history(narrowed.scan(), NOT_SINCE) : db.scan(narrowed.scan());
+          time.steps(
+              () -> history ? db.history(narrowed.scan(), sinceT) : db.scan(narrowed.scan()));
       return StreamSupport.stream(
               Spliterators.spliteratorUnknownSize(datoms, Spliterator.ORDERED), false)
-          .filter(narrowed::admits)
+          .filter(datom -> datom.t() > sinceT && narrowed.admits(datom))
           .map(datom -> Rows.fact(db.schema(), datom))
           .iterator();
     };

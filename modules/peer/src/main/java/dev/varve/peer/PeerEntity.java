@@ -13,9 +13,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link Entity} that reads its database value on each call. */
-record PeerEntity(Db db, PeerDatabase.Lineage lineage, long id) implements Entity {
+record PeerEntity(Db db, PeerDatabase.Lineage lineage, TimeLimit time, long id) implements Entity {
   @Override
   public @Nullable Object get(Object attribute) {
+    return time.<@Nullable Object>read(() -> read(attribute));
+  }
+
+  private @Nullable Object read(Object attribute) {
     Keyword name = (Keyword) Coercion.to(ValueType.KEYWORD, attribute);
     if (name.text().equals("db/id")) {
       return id;
@@ -33,7 +37,7 @@ record PeerEntity(Db db, PeerDatabase.Lineage lineage, long id) implements Entit
             name + " follows " + known.ident() + " backwards, but that is not a ref");
       }
       db.scan(Scan.refsTo(id, known.id()))
-          .forEachRemaining(datom -> values.add(new PeerEntity(db, lineage, datom.e())));
+          .forEachRemaining(datom -> values.add(new PeerEntity(db, lineage, time, datom.e())));
     } else {
       db.facts(id, known.id())
           .forEach(datom -> values.add(known.isRef() ? target((Long) datom.v()) : datom.v()));
@@ -44,7 +48,7 @@ record PeerEntity(Db db, PeerDatabase.Lineage lineage, long id) implements Entit
 
   @Override
   public List<Keyword> attributes() {
-    return db.facts(id).stream()
+    return time.read(() -> db.facts(id)).stream()
         .map(datom -> db.schema().attributeOf(datom.a()).ident())
         .distinct()
         .toList();
@@ -67,6 +71,6 @@ record PeerEntity(Db db, PeerDatabase.Lineage lineage, long id) implements Entit
 
   private Object target(long e) {
     Keyword ident = db.schema().ident(e);
-    return ident == null ? new PeerEntity(db, lineage, e) : ident;
+    return ident == null ? new PeerEntity(db, lineage, time, e) : ident;
   }
 }

@@ -170,6 +170,10 @@ public final class Answer implements Iterable<@Nullable Object> {
   }
 
   private List<@Nullable Object> batch(List<@Nullable Object[]> tuples, Budget within) {
+    return within.limited(() -> pulled(tuples, within));
+  }
+
+  private List<@Nullable Object> pulled(List<@Nullable Object[]> tuples, Budget within) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     tuples.forEach(tuple -> rows.add(columnsOf(tuple)));
     for (Puller puller : pullers) {

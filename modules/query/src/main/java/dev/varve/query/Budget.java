@@ -227,6 +227,11 @@ final class Budget implements AutoCloseable {
     return pinned;
   }
 
+  /** Does the query's work, so that every wait beneath it ends with the query's time. */
+  <T> T limited(Supplier<T> work) {
+    return host.limited(Duration.ofNanos(timeoutNs - elapsedNs()), this::late, work);
+  }
+
   @Override
   public void close() {
     spentNs = elapsedNs();
@@ -324,7 +329,7 @@ final class Budget implements AutoCloseable {
       return host.await(future);
     }
     long beforeNs = elapsedNs();
-    T result = host.await(host.within(Duration.ofNanos(timeoutNs - beforeNs), future, this::late));
+    T result = limited(() -> host.await(future));
     waitedNs += elapsedNs() - beforeNs;
     pausesSeen = null;
     return result;
@@ -400,8 +405,12 @@ final class Budget implements AutoCloseable {
       return host.spawn(
               () -> {
                 try {
-                  task.accept(member);
-                  return Unit.UNIT;
+                  return members
+                      .get(member)
+                      .limited(() -> {
+                        task.accept(member);
+                        return Unit.UNIT;
+                      });
                 } catch (StackOverflowError e) {
                   throw tooDeep(e);
                 } finally {

@@ -110,7 +110,8 @@ public final class Datalog {
             query instanceof String text && (rules == null || rules instanceof String)
                 ? parsed.get(new Text(text, (String) rules), _ -> parse(query, rules))
                 : parse(query, rules);
-        return run(ready, new Arguments(ready, arguments, budget), limits, streamed, budget);
+        return budget.limited(
+            () -> run(ready, new Arguments(ready, arguments, budget), limits, streamed, budget));
       } catch (StackOverflowError e) {
         throw Budget.tooDeep(e);
       } catch (VarveException e) {

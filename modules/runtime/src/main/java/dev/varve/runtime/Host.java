@@ -76,16 +76,53 @@ public interface Host extends AutoCloseable {
   /**
    * Waits for a future.
    *
-   * @throws dev.varve.model.VarveException if the future failed
+   * @throws dev.varve.model.VarveException if the future failed, or the {@link #deadline} passed
    */
   <T> T await(CompletableFuture<T> future);
 
-  /** Waits until a future is done, however it ends, or until time is up. */
+  /** Returns the deadline of the call that this thread is making. A spawned task inherits none. */
+  default @Nullable Deadline deadline() {
+    return Deadline.CURRENT.isBound() ? Deadline.CURRENT.get() : null;
+  }
+
+  /** Does work on this thread, with this as its {@link #deadline}. */
+  default <T extends @Nullable Object> T until(Deadline deadline, Supplier<T> work) {
+    return ScopedValue.where(Deadline.CURRENT, deadline).call(work::get);
+  }
+
+  /** Does work whose waits fail once it has taken so long, or at an earlier {@link #deadline}. */
+  default <T extends @Nullable Object> T limited(
+      Duration limit, Supplier<VarveException> late, Supplier<T> work) {
+    long limitNs = Math.min(TimeUnit.NANOSECONDS.convert(limit), timeLeftNs());
+    return until(new Deadline(nowNs(), limitNs, late), work);
+  }
+
+  /** Returns the time until the {@link #deadline}, or the largest long if there is none. */
+  default long timeLeftNs() {
+    Deadline deadline = deadline();
+    return deadline == null ? Long.MAX_VALUE : deadline.leftNs(nowNs());
+  }
+
+  /** Fails if the {@link #deadline} has passed. */
+  default void checkDeadline() {
+    Deadline deadline = deadline();
+    if (deadline != null && deadline.leftNs(nowNs()) <= 0) {
+      throw deadline.late().get();
+    }
+  }
+
+  /**
+   * Waits until a future is done, however it ends, or until time is up. It fails if the {@link
+   * #deadline} comes first.
+   */
   default void awaitAtMost(Duration limit, CompletableFuture<?> future) {
     CompletableFuture<Unit> over = future.handle((_, _) -> Unit.UNIT);
     Timer timer = schedule(limit, () -> over.complete(Unit.UNIT));
-    await(over);
-    timer.cancel();
+    try {
+      await(over);
+    } finally {
+      timer.cancel();
+    }
   }
 
   Network network();
@@ -101,13 +138,22 @@ public interface Host extends AutoCloseable {
   default <Q, R> R exchange(
       Address to, Rpc<Q, R> rpc, Q request, Duration timeout, BooleanSupplier stillWanted) {
     Hurry.beforeSlowWork();
-    long startNs = nowNs();
+    checkDeadline();
     long timeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
-    BooleanSupplier waits = () -> nowNs() - startNs < timeoutNs && stillWanted.getAsBoolean();
-    R reply = Outlined.<@Nullable R>call(() -> network().tryExchange(to, rpc, request, waits));
+    long patienceNs = Math.min(timeoutNs, timeLeftNs());
+    long startNs = nowNs();
+    BooleanSupplier waits = () -> nowNs() - startNs < patienceNs && stillWanted.getAsBoolean();
+    R reply;
+    try {
+      reply = Outlined.<@Nullable R>call(() -> network().tryExchange(to, rpc, request, waits));
+    } catch (VarveException e) {
+      checkDeadline();
+      throw e;
+    }
     if (reply != null) {
       return reply;
     }
+    checkDeadline();
     long leftNs = timeoutNs - (nowNs() - startNs);
     if (leftNs <= 0) {
       throw Dispatcher.noReply(to, rpc, "nothing came in time");

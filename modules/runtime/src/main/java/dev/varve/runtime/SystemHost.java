@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
@@ -312,7 +313,7 @@ public final class SystemHost implements Host {
     }
   }
 
-  /** Returns the future once it is done or time is up. */
+  /** Returns the future once it is done or time is up, unless the deadline comes first. */
   private <T> CompletableFuture<T> block(CompletableFuture<T> wait, long limitNs) {
     Hurry.beforeSlowWork();
     awaited.put(Thread.currentThread(), wait);
@@ -320,13 +321,16 @@ public final class SystemHost implements Host {
       if (closed) {
         return CompletableFuture.failedFuture(closedError());
       }
-      if (limitNs == Long.MAX_VALUE) {
+      long patienceNs = Math.min(limitNs, timeLeftNs());
+      if (patienceNs == Long.MAX_VALUE) {
         wait.get();
       } else {
         // A timed get would build an exception, with its stack, each time that it runs out.
         CountDownLatch done = new CountDownLatch(1);
         wait.whenComplete((_, _) -> done.countDown());
-        var _ = done.await(limitNs, TimeUnit.NANOSECONDS);
+        if (!done.await(patienceNs, TimeUnit.NANOSECONDS) && patienceNs < limitNs) {
+          throw Objects.requireNonNull(deadline()).late().get();
+        }
       }
       return wait;
     } catch (ExecutionException _) {

@@ -269,7 +269,7 @@ final class Api {
     List<Transaction> page = new ArrayList<>();
     long bytes = 0;
     while (next <= db.t() && page.size() < limit && bytes < LOG_PAGE_BYTES) {
-      Transaction transaction = log.next();
+      Transaction transaction = next(log, request);
       page.add(transaction);
       bytes += transaction.facts().stream().mapToLong(Api::roughBytes).sum();
       next = transaction.t() + 1;
@@ -292,6 +292,21 @@ final class Api {
             .build();
     // A page ends with a whole transaction, which may have a million facts.
     return bytes > 2 * LOG_PAGE_BYTES ? new LongReply(reply) : reply;
+  }
+
+  /** A step of the log has the usual limit, and the request may have more. */
+  private static Transaction next(Iterator<Transaction> log, Request request) {
+    while (true) {
+      try {
+        return log.next();
+      } catch (VarveException e) {
+        if (e.code() != ErrorCode.TIMEOUT
+            || request.timeLeft().isZero()
+            || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+      }
+    }
   }
 
   private Object checkpoint(Request request) {

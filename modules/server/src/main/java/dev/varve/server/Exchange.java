@@ -311,7 +311,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
           if (request == null) {
             watch(context, call, delay, false);
           } else if (!last) {
-            watch(context, call, request.timeLeft().plus(calls.config.grace()), true);
+            watch(context, call, request.timeLeftWith(calls.config.grace()), true);
           } else {
             abandon();
             send(context, Response.error(replyFormat, late(call, request)), null);

@@ -48,7 +48,8 @@ final class Moments {
     for (long t : numbers) {
       basis = basis.raisedTo(t);
     }
-    return connection.db(basis);
+    // The server stops a read that outlasts the request's own limit.
+    return connection.db(basis).within(request.timeout().plus(Basis.DEFAULT_TIMEOUT));
   }
 
   /** Returns the first transaction at or after a moment. */

@@ -115,7 +115,12 @@ final class Request {
   }
 
   Duration timeLeft() {
-    return Duration.ofNanos(Math.max(0, timeout.toNanos() - (System.nanoTime() - startNs)));
+    return timeLeftWith(Duration.ZERO);
+  }
+
+  Duration timeLeftWith(Duration grace) {
+    return Duration.ofNanos(
+        Math.max(0, timeout.plus(grace).toNanos() - (System.nanoTime() - startNs)));
   }
 
   @Nullable Object optional(String name) {

@@ -212,7 +212,14 @@ class ServerTest {
   /** Returns a database whose pulls, and whose transactions, do this. */
   private static Connection doing(Callable<Object> work) {
     Database db =
-        fake(Database.class, (_, method, _) -> method.getName().equals("t") ? 1L : work.call());
+        fake(
+            Database.class,
+            (self, method, _) ->
+                switch (method.getName()) {
+                  case "t" -> 1L;
+                  case "within" -> self;
+                  default -> work.call();
+                });
     return fake(
         Connection.class,
         (_, method, _) ->

@@ -209,7 +209,13 @@ class StreamTest {
                 .iterator();
     Database db =
         ServerTest.fake(
-            Database.class, (_, method, _) -> method.getName().equals("t") ? 1L : facts);
+            Database.class,
+            (self, method, _) ->
+                switch (method.getName()) {
+                  case "t" -> 1L;
+                  case "within" -> self;
+                  default -> facts;
+                });
     Connection connection =
         ServerTest.fake(
             Connection.class,

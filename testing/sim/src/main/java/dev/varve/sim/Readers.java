@@ -19,6 +19,7 @@ import dev.varve.model.VarveException;
 import dev.varve.simhost.SimHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -139,7 +140,11 @@ final class Readers {
     boolean known = !basis.sync() && !goal.isAfter(client.peer().status().position());
     Database db;
     try {
-      db = client.peer().db(basis);
+      db =
+          client
+              .peer()
+              .db(basis)
+              .within(Collections.max(List.of(basis.timeout(), Basis.DEFAULT_TIMEOUT)));
     } catch (VarveException e) {
       referee.require(READS_KEEP_WORKING, !known, "%s was known, and is refused: %s", basis, e);
       return failed(kind, e);

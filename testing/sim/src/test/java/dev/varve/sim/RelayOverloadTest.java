@@ -105,7 +105,7 @@ class RelayOverloadTest {
           stall.elsewhere.close();
           stage.world.runFor(Duration.ofMillis(200));
           SimNetwork.Trap queue = stage.network.hold(Stage.from("p1", Timed.READ.name()));
-          CompletableFuture<?> read = stall.spawn(RelayOverloadTest::single);
+          CompletableFuture<?> read = stall.spawn(db -> single(db.within(Duration.ofMinutes(1))));
           stage.world.runFor(Duration.ofMillis(100));
           queue.disarm();
           assertThat(queue.caught()).isEqualTo(1);

@@ -1,8 +1,10 @@
 package dev.varve.simhost;
 
+import dev.varve.runtime.Deadline;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking code that runs on its caller's thread and can be set aside. It is the JDK's own
@@ -39,6 +41,7 @@ final class Fiber {
   }
 
   final SimHost host;
+  @Nullable Deadline deadline;
   private final Object continuation;
 
   Fiber(SimHost host, Runnable body) {

@@ -1,5 +1,6 @@
 package dev.varve.simhost;
 
+import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ final class Scheduler {
   private long trace;
   private boolean stepping;
   private @Nullable Fiber running;
+  private @Nullable Deadline testDeadline;
   private @Nullable AssertionError failure;
   Duration patience = Duration.ofMinutes(10);
   double stallChance;
@@ -132,6 +134,19 @@ final class Scheduler {
     if (!future.isDone()) {
       future.whenComplete((_, _) -> soon(fiber.host, () -> resume(fiber)));
       suspend();
+    }
+  }
+
+  /** Fibers share one thread, so a scoped value would pass from one to the next. */
+  @Nullable Deadline deadline() {
+    return running != null ? running.deadline : stepping ? null : testDeadline;
+  }
+
+  void setDeadline(@Nullable Deadline deadline) {
+    if (running != null) {
+      running.deadline = deadline;
+    } else if (!stepping) {
+      testDeadline = deadline;
     }
   }
 

@@ -2,6 +2,7 @@ package dev.varve.simhost;
 
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
+import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimHost implements Host {
   private HeapBudget.Account heap = new HeapBudget(Long.MAX_VALUE).open();
   private static final long START_MICROS = 1_800_000_000_000_000L;
+  private static final long LONGEST_WAIT_NS = 1L << 60;
   private static final int MAX_RESUME_NS = 1_000_000;
 
   private final class SimLoop implements Loop {
@@ -262,11 +264,35 @@ public final class SimHost implements Host {
     if (!future.isDone()) {
       Hurry.beforeSlowWork();
     }
-    scheduler.block(future);
+    Deadline deadline = deadline();
+    CompletableFuture<T> limited =
+        deadline == null
+            ? future
+            : within(
+                Duration.ofNanos(Math.clamp(timeLeftNs(), 0, LONGEST_WAIT_NS)),
+                future,
+                deadline.late());
+    scheduler.block(limited);
     try {
-      return future.join();
+      return limited.join();
     } catch (CompletionException | CancellationException e) {
       throw VarveException.from(e);
+    }
+  }
+
+  @Override
+  public @Nullable Deadline deadline() {
+    return scheduler.deadline();
+  }
+
+  @Override
+  public <T extends @Nullable Object> T until(Deadline deadline, Supplier<T> work) {
+    Deadline outer = scheduler.deadline();
+    scheduler.setDeadline(deadline);
+    try {
+      return work.get();
+    } finally {
+      scheduler.setDeadline(outer);
     }
   }
 

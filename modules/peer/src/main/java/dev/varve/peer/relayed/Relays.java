@@ -22,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
@@ -78,6 +79,12 @@ final class Relays {
    */
   private static final int TRIED_PER_READ = 2;
 
+  /** A failure may have been the peer's own, as after a pause, so the first rest is short. */
+  private static final Duration LONGEST_FIRST_REST = Duration.ofSeconds(2);
+
+  private static final Duration FAILURE_REMEMBERED = Duration.ofMinutes(2);
+  private static final Duration LONG_WAIT = Duration.ofMillis(500);
+
   private static final long UNKNOWN = Long.MIN_VALUE;
 
   private static final Set<ErrorCode> ANOTHER_MAY_ANSWER =
@@ -93,6 +100,8 @@ final class Relays {
   private final Supplier<Read> probe;
   private final Watchdog watchdog;
   private final long[] nextProbeNs;
+  private final long[] failedNs;
+  private final AtomicBoolean seeingThrough = new AtomicBoolean();
 
   /** How far each relay's clock is ahead of this peer's, or {@link #UNKNOWN}. */
   private final AtomicLongArray leadsNs;
@@ -116,6 +125,8 @@ final class Relays {
     nextClockNs = movedNs;
     nextProbeNs = new long[order.size()];
     Arrays.fill(nextProbeNs, movedNs);
+    failedNs = new long[order.size()];
+    Arrays.fill(failedNs, movedNs - FAILURE_REMEMBERED.toNanos());
     leadsNs = new AtomicLongArray(LongStream.generate(() -> UNKNOWN).limit(size()).toArray());
     calls = host.metrics().counter("peer_relay_calls", "Calls that reads made to relays");
     refusals =
@@ -145,13 +156,26 @@ final class Relays {
   }
 
   /**
-   * Makes a read, on this thread.
+   * Makes a read, on this thread. If its caller gives up after a long wait, it may be made once
+   * more on another.
    *
    * @param relayed makes it through the relay at a place, by {@link #call}
    * @param direct makes it without a relay
    */
   <R> R read(IntFunction<R> relayed, Supplier<R> direct) {
-    return Outlined.call(() -> readFromFirstThatAnswers(relayed, direct));
+    long startNs = host.nowNs();
+    try {
+      return Outlined.call(() -> readFromFirstThatAnswers(relayed, direct));
+    } catch (VarveException e) {
+      // Reads end before a relay gives up on storage, so none would learn that it has to be left.
+      if (e.code() == ErrorCode.TIMEOUT
+          && host.nowNs() - startNs > LONG_WAIT.toNanos()
+          && seeingThrough.compareAndSet(false, true)) {
+        host.spawn(() -> readFromFirstThatAnswers(relayed, direct))
+            .whenComplete((_, _) -> seeingThrough.set(false));
+      }
+      throw e;
+    }
   }
 
   private <R> R readFromFirstThatAnswers(IntFunction<R> relayed, Supplier<R> direct) {
@@ -167,7 +191,7 @@ final class Relays {
       try {
         R answer = relay ? relayed.apply(place) : direct.get();
         for (int failed = first; failed < place; failed++) {
-          move(failed, failed + 1, waited.multipliedBy(REST_PER_WAIT), why);
+          rest(failed, waited, why);
         }
         return answer;
       } catch (VarveException e) {
@@ -205,6 +229,7 @@ final class Relays {
         calls.increment();
         return exchange(place, rpc, new Timed<>(deadlineNs, request), backoff.left());
       } catch (VarveException e) {
+        host.checkDeadline();
         if (e.code() == ErrorCode.TIMEOUT
             && leadNs != UNKNOWN
             && backoff.left().isPositive()
@@ -310,6 +335,18 @@ final class Relays {
     if (place < current) {
       LOG.info("Reading through {} again", at(place).node());
       settleOn(place);
+    }
+  }
+
+  /** Moves past a relay that has failed a read which the next source answered. */
+  private synchronized void rest(int place, Duration waited, String why) {
+    if (current == place) {
+      boolean again = host.nowNs() - failedNs[place] < FAILURE_REMEMBERED.toNanos();
+      failedNs[place] = host.nowNs();
+      Duration longest =
+          again ? Backoff.READ_TIMEOUT.multipliedBy(REST_PER_WAIT) : LONGEST_FIRST_REST;
+      Duration rest = waited.multipliedBy(REST_PER_WAIT);
+      move(place, place + 1, rest.compareTo(longest) < 0 ? rest : longest, why);
     }
   }
 

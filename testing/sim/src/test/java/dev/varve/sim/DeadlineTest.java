@@ -1,0 +1,152 @@
+package dev.varve.sim;
+
+import static java.util.Map.entry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.api.ExportRequest;
+import dev.varve.api.HistoryRequest;
+import dev.varve.api.Query;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
+import dev.varve.model.Index;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimHost;
+import java.lang.reflect.Method;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Reads end with their time limits, and a peer still finds its way to a relay that works. */
+class DeadlineTest {
+  private static final Duration SLACK = Duration.ofMillis(100);
+  private static final Object CLAIM = Claims.claim(1);
+  private static final Query QUERY =
+      Query.of("[:find (pull ?c [*]) :in $ ?c :where [?c :claim/number]]", CLAIM);
+  private static final Set<String> NEVER_WAIT =
+      Set.of("schema", "bookmark", "since", "within", "asOf");
+  private static final Map<String, Consumer<Database>> READS =
+      new TreeMap<>(
+          Map.ofEntries(
+              entry("t", db -> db.asOf(Instant.ofEpochSecond(1_800_000_001L)).pull("[*]", CLAIM)),
+              entry("pull", db -> db.pull("[*]", CLAIM)),
+              entry("pullMany", db -> db.pullMany("[*]", List.of(CLAIM, Claims.claim(2)))),
+              entry("entity", db -> db.entity(CLAIM)),
+              entry("datoms", db -> db.datoms(Index.EAVT).forEach(_ -> {})),
+              entry("indexRange", db -> db.indexRange("claim/number", null, null).forEach(_ -> {})),
+              entry("history", db -> db.history(HistoryRequest.of(CLAIM))),
+              entry("diff", db -> db.diff(CLAIM, db.asOf(2))),
+              entry("query", db -> db.query(QUERY).value()),
+              entry("stream", db -> db.stream(QUERY).value()),
+              entry("with", db -> db.with(TxRequest.of(Claims.setReserve(1, 5))))));
+
+  @Test
+  void everyMethodIsTried() {
+    assertThat(Stream.of(Database.class.getMethods()).map(Method::getName))
+        .allMatch(name -> READS.containsKey(name) || NEVER_WAIT.contains(name));
+  }
+
+  @Test
+  void everyReadEndsInTimeWhileAllNodesAreSilent() {
+    Consumer<Stage> race =
+        stage -> {
+          Connection peer = stage.restart("p1").peer();
+          Database db = peer.db();
+          Map<String, Runnable> reads = new TreeMap<>();
+          READS.forEach((name, read) -> reads.put(name, () -> read.accept(db)));
+          reads.put("log", () -> peer.log(2, 2).forEach(_ -> {}));
+          reads.put("checkpoint", () -> peer.checkpoint(Basis.NEWEST));
+          reads.put("export", () -> peer.export(Basis.NEWEST, ExportRequest.history(CLAIM)));
+          List<SimHost> others =
+              Stream.of(Role.STORAGE, Role.RELAY, Role.INDEXER)
+                  .flatMap(role -> stage.rig.setup.names(role).stream())
+                  .map(stage.rig::host)
+                  .toList();
+          others.forEach(SimHost::pause);
+          Map<String, CompletableFuture<?>> calls = new TreeMap<>();
+          reads.forEach((name, read) -> calls.put(name, start(stage, read)));
+          CompletableFuture<?> brief = start(stage, () -> db.within(SLACK).pull("[*]", CLAIM));
+          CompletableFuture<?> patient =
+              start(stage, () -> db.within(Duration.ofMinutes(1)).pull("[*]", CLAIM));
+
+          stage.world.runFor(SLACK.multipliedBy(2));
+          assertThat(brief).isCompletedExceptionally();
+          stage.world.runFor(Basis.DEFAULT_TIMEOUT);
+          calls.forEach((name, call) -> {
+            assertThat(call).as(name).isCompletedExceptionally();
+            assertThat(VarveException.from(call.exceptionNow()).code())
+                .as(name)
+                .isIn(ErrorCode.TIMEOUT, ErrorCode.UNAVAILABLE);
+          });
+          others.forEach(SimHost::resume);
+          // It is answered, unless the silence has made a node refuse it.
+          stage.world.runUntil(patient::isDone);
+          if (patient.isCompletedExceptionally()) {
+            assertThat(VarveException.from(patient.exceptionNow()).code())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+          }
+        };
+    Stage.play(1, race);
+    Stage.playWithoutRelays(race);
+  }
+
+  @Test
+  void aRelayThatCannotReachStorageIsLeftAlthoughReadsEndSooner() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.rig.start("r1");
+          stage.until(() -> stage.rig.figure("r1", "t") > 0);
+          Database db = stage.restart("p1").peer().db().within(Duration.ofSeconds(1));
+          long old = Ids.transaction(stage.indexedT() / 2);
+          try (var _ = stage.network.hold(Stage.from("r1", "segments.read"))) {
+            assertThat(catchThrowableOfType(VarveException.class, () -> db.pull("[*]", old)))
+                .isNotNull();
+            stage.until(() -> stage.rig.figure("p1", "peer_relays_passed") > 0);
+            assertThat(db.pull("[*]", old)).isNotNull();
+          }
+        });
+  }
+
+  @Test
+  void aPeerIsSoonBackWithItsRelayAfterBothStoodStill() {
+    Stage.play(stage -> {
+      Database db = stage.restart("p1").peer().db();
+      List<SimHost> machine = List.of(stage.rig.host("r1"), stage.rig.host("p1"));
+      machine.getFirst().pause();
+      CompletableFuture<?> read =
+          start(stage, () -> db.query(QUERY.within(Duration.ofMinutes(5))).value());
+      stage.world.runFor(Duration.ofMillis(5));
+      machine.getLast().pause();
+      stage.world.runFor(Duration.ofSeconds(15));
+      machine.getLast().resume();
+      stage.world.await(read);
+      machine.getFirst().resume();
+
+      stage.world.runFor(Duration.ofSeconds(10));
+      assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
+    });
+  }
+
+  private static CompletableFuture<?> start(Stage stage, Runnable read) {
+    return stage
+        .rig
+        .host("p1")
+        .spawn(() -> {
+          read.run();
+          return true;
+        });
+  }
+}
