@@ -10,10 +10,12 @@ import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.read.RunOpener;
 import dev.varve.model.Batch;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
 import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.model.merkle.Hash;
 import dev.varve.model.merkle.Proofs;
@@ -25,6 +27,7 @@ import dev.varve.simhost.SimWorld;
 import dev.varve.storage.Block;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,6 +123,30 @@ class IndexerTest {
   void anEmptyTailDoesNotHideThatTheDatabaseIsLive() {
     assertThat(world.await(rig.reader.log(0, 100)))
         .isEqualTo(Batch.watermark(Position.start(true)));
+  }
+
+  @Test
+  void anOldCatalogIsLeftThoughNoKeeperSaysThatItsStretchesAreGone() {
+    SegmentReader unsure =
+        (requests, priority) ->
+            rig.segments
+                .read(requests, priority)
+                .exceptionally(_ -> {
+                  throw new VarveException(ErrorCode.UNAVAILABLE, "one keeper is down");
+                });
+    StoredReader idle =
+        new StoredReader(
+            world.host("idle", Role.PEER), rig.log, rig.refs, unsure, rig.config.runs());
+    rig.start("a");
+    trickle(20);
+    rig.settleAndCheck();
+    Frame first = world.await(idle.log(0, 1)).frames().getFirst();
+    Stretch old = rig.catalog().log().stretches().getFirst();
+    trickle(60);
+    rig.settleAndCheck();
+    assertThat(rig.segments.jobs().join()).doesNotContain(old.job());
+
+    assertThat(world.await(idle.log(0, 1)).frames()).containsExactly(first);
   }
 
   @Test

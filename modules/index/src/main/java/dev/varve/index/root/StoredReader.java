@@ -135,6 +135,14 @@ public final class StoredReader implements StoredDatabase {
       try {
         return read.apply(catalog);
       } catch (VarveException e) {
+        if (e.code() == ErrorCode.UNAVAILABLE && stale++ == 0) {
+          // Keepers forget old deletions, and one that is down denies nothing.
+          Catalog newer = host.await(catalog().exceptionally(_ -> first));
+          if (!newer.equals(catalog)) {
+            catalog = newer;
+            continue;
+          }
+        }
         if (e.code() != ErrorCode.GONE) {
           throw e;
         }
