@@ -10,6 +10,7 @@ import static dev.varve.db.Ledger.list;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.db.lists.Sieve;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
@@ -104,6 +105,26 @@ class TieredDbTest {
       }
       assertThat(seen).as("failed at step %d", step).isEqualTo(whole);
     }
+  }
+
+  @Test
+  void aQueryDoesNotCatchUpASieveOnABulkLoad() {
+    for (int i = 0; i < 1100; i++) {
+      ledger.set(Ids.of(10 + i, 0), STATUS, OPEN);
+    }
+    ledger.commit();
+    long absent = Ids.of(3, 0);
+    assertThat(indexAll().sieve(STATUS, OPEN, 1000).admits(absent)).isFalse();
+
+    for (int i = 0; i < 20_000; i++) {
+      ledger.set(Ids.of(2000 + i, 0), STATUS, OPEN);
+    }
+    ledger.commit();
+
+    assertThat(ledger.feed(db).sieve(STATUS, OPEN, 1000)).isSameAs(Sieve.OPEN);
+    Sieve refetched = indexAll().sieve(STATUS, OPEN, 1000);
+    assertThat(refetched.admits(absent)).isFalse();
+    assertThat(refetched.vouchesFor(Ids.of(21_999, 0))).isTrue();
   }
 
   @Test

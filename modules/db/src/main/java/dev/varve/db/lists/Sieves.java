@@ -54,6 +54,11 @@ public final class Sieves {
   /** A query itself catches up on at most this many transactions. */
   private static final int LONGEST_CATCH_UP = 1 << 16;
 
+  /** And on at most so many datoms, since every query that arrives meanwhile does so too. */
+  private static final int MOST_CHANGES = 1 << 14;
+
+  private static final int MOST_CHANGED_BYTES = 2 << 20;
+
   /** What the want of a value's holders has cost, and the fetch that is under way. */
   private static final class Demand {
     long spent;
@@ -98,8 +103,8 @@ public final class Sieves {
   public Sieve of(Key key, long t, int candidates) {
     Tenures tenures = kept.get(key);
     if (tenures instanceof Spans spans) {
-      if (spans.canReach(t) && !isFarBehind(spans, t)) {
-        return caughtUp(key, spans, t).at(t);
+      if (spans.canReach(t) && !isFarBehind(spans, t) && catchUp(key, spans, t)) {
+        return spans.at(t);
       }
       kept.remove(key);
     }
@@ -107,10 +112,11 @@ public final class Sieves {
     if (known != null && candidates > 0) {
       scanIfRepaid(key, (long) candidates * (t < known.coversT() ? DOUBT_COST : SIEVING_COST));
     }
-    if (known == null || isFarBehind(known, t)) {
+    Holders reached = known == null || isFarBehind(known, t) ? null : caughtUp(key, known, t);
+    long indexedT = source.tiers().indexedT();
+    if (reached == null && (known == null || known.coversT() < indexedT)) {
       Holders start = known == null ? Holders.NONE : known;
-      long indexedT = source.tiers().indexedT();
-      known =
+      Holders fetched =
           repaid(
               key,
               candidates,
@@ -118,11 +124,12 @@ public final class Sieves {
               indexedT,
               false,
               later -> keep(key, start.plus(later, eraBytes)));
-      if (known == null) {
-        return Sieve.OPEN;
-      }
+      reached = fetched == null ? null : caughtUp(key, fetched, t);
     }
-    Holders holders = t <= known.coversT() ? known : caughtUp(key, known, t);
+    if (reached == null) {
+      return Sieve.OPEN;
+    }
+    Holders holders = reached;
     Holders.Era era = holders.eraOf(t);
     Holders finer =
         era == null || !era.coarse() || era.lastT() > source.tiers().indexedT()
@@ -262,35 +269,63 @@ public final class Sieves {
     return taken + Spans.heapBytesFor(families()) <= eraBytes;
   }
 
-  private Holders caughtUp(Key key, Holders known, long t) {
+  /** Returns null if too much has changed. */
+  private @Nullable Holders caughtUp(Key key, Holders known, long t) {
+    if (t <= known.coversT()) {
+      return known;
+    }
+    List<Datom> changes = changes(key, known.coversT(), t);
+    if (changes == null) {
+      return null;
+    }
     Holding later = Holding.empty(known.coversT(), t);
-    changes(key, known.coversT(), t).forEach(datom -> later.see(datom.e(), datom.added()));
+    changes.forEach(datom -> later.see(datom.e(), datom.added()));
     return keep(key, known.plus(List.of(later), eraBytes));
   }
 
-  private Spans caughtUp(Key key, Spans spans, long t) {
+  /** Tells whether the spans now reach t. */
+  private boolean catchUp(Key key, Spans spans, long t) {
     long afterT = spans.coversT();
-    if (afterT < t) {
+    if (afterT >= t) {
+      return true;
+    }
+    List<Datom> changes = changes(key, afterT, t);
+    if (changes != null) {
       long bytesBefore = spans.heapBytes();
-      spans.extend(changes(key, afterT, t), t);
+      spans.extend(changes, t);
       if (spans.heapBytes() != bytesBefore) {
         kept.merge(key, spans, (_, newer) -> newer);
       }
     }
-    return spans;
+    return changes != null;
   }
 
-  /** Follows the value's links where novelty has the whole stretch, which spares sorting a view. */
-  private List<Datom> changes(Key key, long afterT, long t) {
+  /**
+   * Returns a value's datoms in a stretch, each entity's in order of time, unless they are many.
+   */
+  private @Nullable List<Datom> changes(Key key, long afterT, long t) {
     Tiers now = source.tiers();
-    if (afterT >= now.sweptT() && now.novelty().linked().get((int) key.id())) {
-      List<Datom> linked = now.novelty().read(key, afterT, t);
-      linked.sort(Index.EAVT.historyOrder());
-      return linked;
+    long sweptT = Math.clamp(now.sweptT(), afterT, t);
+    List<Datom> recent =
+        sweptT == t
+            ? new ArrayList<>()
+            : now.novelty().linked().get((int) key.id())
+                ? now.novelty().readUpTo(key, sweptT, t, MOST_CHANGES, MOST_CHANGED_BYTES)
+                : null;
+    if (recent == null) {
+      return null;
     }
-    List<Datom> all = new ArrayList<>();
-    source.scanner.history(scan(key), afterT, t, List.of(), _ -> {}).forEachRemaining(all::add);
-    return all;
+    recent.sort(Index.EAVT.historyOrder());
+    if (afterT < sweptT) {
+      List<Runs.Read> read = List.of(new Runs.Read(scan(key), afterT, sweptT, false));
+      Runs.Fetched indexed =
+          source.host.await(source.runs.read(runs -> runs.fetch(read, MOST_CHANGES))).getFirst();
+      if (!indexed.complete()) {
+        return null;
+      }
+      recent.addAll(0, indexed.datoms());
+    }
+    return recent;
   }
 
   private Holders keep(Key key, Holders holders) {
