@@ -58,7 +58,8 @@ public interface Backend {
   boolean prefersWhole(long family);
 
   /**
-   * Fetches what holds at t for single-valued fields, without loading their families.
+   * Fetches what holds at t for single-valued fields, without loading their families. It throws, or
+   * its future fails, as too large if together they are. The caller then reads their histories.
    *
    * @param soon attributes that the caller is about to ask of the same entities
    */

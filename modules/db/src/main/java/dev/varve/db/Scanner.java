@@ -128,8 +128,11 @@ public final class Scanner {
             });
     List<Attribute> used = new ArrayList<>();
     for (Attribute attribute : attributes) {
-      Runs.Fetched result = results.next();
-      if (!result.complete() || !result.datoms().isEmpty() || recent.contains(attribute.id())) {
+      Runs.Fetched result = results.hasNext() ? results.next() : null;
+      if (result == null
+          || !result.complete()
+          || !result.datoms().isEmpty()
+          || recent.contains(attribute.id())) {
         used.add(attribute);
       }
     }

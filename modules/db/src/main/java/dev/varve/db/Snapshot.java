@@ -6,9 +6,11 @@ import dev.varve.db.lists.Field;
 import dev.varve.db.lists.Fields;
 import dev.varve.db.lists.Sieve;
 import dev.varve.db.novelty.Views;
+import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
@@ -37,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 /** A database value over a {@link Backend}: it reads a key's history, or else streams a scan. */
 public final class Snapshot implements Db {
 
+  /** More would push its own start out of a cache. */
+  private static final long MOST_PREFETCHED_BYTES = 64 << 20;
+
   private final Backend source;
   private final long t;
   private final Schema schema;
@@ -54,10 +59,12 @@ public final class Snapshot implements Db {
   /** The histories that one thread is working through, safe from eviction. */
   private static final class Pins {
     static final int RECENT = 16;
+    static final int LARGE_BYTES = 512 << 10;
 
     final Allowance allowance;
     Map<Key, History> loaded = Map.of();
     Map<Field, List<Datom>> fields = Map.of();
+    int lastLarge;
 
     /** Histories that were just read, each by a slice that it holds. */
     final long[] slices = new long[RECENT];
@@ -66,6 +73,16 @@ public final class Snapshot implements Db {
 
     Pins(Allowance allowance) {
       this.allowance = allowance;
+    }
+
+    /** Of large histories it keeps only the last. */
+    void remember(int place, long slice, @Nullable History history) {
+      if (history != null && history.heapBytes() > LARGE_BYTES) {
+        histories[lastLarge] = null;
+        lastLarge = place;
+      }
+      slices[place] = slice;
+      histories[place] = history;
     }
   }
 
@@ -285,10 +302,24 @@ public final class Snapshot implements Db {
 
   @Override
   public CompletableFuture<Unit> prefetch(List<Scan> scans) {
-    List<Scan> missing = missing(scans);
-    return missing.isEmpty()
-        ? CompletableFuture.completedFuture(Unit.UNIT)
-        : load(missing).thenApply(_ -> Unit.UNIT);
+    return prefetch(missing(scans), MOST_PREFETCHED_BYTES);
+  }
+
+  /** Loads one batch after another, and leaves it to the cache to keep them. */
+  private CompletableFuture<Unit> prefetch(List<Scan> scans, long spareBytes) {
+    if (scans.isEmpty() || spareBytes <= 0) {
+      return CompletableFuture.completedFuture(Unit.UNIT);
+    }
+    return then(
+        load(scans),
+        found -> {
+          long bytes = heapBytes(found);
+          return bytes < Runs.BATCH_BYTES
+              ? CompletableFuture.completedFuture(Unit.UNIT)
+              : prefetch(
+                  scans.stream().filter(scan -> !found.containsKey(keyOf(scan))).toList(),
+                  spareBytes - bytes);
+        });
   }
 
   @Override
@@ -372,7 +403,7 @@ public final class Snapshot implements Db {
     CompletableFuture<Map<Field, List<Datom>>> fields =
         split.narrow().isEmpty()
             ? CompletableFuture.completedFuture(Map.of())
-            : source.values(split.narrow(), soon, t);
+            : valuesUnlessLarge(split.narrow(), soon);
     return load(split.whole())
         .thenCombine(
             fields,
@@ -381,6 +412,23 @@ public final class Snapshot implements Db {
               held.fields = found;
               return Unit.UNIT;
             });
+  }
+
+  /** A value that is not held is read from its history, when it is needed. */
+  private CompletableFuture<Map<Field, List<Datom>>> valuesUnlessLarge(
+      List<Field> fields, int[] soon) {
+    CompletableFuture<Map<Field, List<Datom>>> values;
+    try {
+      values = source.values(fields, soon, t);
+    } catch (VarveException e) {
+      values = CompletableFuture.failedFuture(e);
+    }
+    return values.exceptionally(failure -> {
+      if (VarveException.from(failure).code() != ErrorCode.TOO_LARGE) {
+        throw VarveException.from(failure);
+      }
+      return Map.of();
+    });
   }
 
   /** Tells whether there is nothing to prefetch for a scan. */
@@ -439,18 +487,27 @@ public final class Snapshot implements Db {
         keys.add(key);
       }
     }
-    CompletableFuture<Map<Key, History>> loading = source.load(keys, baseT);
-    Function<Map<Key, History>, CompletableFuture<Map<Key, History>>> narrow =
+    return then(
+        source.load(keys, baseT),
         more -> {
           found.putAll(more);
           return more.values().stream().anyMatch(History::isGiant)
+                  && heapBytes(found) < Runs.BATCH_BYTES
               ? load(scans, found)
               : CompletableFuture.completedFuture(found);
-        };
-    // A backend that blocks must not be called from a future's callback.
-    return loading.state() == Future.State.SUCCESS
-        ? narrow.apply(loading.resultNow())
-        : loading.thenCompose(narrow);
+        });
+  }
+
+  /** A backend that blocks must not be called from a future's callback. */
+  private static <A, B> CompletableFuture<B> then(
+      CompletableFuture<A> first, Function<A, CompletableFuture<B>> next) {
+    return first.state() == Future.State.SUCCESS
+        ? next.apply(first.resultNow())
+        : first.thenCompose(next);
+  }
+
+  private static long heapBytes(Map<Key, History> histories) {
+    return histories.values().stream().mapToLong(History::heapBytes).sum();
   }
 
   /** Returns the key whose history holds a scan, or null if the scan has to be streamed. */
@@ -500,8 +557,7 @@ public final class Snapshot implements Db {
       History history = historyOf(key, fetch);
       if (history == null || !history.isGiant()) {
         if (pins != null && key.kind() != Key.Kind.ENTITY) {
-          pins.slices[place] = slice;
-          pins.histories[place] = history;
+          pins.remember(place, slice, history);
         }
         return history;
       }

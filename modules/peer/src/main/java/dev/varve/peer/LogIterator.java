@@ -11,6 +11,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Room;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,6 +33,7 @@ final class LogIterator implements Iterator<Transaction> {
 
   private final Host host;
   private final StoredDatabase stored;
+  private final Room fetches;
   private final UUID database;
   private final Schema schema;
   private final long lastT;
@@ -44,9 +46,16 @@ final class LogIterator implements Iterator<Transaction> {
 
   /** Takes a schema that is as new as {@code lastT}. */
   LogIterator(
-      Host host, StoredDatabase stored, UUID database, Schema schema, long afterT, long lastT) {
+      Host host,
+      StoredDatabase stored,
+      Room fetches,
+      UUID database,
+      Schema schema,
+      long afterT,
+      long lastT) {
     this.host = host;
     this.stored = stored;
+    this.fetches = fetches;
     this.database = database;
     this.schema = schema;
     this.afterT = afterT;
@@ -72,6 +81,21 @@ final class LogIterator implements Iterator<Transaction> {
         frame.t(), provenance(frame), LoggedFacts.of(schema.asOf(frame.t()), frame), database);
   }
 
+  /** Waits its turn, since a fetch brings a whole transaction whatever its size. */
+  private CompletableFuture<Batch> start() {
+    CompletableFuture<Unit> turn = fetches.enter(1);
+    try {
+      host.await(turn);
+      CompletableFuture<Batch> read = stored.log(afterT, readBytes);
+      return read.whenComplete((_, _) -> fetches.leave(1));
+    } catch (RuntimeException | Error e) {
+      if (!turn.cancel(false)) {
+        fetches.leave(1);
+      }
+      throw e;
+    }
+  }
+
   private static Provenance provenance(Frame frame) {
     List<Datom> own = new ArrayList<>();
     for (Frame.Cursor cursor = frame.cursor(); cursor.next(); ) {
@@ -88,7 +112,7 @@ final class LogIterator implements Iterator<Transaction> {
    */
   private Deque<Frame> fetch() {
     while (fetched.isEmpty()) {
-      CompletableFuture<Batch> read = reading != null ? reading : stored.log(afterT, readBytes);
+      CompletableFuture<Batch> read = reading != null ? reading : start();
       reading = read;
       host.await(read.handle((_, _) -> Unit.UNIT));
       reading = null;

@@ -34,6 +34,7 @@ import dev.varve.query.Steering;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Room;
 import dev.varve.storage.Backoff;
 import dev.varve.storage.SegmentReader;
 import dev.varve.storage.segment.SegmentClient;
@@ -55,6 +56,7 @@ import org.slf4j.LoggerFactory;
 /** A {@link Connection} on a host of the caller's. Applications use {@link Varve} instead. */
 public final class Peer implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+  private static final int MOST_LOG_FETCHES = 8;
   private static final Duration CONNECT_RETRY = Duration.ofMillis(100);
 
   /** How long a new peer spends catching up before it reads at whatever basis it has. */
@@ -66,6 +68,7 @@ public final class Peer implements Connection {
   private final TailClient tail;
   private final StoredReader stored;
   private final Exports exports;
+  private final Room logFetches = new Room(MOST_LOG_FETCHES);
 
   private final Following follower;
   private final Freshness freshness;
@@ -200,7 +203,13 @@ public final class Peer implements Connection {
     Db newest = bases.reachLog(afterT, lastT).db();
     return () ->
         new LogIterator(
-            host, stored, info.id(), newest.schema(), afterT, Math.min(lastT, newest.t()));
+            host,
+            stored,
+            logFetches,
+            info.id(),
+            newest.schema(),
+            afterT,
+            Math.min(lastT, newest.t()));
   }
 
   @Override

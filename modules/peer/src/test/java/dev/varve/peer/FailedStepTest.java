@@ -22,6 +22,7 @@ import dev.varve.query.Datalog;
 import dev.varve.query.Steering;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Room;
 import dev.varve.simhost.SimWorld;
 import dev.varve.tx.TxRules;
 import java.lang.reflect.InvocationHandler;
@@ -137,8 +138,8 @@ class FailedStepTest {
                     List.of(frames.get((int) afterT)), new Position(afterT + 1, afterT + 1, true)));
           }
         };
-    assertWholeDespiteFailures(
-        () -> new LogIterator(host, stored, info.id(), live.schema(), 0, frames.size()));
+    assertWholeDespiteFailures(() ->
+        new LogIterator(host, stored, new Room(1), info.id(), live.schema(), 0, frames.size()));
   }
 
   private void assertWholeDespiteFailures(Supplier<Iterator<?>> open) {

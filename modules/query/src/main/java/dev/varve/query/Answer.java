@@ -39,6 +39,11 @@ public final class Answer implements Iterable<@Nullable Object> {
 
   private static final int PULL_TOGETHER = 128;
 
+  /**
+   * Nothing counts what an iterator holds between its steps, so it keeps no row after this much.
+   */
+  private static final long HELD_BYTES = 4 << 20;
+
   private final Program query;
   private final Find find;
   private final Slice slice;
@@ -133,6 +138,7 @@ public final class Answer implements Iterable<@Nullable Object> {
     return new Iterator<>() {
       private Iterator<@Nullable Object> batch = Collections.emptyIterator();
       private final List<@Nullable Object[]> unpulled = new ArrayList<>();
+      private int together = PULL_TOGETHER;
       private Budget last = budget;
 
       @Override
@@ -146,14 +152,22 @@ public final class Answer implements Iterable<@Nullable Object> {
           return shaped(columnsOf(tuples.next()));
         }
         if (!batch.hasNext()) {
-          while (unpulled.size() < PULL_TOGETHER && tuples.hasNext()) {
+          while (unpulled.size() < together && tuples.hasNext()) {
             unpulled.add(tuples.next());
           }
           try (Budget rest = slice instanceof Slice.Whole ? last.rest() : last.renewed()) {
             last = rest;
-            batch = batch(unpulled, rest).iterator();
+            List<@Nullable Object> items =
+                batch(unpulled.subList(0, Math.min(together, unpulled.size())), rest);
+            int kept = rest.usedBytes() <= HELD_BYTES ? items.size() : fitting(items);
+            together =
+                kept < items.size()
+                    ? kept
+                    : Math.min(
+                        PULL_TOGETHER, rest.usedBytes() > HELD_BYTES / 2 ? together : 2 * together);
+            batch = new ArrayList<@Nullable Object>(items.subList(0, kept)).iterator();
+            unpulled.subList(0, kept).clear();
           }
-          unpulled.clear();
         }
         return batch.next();
       }
@@ -189,6 +203,14 @@ public final class Answer implements Iterable<@Nullable Object> {
     List<@Nullable Object> items = new ArrayList<>(rows.size());
     rows.forEach(row -> items.add(shaped(row)));
     return items;
+  }
+
+  private static int fitting(List<@Nullable Object> items) {
+    int count = 0;
+    for (long bytes = 0; count < items.size() && bytes < HELD_BYTES; count++) {
+      bytes += Rows.bytes(items.get(count));
+    }
+    return count;
   }
 
   private @Nullable Object shaped(@Nullable Object[] row) {

@@ -158,6 +158,10 @@ final class Budget implements AutoCloseable {
     return allowance;
   }
 
+  long usedBytes() {
+    return usedBytes;
+  }
+
   /** Returns how much memory a batch of rows may take. */
   long batchBytes() {
     return batchBytes;

@@ -1,12 +1,15 @@
 package dev.varve.query;
 
+import dev.varve.db.novelty.Views;
 import dev.varve.model.Bytes;
 import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Outlined;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -149,7 +152,10 @@ final class Rows {
     if (value instanceof BigDecimal number) {
       return 40L + number.precision() / 2;
     }
-    return value instanceof Keyword ? 32 : rarerBytes(value);
+    // Short keywords are few, and most rows share theirs.
+    return value instanceof Keyword keyword && keyword.text().length() <= 64
+        ? 32
+        : rarerBytes(value);
   }
 
   private static long rarerBytes(@Nullable Object value) {
@@ -157,10 +163,10 @@ final class Rows {
       case null -> 4;
       case Tally tally -> tally.bytes();
       case @Nullable Object[] row -> rowBytes(row);
-      case Bytes bytes -> 40L + bytes.length();
+
       case Collection<?> items -> 24 + rowBytes(items.toArray());
       case Map<?, ?> map -> 32L * map.size() + bytes(map.keySet()) + bytes(map.values());
-      case BigInteger number -> 56L + number.bitLength() / 8;
+      case Bytes _, BigInteger _, Keyword _, Symbol _, URI _ -> Views.heapBytes(value);
       default -> 32;
     };
   }

@@ -140,6 +140,13 @@ final class Texts {
           if (!attempt.test(found)) {
             return null;
           }
+          long copied =
+              IntStream.rangeClosed(1, found.groupCount())
+                  .mapToLong(i -> found.end(i) - found.start(i))
+                  .sum();
+          if (copied > MAX_STEPS) {
+            throw VarveException.invalid("the groups hold more than " + MAX_STEPS + " characters");
+          }
           return found.groupCount() == 0
               ? found.group()
               : IntStream.rangeClosed(0, found.groupCount()).mapToObj(found::group).toList();
@@ -158,6 +165,9 @@ final class Texts {
             if (found.end() > 0) {
               parts.add(text.substring(start, found.start()));
               start = found.end();
+            }
+            if (parts.size() >= MAX_LENGTH) {
+              throw VarveException.invalid("the text has more than " + MAX_LENGTH + " parts");
             }
           }
           parts.add(text.substring(start));

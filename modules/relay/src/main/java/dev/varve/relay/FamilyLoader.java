@@ -199,6 +199,13 @@ final class FamilyLoader implements AutoCloseable {
     }
 
     private void fetch(List<Range> ranges) {
+      for (int done = 0; done < ranges.size() && !closed; ) {
+        done += fetchSome(ranges.subList(done, ranges.size()));
+      }
+    }
+
+    /** Returns how many of the ranges it has dealt with. */
+    private int fetchSome(List<Range> ranges) {
       long t = db.indexedT();
       List<Runs.Read> reads = new ArrayList<>();
       for (Range range : ranges) {
@@ -208,7 +215,8 @@ final class FamilyLoader implements AutoCloseable {
       }
       List<Runs.Fetched> results =
           host.await(db.tiered.readRuns(runs -> runs.fetch(reads, maxDatoms)));
-      for (int i = 0; i < ranges.size(); i++) {
+
+      for (int i = 0; i < results.size(); i++) {
         Range range = ranges.get(i);
         if (results.get(i).complete()) {
           offer(PackedDatoms.byEntity(results.get(i).datoms()), t);
@@ -219,6 +227,7 @@ final class FamilyLoader implements AutoCloseable {
           fetch(List.of(new Range(middle + 1, range.last), new Range(range.first, middle)));
         }
       }
+      return results.size();
     }
 
     private void offer(PackedDatoms datoms, long t) {

@@ -2,6 +2,7 @@ package dev.varve.relay;
 
 import dev.varve.db.history.History;
 import dev.varve.db.lists.Field;
+import dev.varve.db.lists.Fields;
 import dev.varve.db.lists.Sieve;
 import dev.varve.feed.RelayProtocol.Datoms;
 import dev.varve.feed.RelayProtocol.Holders;
@@ -65,6 +66,7 @@ final class ListServer {
     List<Field> absent = new ArrayList<>();
     History entity = null;
     long lastE = Ids.NONE;
+    long bytes = 0;
     for (Field field : request.fields()) {
       if (field.e() != lastE) {
         lastE = field.e();
@@ -73,7 +75,10 @@ final class ListServer {
       if (entity == null) {
         absent.add(field);
       } else {
-        datoms.addAll(entity.facts(field.e(), field.a(), request.t(), schema));
+        for (Datom datom : entity.facts(field.e(), field.a(), request.t(), schema)) {
+          bytes = Fields.counted(bytes, datom);
+          datoms.add(datom);
+        }
       }
     }
     if (absent.isEmpty()) {
@@ -81,7 +86,7 @@ final class ListServer {
     }
     return gate.lists.spawn(
         call,
-        Gate.TASK_BYTES + (long) absent.size() * FIELD_BYTES,
+        Gate.TASK_BYTES + bytes + (long) absent.size() * FIELD_BYTES,
         () -> {
           int[] soon = request.soon().stream().mapToInt(a -> a).toArray();
           Map<Field, List<Datom>> searched =

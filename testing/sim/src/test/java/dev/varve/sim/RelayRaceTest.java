@@ -3,7 +3,9 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
+import dev.varve.api.Database;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
@@ -193,6 +195,35 @@ class RelayRaceTest {
       assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(1);
       storage.close();
     });
+  }
+
+  @Test
+  void aCrowdThatWantsOneClaimMakesOneCall() {
+    Stage.play(
+        1,
+        stage -> {
+          restartRelayAndPeer(stage);
+          long claim =
+              (Long)
+                  stage
+                      .rig
+                      .client("p2")
+                      .peer()
+                      .db()
+                      .pull("[:db/id]", Claims.claim(1))
+                      .get(Keyword.of("db/id"));
+          Database db = stage.rig.client("p1").peer().db();
+          double before = stage.rig.figure("p1", "peer_relay_calls");
+
+          List<CompletableFuture<Object>> crowd =
+              IntStream.range(0, 200)
+                  .mapToObj(_ ->
+                      stage.rig.host("p1").<Object>spawn(() -> db.pull("[:claim/number]", claim)))
+                  .toList();
+
+          assertThat(crowd.stream().map(stage.world::await).distinct()).hasSize(1);
+          assertThat(stage.rig.figure("p1", "peer_relay_calls") - before).isEqualTo(1);
+        });
   }
 
   /** Leaves r1 with the claims and no more, and p1 reading through it with nothing cached. */

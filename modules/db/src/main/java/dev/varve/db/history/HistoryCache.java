@@ -131,7 +131,7 @@ public final class HistoryCache {
         : reach(entry, coverage(entry, now), t, now);
   }
 
-  /** Returns the histories of distinct keys up to t at least, fetching together what is missing. */
+  /** As {@link dev.varve.db.Backend#load}. */
   public CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t) {
     return round(keys.stream().map(HistoryCache::origin).toList(), t, new HashMap<>());
   }
@@ -163,15 +163,19 @@ public final class HistoryCache {
 
   /**
    * Goes on from entries that the caller holds, so it ends even if the cache keeps nothing. A fetch
-   * can fall short of t only by having started before t was indexed.
+   * can fall short of t only by having started before t was indexed, or by leaving the key out.
    */
   private CompletableFuture<Map<Key, History>> round(
       List<Entry> held, long t, Map<Key, History> found) {
     Tiers now = tiers.get();
     List<Gap> gaps = new ArrayList<>();
     List<CompletableFuture<Entry>> awaited = new ArrayList<>();
+    long bytes = found.values().stream().mapToLong(History::heapBytes).sum();
     try {
       for (Entry own : held) {
+        if (bytes >= Runs.BATCH_BYTES) {
+          break;
+        }
         Entry cached = cached(own.key);
         boolean better = cached != null && coverage(cached, now) >= own.coversT;
         Entry entry = cached != null && better ? cached : own;
@@ -179,6 +183,7 @@ public final class HistoryCache {
         History history = reach(entry, coversT, t, now);
         if (history != null) {
           found.put(entry.key, history);
+          bytes += history.heapBytes();
           continue;
         }
         CompletableFuture<Entry> filled = new CompletableFuture<>();
@@ -219,10 +224,16 @@ public final class HistoryCache {
     }
     fetches.increment();
     fetchedKeys.add(gaps.size());
-    runs.read(newest -> newest.fetch(reads, maxDatoms(lookups)))
+    fetchSome(gaps, reads, Runs.BATCH_BYTES);
+  }
+
+  /** Fills gaps until they take some bytes. Those who wait for the rest get them back unfilled. */
+  private void fetchSome(List<Gap> gaps, List<Runs.Read> reads, long spareBytes) {
+    long upToT = reads.getFirst().upToT();
+    runs.read(newest -> newest.fetch(reads, maxDatoms(gaps.getFirst().entry.key.isLookup())))
         .thenApply(results -> {
-          List<Entry> landed = new ArrayList<>(gaps.size());
-          for (Gap gap : gaps) {
+          List<Entry> landed = new ArrayList<>(results.size());
+          for (Gap gap : gaps.subList(0, results.size())) {
             Runs.Fetched result = results.get(landed.size());
             landed.add(
                 result.complete()
@@ -232,13 +243,25 @@ public final class HistoryCache {
           return landed;
         })
         .whenComplete((landed, failure) -> {
-          gaps.forEach(gap -> inFlight.remove(gap.entry.key));
-          for (int i = 0; i < gaps.size(); i++) {
+          long leftBytes =
+              failure != null
+                  ? 0
+                  : spareBytes
+                      - landed.stream().mapToLong(entry -> entry.history.heapBytes()).sum();
+          List<Gap> ended = leftBytes > 0 ? gaps.subList(0, landed.size()) : gaps;
+          ended.forEach(gap -> inFlight.remove(gap.entry.key));
+          for (int i = 0; i < ended.size(); i++) {
             if (failure == null) {
-              gaps.get(i).filled.complete(landed.get(i));
+              gaps.get(i).filled.complete(i < landed.size() ? landed.get(i) : gaps.get(i).entry);
             } else {
               gaps.get(i).filled.completeExceptionally(failure);
             }
+          }
+          if (ended.size() < gaps.size()) {
+            fetchSome(
+                gaps.subList(ended.size(), gaps.size()),
+                reads.subList(ended.size(), reads.size()),
+                leftBytes);
           }
         });
   }

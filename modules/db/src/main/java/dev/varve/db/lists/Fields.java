@@ -7,13 +7,16 @@ import dev.varve.db.NewestRuns;
 import dev.varve.db.Scanner;
 import dev.varve.db.Tiers;
 import dev.varve.db.lists.KnownValues.Known;
+import dev.varve.db.novelty.Views;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -137,12 +140,14 @@ public final class Fields {
     Map<Field, List<Datom>> found = HashMap.newHashMap(fields.size());
     Map<Field, Known> wanted = new LinkedHashMap<>();
     long lastSearched = Ids.NONE;
+    long bytes = 0;
     for (Field field : fields) {
       long e = field.e();
       Datom recent = Scanner.lastInNovelty(Scan.entity(e, field.a()), t, now);
       Known kept = recent == null ? known.kept(field, sweptT) : null;
       if (kept == null || kept.reaches(sweptT, runs.get())) {
         found.put(field, holding(kept != null ? kept.last : recent));
+        bytes = counted(bytes, recent);
         costs.charge(Ids.family(e), 1);
         continue;
       }
@@ -169,6 +174,16 @@ public final class Fields {
               }
               return found;
             });
+  }
+
+  /** Adds a value to the size of those that are fetched together, and refuses too much. */
+  public static long counted(long bytes, @Nullable Datom datom) {
+    long sum = bytes + (datom == null ? 0 : Views.heapBytes(datom.v()));
+    if (sum > Runs.BATCH_BYTES) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, "these values are too large to be fetched together");
+    }
+    return sum;
   }
 
   private static List<Datom> holding(@Nullable Datom last) {

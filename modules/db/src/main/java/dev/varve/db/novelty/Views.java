@@ -14,8 +14,11 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.Search;
+import dev.varve.model.Symbol;
 import dev.varve.model.Values;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -104,6 +107,10 @@ public final class Views {
   private static int rareBytes(Object value) {
     return switch (value) {
       case Bytes bytes -> 40 + bytes.length();
+      // A URI keeps its text, and copies of its parts.
+      case URI uri -> 200 + 4 * uri.toString().length();
+      case Symbol symbol -> 64 + symbol.text().length();
+      case BigInteger number -> 56 + number.bitLength() / 8;
       case List<?> tuple -> 96 + tuple.stream().mapToInt(Views::heapBytes).sum();
       default -> 40;
     };

@@ -18,6 +18,9 @@ import org.roaringbitmap.RoaringBitmap;
  * runs has been collected: make it again on a newer root.
  */
 public interface Runs {
+  /** Nothing is added to a batch of short reads that has reached this size. */
+  int BATCH_BYTES = 8 << 20;
+
   long indexedT();
 
   /** Returns the schema as of {@link #indexedT}. */
@@ -72,7 +75,9 @@ public interface Runs {
    *
    * @param maxDatoms a scan that holds more than this is given up, and reported as incomplete. So
    *     is one whose values pass 4 MiB, and 32 bytes for each of these
-   * @return a result for each read, in order
+   * @return results for the first of the reads, in order. It stops once they take {@link
+   *     #BATCH_BYTES} or their blocks are likely to, and never before the first. Ask again for the
+   *     rest
    */
   CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms);
 
@@ -91,7 +96,8 @@ public interface Runs {
   /**
    * Fetches the last datom up to t of each of many entities' attributes, reading few runs.
    *
-   * @return the datoms in the order of the seeks, without those that found none
+   * @return the datoms in the order of the seeks, without those that found none. It fails as too
+   *     large once they pass {@link #BATCH_BYTES}
    */
   default CompletableFuture<List<Datom>> latest(List<Seek> seeks, long upToT) {
     return LatestSearch.of(this, seeks, upToT);

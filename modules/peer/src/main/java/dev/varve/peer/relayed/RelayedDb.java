@@ -20,6 +20,7 @@ import dev.varve.feed.RelayProtocol.Values;
 import dev.varve.feed.RelayProtocol.Wait;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.feed.Timed;
+import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +64,6 @@ final class RelayedDb implements Backend {
   /** An estimate is used until the database has grown by a sixteenth, or for this long. */
   private static final long ESTIMATE_LIFE_NS = Duration.ofMinutes(1).toNanos();
 
-  /** No history is added to a batch that has reached this size. */
-  private static final long BATCH_BYTES = 8 << 20;
-
   private static final int ESTIMATE_GROWTH = 16;
   private static final int MOST_ESTIMATES = 1024;
 
@@ -80,6 +79,7 @@ final class RelayedDb implements Backend {
   private final Progress progress = new Progress(Position.start(false));
   private final FifoCache<Scan, Estimate> estimates =
       new FifoCache<>(MOST_ESTIMATES, _ -> 1, (_, _) -> {});
+  private final Map<Key, CompletableFuture<Held>> underWay = new ConcurrentHashMap<>();
   private final HeapBudget.Account heap;
   private volatile long heardNs;
   private volatile long schemaBytes;
@@ -194,7 +194,7 @@ final class RelayedDb implements Backend {
     Map<Key, History> found = new HashMap<>();
     Map<Key, Held> missing = new LinkedHashMap<>();
     long bytes = 0;
-    for (Iterator<Key> left = keys.iterator(); left.hasNext() && bytes < BATCH_BYTES; ) {
+    for (Iterator<Key> left = keys.iterator(); left.hasNext() && bytes < Runs.BATCH_BYTES; ) {
       Key key = left.next();
       Held held = cache.get(key);
       History history = held.coversT() >= t ? held.history() : copy(key, held, t);
@@ -205,8 +205,44 @@ final class RelayedDb implements Backend {
         missing.put(key, held);
       }
     }
+    // A transaction's own facts are few, so waiting for another's fetch of them saves nothing.
+    Key sole = missing.size() == 1 && found.isEmpty() ? missing.keySet().iterator().next() : null;
+    if (sole != null && !Ids.isTransaction(sole.scan().firstE())) {
+      return CompletableFuture.completedFuture(loadOne(sole, t));
+    }
+    return CompletableFuture.completedFuture(fetchAll(missing, t, found, bytes));
+  }
+
+  /** Joins the fetch of a key that is under way, or a crowd would each be sent a large history. */
+  private Map<Key, History> loadOne(Key key, long t) {
+    CompletableFuture<Held> own = new CompletableFuture<>();
+    Held held = cache.get(key);
+    try {
+      while (held.coversT() < t) {
+        CompletableFuture<Held> other = underWay.putIfAbsent(key, own);
+        Held shared = other == null ? null : host.await(other);
+        if (shared != null && shared.coversT() > held.coversT()) {
+          held = shared;
+        }
+        // One who lacks only the newest part goes on alone.
+        if (shared == null || (shared.coversT() >= 0 && held.coversT() < t)) {
+          History history =
+              fetchAll(new HashMap<>(Map.of(key, held)), t, new HashMap<>(), 0).get(key);
+          held = new Held(Objects.requireNonNull(history), history.isGiant() ? Long.MAX_VALUE : t);
+        }
+      }
+      return Map.of(key, held.history());
+    } finally {
+      underWay.remove(key, own);
+      own.complete(held.coversT() >= t ? held : Held.NOTHING);
+    }
+  }
+
+  private Map<Key, History> fetchAll(
+      Map<Key, Held> missing, long t, Map<Key, History> found, long foundBytes) {
+    long bytes = foundBytes;
     // A reply is limited in size, so it may take several.
-    while (!missing.isEmpty() && bytes < BATCH_BYTES) {
+    while (!missing.isEmpty() && bytes < Runs.BATCH_BYTES) {
       Map<Key, History> more =
           relays.read(
               place -> fetch(place, missing, t, null).histories,
@@ -222,7 +258,7 @@ final class RelayedDb implements Backend {
         }
       }
     }
-    return CompletableFuture.completedFuture(found);
+    return found;
   }
 
   @Override

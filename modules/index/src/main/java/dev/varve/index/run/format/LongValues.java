@@ -2,13 +2,16 @@ package dev.varve.index.run.format;
 
 import dev.varve.index.run.read.BlockStream;
 import dev.varve.index.run.read.Cursor;
+import dev.varve.index.run.read.LargeBlocks;
 import dev.varve.index.run.read.OpenRun;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,6 @@ public final class LongValues {
   private static final int POINTER_TAG = 0xFF;
   private static final int FIRST_BATCH_ROWS = 32;
   private static final int LARGEST_BATCH_ROWS = 1024;
-  private static final int BATCH_BYTES = 4 << 20;
 
   private LongValues() {}
 
@@ -78,66 +80,90 @@ public final class LongValues {
     };
   }
 
-  /** Replaces pointers with their values, at one round trip for each batch of rows. */
+  /**
+   * Replaces pointers with their values, at one round trip for each batch of rows. Large values are
+   * fetched a few at a time as they are reached, and none is copied.
+   */
   public static Cursor resolved(Cursor all, List<OpenRun> runs) {
     return new Cursor() {
+      private final Deque<Stretch> unstarted = new ArrayDeque<>();
       private int batchRows = FIRST_BATCH_ROWS;
+      private Rows batch = new Rows(0, 0);
+      private @Nullable Stretch[] stretchOf = {};
+      private int next;
 
       @Override
       public boolean next() {
-        if (++at < rows.size) {
+        if (next == batch.size && !fill()) {
+          return false;
+        }
+        int i = next++;
+        Stretch stretch = stretchOf[i];
+        stretchOf[i] = null;
+        if (stretch == null) {
+          rows = batch;
+          at = i;
           return true;
         }
-        Rows batch = new Rows();
+        if (!unstarted.isEmpty() && unstarted.getFirst().pointers.getFirst() == i) {
+          startSome(unstarted);
+        }
+        return follow(stretch.resolve(batch, i));
+      }
+
+      private boolean fill() {
+        batch = new Rows();
+        next = 0;
         while (batch.size < batchRows && all.next()) {
           batch.add(all.rows, all.at);
         }
+        batchRows = Math.min(batchRows * 2, LARGEST_BATCH_ROWS);
+        stretchOf = new Stretch[batch.size];
         runs.stream()
             .flatMap(run -> stretches(run, batch).stream())
-            .collect(Collectors.collectingAndThen(Collectors.toList(), LongValues::start))
-            .forEach(stretch -> stretch.resolve(batch));
-        batchRows =
-            Math.min(
-                batch.values.size() < BATCH_BYTES ? batchRows * 2 : batchRows / 2 + 1,
-                LARGEST_BATCH_ROWS);
-        rows = batch;
-        at = 0;
+            .sorted(Comparator.comparing(stretch -> stretch.pointers.getFirst()))
+            .forEach(stretch -> {
+              unstarted.add(stretch);
+              stretch.pointers.forEach(i -> stretchOf[i] = stretch);
+            });
         return batch.size > 0;
       }
     };
   }
 
   /** Pointers whose values lie close enough in one run's EAVT to be read together. */
-  private record Stretch(OpenRun run, List<Integer> pointers, BlockStream blocks) {
+  private record Stretch(
+      OpenRun run, List<Integer> pointers, BlockStream blocks, Cursor values, Places places) {
     static Stretch of(OpenRun run, Rows batch, List<Integer> pointers) {
       byte[] from = Order.EAVT.key(batch, pointers.getFirst());
       byte[] last = Order.EAVT.key(batch, pointers.getLast());
-      byte[] to = Arrays.copyOf(last, last.length + 1);
-      return new Stretch(run, pointers, run.blocks(Order.EAVT.live(), from, to));
+      BlockStream blocks =
+          run.blocks(Order.EAVT.live(), from, Arrays.copyOf(last, last.length + 1));
+      return new Stretch(
+          run, pointers, blocks, blocks.rows(Order.EAVT).where(LongValues::isLong), new Places());
     }
 
-    void resolve(Rows batch) {
-      Cursor values = blocks.rows(Order.EAVT).where(LongValues::isLong);
-      Places places = new Places();
-      for (int i : pointers) {
-        int wanted = batch.body(i).readVarInt();
-        do {
-          if (!values.next()) {
-            throw VarveException.corrupt(run + " lacks a long value of entity " + batch.e[i]);
-          }
-        } while (places.of(values.rows, values.at) != wanted
-            || !batch.ties(i, values.rows, values.at));
-        batch.start[i] = batch.values.size();
-        batch.length[i] = values.rows.length[values.at];
-        batch.values.writeRaw(values.rows.bytes(), values.rows.start[values.at], batch.length[i]);
-      }
+    /** Returns a cursor that stands on the value of its next pointer. */
+    Cursor resolve(Rows batch, int i) {
+      int wanted = batch.body(i).readVarInt();
+      do {
+        if (!values.next()) {
+          throw VarveException.corrupt(run + " lacks a long value of entity " + batch.e[i]);
+        }
+      } while (places.of(values.rows, values.at) != wanted
+          || !batch.ties(i, values.rows, values.at));
+      return values;
     }
   }
 
-  private static List<Stretch> start(List<Stretch> stretches) {
-    BlockStream.start(
-        stretches.stream().map(Stretch::blocks).toList(), BlockStream.FIRST_READ_BYTES);
-    return stretches;
+  private static void startSome(Deque<Stretch> unstarted) {
+    LargeBlocks.Tally tally = new LargeBlocks.Tally();
+    List<BlockStream> streams = new ArrayList<>();
+    while (!unstarted.isEmpty() && !tally.isFull()) {
+      streams.add(unstarted.remove().blocks());
+      tally.add(streams.getLast());
+    }
+    BlockStream.start(streams, tally.share(BlockStream.FIRST_READ_BYTES));
   }
 
   private static List<Stretch> stretches(OpenRun run, Rows batch) {

@@ -4,6 +4,7 @@ import dev.varve.index.run.cache.BlockCache;
 import dev.varve.index.run.cache.Residents;
 import dev.varve.index.run.cache.WholeExtents;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Room;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentReader;
@@ -16,6 +17,9 @@ public final class BlockFetcher {
   public final Host host;
   public final SegmentReader reader;
   final BlockCache cache;
+
+  /** Bounds the {@link LargeBlocks} that all short reads are fetching. */
+  final Room largeBlocks = new Room(2 * LargeBlocks.TOGETHER_BYTES);
 
   /** Takes its memory from the cache of blocks. */
   public final Residents wholes;

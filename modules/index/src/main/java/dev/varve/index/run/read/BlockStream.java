@@ -47,6 +47,10 @@ public final class BlockStream {
   private int readBytes = FIRST_READ_BYTES;
   private int readAheadAt;
   private @Nullable Lookup lookup;
+
+  /** Set if its first block may be very large. */
+  @Nullable LargeBlocks large;
+
   private @Nullable CompletableFuture<BlockRequest.Reply> pending;
 
   /** Takes stored keys, and the extents that overlap them. */
@@ -129,6 +133,12 @@ public final class BlockStream {
   /** Takes its first blocks out of the cache, because the reader keeps their rows. */
   void uncache() {
     first.forEach(fetcher.cache::remove);
+  }
+
+  /** Lets go of the blocks that it holds. It must not be read again. */
+  void drop() {
+    ready.clear();
+    pending = null;
   }
 
   /** Returns the next block, or null at the end. May block. */

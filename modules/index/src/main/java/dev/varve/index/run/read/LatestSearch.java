@@ -4,9 +4,11 @@ import dev.varve.index.run.PackedDatoms;
 import dev.varve.index.run.Runs;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Search;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +34,8 @@ public final class LatestSearch {
   private final Runs runs;
   private final List<Runs.Seek> seeks;
   private final @Nullable Datom[] found;
-  private final List<CompletableFuture<?>> giants = new ArrayList<>(0);
+  private final List<Group> giants = new ArrayList<>(0);
+  private long foundBytes;
 
   private LatestSearch(Runs runs, List<Runs.Seek> seeks) {
     this.runs = runs;
@@ -67,15 +70,22 @@ public final class LatestSearch {
     groups.add(new Group(seek.e(), new ArrayList<>(List.of(place)), startT));
   }
 
-  private CompletableFuture<?> round(List<Group> groups, int runCount) {
-    if (groups.isEmpty()) {
-      return Unit.all(giants);
-    }
-    List<Runs.Read> reads = groups.stream().map(group -> read(group, runCount)).toList();
+  private CompletableFuture<Unit> round(List<Group> groups, int runCount) {
+    return groups.isEmpty()
+        ? seekGiants()
+        : fetch(
+            groups,
+            groups.stream().map(group -> read(group, runCount)).toList(),
+            new ArrayList<>(),
+            runCount);
+  }
+
+  private CompletableFuture<Unit> fetch(
+      List<Group> groups, List<Runs.Read> reads, List<Group> left, int runCount) {
     return runs.fetch(reads, MAX_DATOMS)
         .thenCompose(results -> {
-          List<Group> left = new ArrayList<>();
-          for (int i = 0; i < groups.size(); i++) {
+          int done = results.size();
+          for (int i = 0; i < done; i++) {
             if (results.get(i).complete()) {
               take(
                   groups.get(i),
@@ -83,10 +93,16 @@ public final class LatestSearch {
                   reads.get(i).afterT(),
                   left);
             } else {
-              seekInEveryRun(groups.get(i));
+              giants.add(groups.get(i));
             }
           }
-          return round(left, 2 * runCount);
+          return done == groups.size()
+              ? round(left, 2 * runCount)
+              : fetch(
+                  groups.subList(done, groups.size()),
+                  reads.subList(done, reads.size()),
+                  left,
+                  runCount);
         });
   }
 
@@ -113,22 +129,36 @@ public final class LatestSearch {
       int a = seeks.get(place).a();
       int end = Search.first(datoms.size(), i -> datoms.a(i) > a);
       if (end > 0 && datoms.a(end - 1) == a) {
-        settle(place, datoms.get(end - 1));
+        settle(place, datoms, end - 1);
       } else {
         add(place, afterT, left);
       }
     }
   }
 
-  private void seekInEveryRun(Group group) {
-    for (int place : group.places()) {
-      giants.add(
-          runs.last(group.e(), seeks.get(place).a(), group.upToT())
-              .thenAccept(last -> last.forEach(datom -> settle(place, datom))));
+  /** Seeks in every run, for one entity at a time, since its blocks may be very large. */
+  private CompletableFuture<Unit> seekGiants() {
+    CompletableFuture<Unit> done = Unit.done();
+    for (Group group : giants) {
+      for (int place : group.places()) {
+        done =
+            done.thenCompose(_ -> runs.last(group.e(), seeks.get(place).a(), group.upToT()))
+                .thenApply(last -> {
+                  if (!last.isEmpty()) {
+                    settle(place, PackedDatoms.of(last), 0); } return Unit.UNIT;
+                });
+      }
     }
+    return done;
   }
 
-  private void settle(int place, Datom datom) {
+  private void settle(int place, PackedDatoms datoms, int i) {
+    foundBytes += datoms.valueBytes(i);
+    if (foundBytes > Runs.BATCH_BYTES) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE, "these values are too large to be fetched together");
+    }
+    Datom datom = datoms.get(i);
     if (datom.t() > seeks.get(place).afterT()) {
       found[place] = datom;
     }

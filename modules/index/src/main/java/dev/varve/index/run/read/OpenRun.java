@@ -19,6 +19,7 @@ import dev.varve.model.Scan;
 import dev.varve.model.Search;
 import dev.varve.model.Values;
 import java.nio.ByteBuffer;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -40,7 +41,8 @@ public final class OpenRun implements Source {
   /** Emptied once the opener has folded them into its schema. */
   public volatile SchemaDatoms schemaDatoms;
 
-  private final BlockFetcher fetcher;
+  final BlockFetcher fetcher;
+  private final IdentityHashMap<Extent, LargeBlocks> large;
   private final List<AttributeStats> attributes;
   private final IntObjectHashMap<AttributeStats> attributesById = new IntObjectHashMap<>();
   private final IntObjectHashMap<Zone> zonesById = new IntObjectHashMap<>();
@@ -54,6 +56,7 @@ public final class OpenRun implements Source {
     this.lastInstantMicros = manifest.lastInstantMicros();
     this.schemaDatoms = manifest.schemaDatoms();
     this.extents = manifest.extents();
+    this.large = LargeBlocks.find(ref, extents);
     this.families =
         new ImmutableRoaringBitmap(ByteBuffer.wrap(manifest.families())).toRoaringBitmap();
     this.attributes = manifest.attributes();
@@ -155,7 +158,11 @@ public final class OpenRun implements Source {
   }
 
   private BlockStream blocks(byte[] from, byte[] to) {
-    return new BlockStream(fetcher, ref.job(), extents(from, to), from, to);
+    List<Extent> overlapping = extents(from, to);
+    BlockStream stream = new BlockStream(fetcher, ref.job(), overlapping, from, to);
+    stream.large =
+        large.isEmpty() || overlapping.isEmpty() ? null : large.get(overlapping.getFirst());
+    return stream;
   }
 
   /**

@@ -21,10 +21,13 @@ import dev.varve.model.Schema;
 import dev.varve.model.Search;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Room;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
 import dev.varve.storage.segment.SegmentProtocol.Read;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -201,11 +204,14 @@ final class TiledRuns implements Runs {
   @Override
   public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
     ReadPlan plan = plan();
-    List<Supplier<Fetched>> drains = new ArrayList<>(reads.size());
-    for (Read read : reads) {
+    LargeBlocks.Tally tally = new LargeBlocks.Tally();
+    Deque<Supplier<Fetched>> drains = new ArrayDeque<>();
+    for (Iterator<Read> left = reads.iterator(); left.hasNext() && !tally.isFull(); ) {
+      Read read = left.next();
       int first = plan.streams().size();
       Cursor cursor = plan.add(read);
       int end = plan.streams().size();
+      plan.streams().subList(first, end).forEach(tally::add);
       drains.add(() -> {
         Fetched fetched = drain(cursor, maxDatoms);
         if (read.scan().index() == Index.EAVT
@@ -213,17 +219,41 @@ final class TiledRuns implements Runs {
             && fetched.datoms().size() >= LARGE_FAMILY_DATOMS) {
           plan.streams().subList(first, end).forEach(BlockStream::uncache);
         }
+        plan.streams().subList(first, end).forEach(BlockStream::drop);
         return fetched;
       });
     }
     int firstReadBytes =
-        Math.clamp(
-            maxDatoms * REQUEST_BYTES_PER_DATOM,
-            BlockStream.FIRST_READ_BYTES,
-            BlockStream.LARGEST_READ_BYTES);
-    Supplier<List<Fetched>> work = () -> drains.stream().map(Supplier::get).toList();
+        tally.share(
+            Math.clamp(
+                maxDatoms * REQUEST_BYTES_PER_DATOM,
+                BlockStream.FIRST_READ_BYTES,
+                BlockStream.LARGEST_READ_BYTES));
+    Supplier<List<Fetched>> work = () -> drainSome(drains);
+    if (tally.largeBytes() > 0) {
+      Room room = runs.getFirst().fetcher.largeBlocks;
+      return room.enter(tally.largeBytes())
+          .thenCompose(_ ->
+              host.spawn(() -> {
+                plan.start(firstReadBytes);
+                return work.get();
+              }))
+          .whenComplete((_, _) -> room.leave(tally.largeBytes()));
+    }
     CompletableFuture<?> answered = plan.start(firstReadBytes);
     return plan.fetchesLater() ? host.spawn(work::get) : finish(answered, plan.streams(), work);
+  }
+
+  /** Lets go of each cursor once it has been read, since it holds a decoded block. */
+  private static List<Fetched> drainSome(Deque<Supplier<Fetched>> drains) {
+    List<Fetched> results = new ArrayList<>(drains.size());
+    for (long bytes = 0; bytes < BATCH_BYTES && !drains.isEmpty(); ) {
+      results.add(drains.remove().get());
+      if (results.getLast().datoms() instanceof PackedDatoms datoms && !datoms.isEmpty()) {
+        bytes += datoms.valueBytes(0, datoms.size()) + datoms.size() * REQUEST_BYTES_PER_DATOM;
+      }
+    }
+    return results;
   }
 
   private static Fetched drain(Cursor cursor, int maxDatoms) {

@@ -1,0 +1,125 @@
+package dev.varve.db;
+import dev.varve.index.run.read.LargeBlocks;
+
+import static dev.varve.db.Ledger.BODY;
+import static dev.varve.db.Ledger.FRIENDS;
+import static dev.varve.db.Ledger.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.db.history.History;
+import dev.varve.db.history.Key;
+import dev.varve.db.novelty.Views;
+import dev.varve.db.pull.Pull;
+import dev.varve.db.pull.PullPattern;
+import dev.varve.index.run.RunConfig;
+import dev.varve.index.run.Runs;
+import dev.varve.model.Datom;
+import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
+import dev.varve.model.Symbol;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import java.net.URI;
+import java.util.Base64;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** A folder of documents that together are far more than one batch may hold. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class LargeValuesTest {
+  private static final long FOLDER = Ids.of(1, 0);
+  private static final int DOCUMENTS = 60;
+  private static final int LENGTH = 1 << 20;
+  private static final long ONE_BATCH = 2 * LargeBlocks.TOGETHER_BYTES;
+
+  private final Host host = new SimWorld(1).host("peer", Role.PEER);
+  private final Ledger ledger = new Ledger();
+  private final RealStorage storage = new RealStorage(host, RunConfig.defaults());
+  private final List<Long> documents =
+      IntStream.range(0, DOCUMENTS).mapToObj(i -> Ids.of(2 + i, 0)).toList();
+
+  @BeforeAll
+  void write() {
+    Random random = new Random(1);
+    byte[] body = new byte[LENGTH / 4 * 3];
+    for (long e : documents) {
+      random.nextBytes(body);
+      ledger.set(e, BODY, Base64.getEncoder().encodeToString(body)).set(e, NAME, "scan " + e);
+      ledger.set(FOLDER, FRIENDS, e).commit();
+    }
+    storage.flush(ledger.frames, ledger.schema(ledger.t()));
+  }
+
+  @Test
+  void aBatchOfHistoriesStopsAtItsLimitAndItsWaitersGoOn() {
+    TieredDb db = storage.open(DbConfig.defaults());
+    List<Key> keys = documents.stream().map(Key::holding).toList();
+    long before = storage.segments.bytesRead();
+
+    CompletableFuture<Map<Key, History>> batch = db.load(keys, ledger.t());
+    CompletableFuture<Map<Key, History>> joined = db.load(List.of(keys.getLast()), ledger.t());
+
+    assertThat(host.await(batch).values())
+        .hasSizeBetween(1, Runs.BATCH_BYTES / LENGTH + 1)
+        .allMatch(history -> history.datoms() == 2);
+    assertThat(host.await(joined).get(keys.getLast()).datoms()).isEqualTo(2);
+    assertThat(storage.segments.bytesRead() - before).isLessThan(ONE_BATCH);
+  }
+
+  @Test
+  void aListOfThemIsWhole() {
+    for (String pattern :
+        List.of(
+            "[{:party/friends [:party/name :claim/tags]}]", "[{:party/friends [:party/name]}]")) {
+      Map<Keyword, Object> folder =
+          Pull.pull(storage.open(DbConfig.defaults()).latest(), PullPattern.parse(pattern), FOLDER);
+
+      assertThat(folder.get(new Keyword("party/friends")))
+          .isEqualTo(
+              documents.stream().map(e -> Map.of(new Keyword("party/name"), "scan " + e)).toList());
+    }
+  }
+
+  @Test
+  void valuesThatAreTooLargeToHoldTogetherAreReadOneByOne() {
+    Db db = storage.open(DbConfig.defaults()).latest();
+    List<Scan> bodies = documents.stream().map(e -> Scan.entity(e, BODY)).toList();
+    long before = storage.segments.bytesRead();
+    try (Allowance allowance = db.allowance()) {
+      Db near = host.await(db.pinned(bodies, new int[0], allowance));
+
+      assertThat(storage.segments.bytesRead() - before).isLessThan(ONE_BATCH);
+      for (Scan body : bodies) {
+        assertThat(near.facts(body.firstE(), BODY).equals(ledger.facts(body, ledger.t()))).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aScanFetchesThemAsItReachesThem() {
+    Db db = storage.open(DbConfig.defaults()).latest();
+    long before = storage.segments.bytesRead();
+    Iterator<Datom> bodies = db.scan(Scan.attribute(BODY));
+
+    assertThat(bodies.hasNext()).isTrue();
+    assertThat(storage.segments.bytesRead() - before).isLessThan(ONE_BATCH * 9 / 16);
+    assertThat(Ledger.list(bodies).equals(ledger.facts(Scan.attribute(BODY), ledger.t()))).isTrue();
+  }
+
+  @Test
+  void everyKindOfTextIsSizedByItsLength() {
+    String text = "a".repeat(4000);
+    for (Object value : List.of(text, URI.create(text), new Keyword(text), new Symbol(text))) {
+      assertThat(Views.heapBytes(value)).isGreaterThan(text.length());
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.varve.index.run.read;
+
+import dev.varve.index.run.RunRef;
+import dev.varve.index.run.format.Extent;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Says that an extent most likely has blocks of large values. A request brings one whole block
+ * whatever its size, which no directory records, so this is how reads know not to start together.
+ *
+ * @param bytes about what those blocks take
+ * @param isEach whether that is the size of each block, and not of a few among many small ones
+ */
+public record LargeBlocks(long bytes, boolean isEach) {
+  /** The most that the first replies to streams that start together are likely to take. */
+  public static final long TOGETHER_BYTES = 16 << 20;
+
+  private static final long USUAL_BLOCK_BYTES = 8 << 10;
+  private static final long USUAL_SEGMENT_BYTES = 4 << 20;
+  private static final long LEAST_BYTES = 128 << 10;
+  private static final int FEW_ROWS = 16;
+
+  /** Finds the extents with very few rows to a block, and the full segments with too few blocks. */
+  static IdentityHashMap<Extent, LargeBlocks> find(RunRef run, List<Extent> extents) {
+    IdentityHashMap<Extent, LargeBlocks> found = new IdentityHashMap<>();
+    long segmentBytes = Math.min(run.bytes(), USUAL_SEGMENT_BYTES);
+    boolean hasFullSegments = run.bytes() > extents.size() * USUAL_SEGMENT_BYTES / 4;
+    for (int i = 0; i < extents.size(); i++) {
+      Extent extent = extents.get(i);
+      boolean isEach = extent.rows() < (long) FEW_ROWS * extent.blocks();
+      boolean isFull =
+          hasFullSegments
+              && i + 1 < extents.size()
+              && extents.get(i + 1).section() == extent.section();
+      long bytes =
+          isEach
+              ? segmentBytes / extent.blocks()
+              : isFull ? segmentBytes - extent.blocks() * USUAL_BLOCK_BYTES : 0;
+      if (bytes >= LEAST_BYTES) {
+        found.put(extent, new LargeBlocks(bytes, isEach));
+      }
+    }
+    return found;
+  }
+
+  /** Adds up what the first replies to some streams are likely to take. */
+  public static final class Tally {
+    private final Set<LargeBlocks> met = Collections.newSetFromMap(new IdentityHashMap<>(0));
+    private long largeBytes;
+    private long streams;
+
+    public void add(BlockStream stream) {
+      streams++;
+      LargeBlocks large = stream.large;
+      if (large != null && (large.isEach() || met.add(large))) {
+        largeBytes += large.bytes();
+      }
+    }
+
+    public boolean isFull() {
+      return largeBytes + streams * USUAL_BLOCK_BYTES >= TOGETHER_BYTES;
+    }
+
+    long largeBytes() {
+      return largeBytes;
+    }
+
+    /** Returns how much each stream may ask for, of what it would alone. */
+    public int share(int wantedBytes) {
+      return Math.clamp(
+          TOGETHER_BYTES / Math.max(1, streams), (int) USUAL_BLOCK_BYTES, wantedBytes);
+    }
+  }
+}

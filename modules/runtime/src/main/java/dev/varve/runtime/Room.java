@@ -1,0 +1,48 @@
+package dev.varve.runtime;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Lets work in by its size, in order of arrival, and keeps the rest waiting. Thread-safe. */
+public final class Room {
+  private record Waiter(long size, CompletableFuture<Unit> turn) {}
+
+  private final long capacity;
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private long taken;
+
+  public Room(long capacity) {
+    this.capacity = capacity;
+  }
+
+  /**
+   * Completes once there is room, or nobody else is inside. To give up, cancel the future. Whoever
+   * gets in must {@link #leave}.
+   */
+  public CompletableFuture<Unit> enter(long size) {
+    Waiter waiter = new Waiter(size, new CompletableFuture<>());
+    synchronized (this) {
+      waiters.add(waiter);
+    }
+    leave(0);
+    return waiter.turn();
+  }
+
+  public void leave(long size) {
+    for (Waiter next = admit(size); next != null; ) {
+      next = admit(next.turn().complete(Unit.UNIT) ? 0 : next.size());
+    }
+  }
+
+  private synchronized @Nullable Waiter admit(long freed) {
+    taken -= freed;
+    Waiter first = waiters.peek();
+    if (first == null || (taken > 0 && taken + first.size() > capacity)) {
+      return null;
+    }
+    taken += first.size();
+    return waiters.remove();
+  }
+}
