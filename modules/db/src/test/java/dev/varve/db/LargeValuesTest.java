@@ -1,5 +1,4 @@
 package dev.varve.db;
-import dev.varve.index.run.read.LargeBlocks;
 
 import static dev.varve.db.Ledger.BODY;
 import static dev.varve.db.Ledger.FRIENDS;
@@ -13,6 +12,7 @@ import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.Runs;
+import dev.varve.index.run.read.LargeBlocks;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;

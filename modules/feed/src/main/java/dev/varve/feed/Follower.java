@@ -242,7 +242,7 @@ public final class Follower implements Following {
         host.awaitAtMost(
             Duration.ofNanos(restNs), CompletableFuture.anyOf(progress.wanted(), urgent));
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | VirtualMachineError e) {
       if (!stopping) {
         LOG.error("Cannot follow past {}", position(), e);
         host.await(host.delay(config.rootPace()));

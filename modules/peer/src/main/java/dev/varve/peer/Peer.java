@@ -21,6 +21,7 @@ import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.root.StoredReader;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
@@ -113,7 +114,7 @@ public final class Peer implements Connection {
             new Patterns(),
             new Datalog(
                 host, () -> follower.view().db().allowance(), config.queryLanes(), Steering.NONE),
-            new TxRules(),
+            new TxRules(null, IdRanges.ALL, host, _ -> {}),
             null);
   }
 

@@ -1,5 +1,4 @@
 package dev.varve.peer;
-import java.util.NoSuchElementException;
 
 import dev.varve.api.Basis;
 import dev.varve.model.ErrorCode;
@@ -7,6 +6,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.NoSuchElementException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,9 @@ record TimeLimit(Host host, Duration limit) {
 
       @Override
       public T next() {
-        if (!hasNext()) { throw new NoSuchElementException(); }
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
         isReady = false;
         return opened().next();
       }

@@ -145,7 +145,9 @@ public final class LatestSearch {
             done.thenCompose(_ -> runs.last(group.e(), seeks.get(place).a(), group.upToT()))
                 .thenApply(last -> {
                   if (!last.isEmpty()) {
-                    settle(place, PackedDatoms.of(last), 0); } return Unit.UNIT;
+                    settle(place, PackedDatoms.of(last), 0);
+                  }
+                  return Unit.UNIT;
                 });
       }
     }
