@@ -82,12 +82,21 @@ export function parseExactly(text, keep) {
 
 /**
  * Returns the body of a successful reply. A frozen peer keeps its connections open, so only a
- * limit on the wait shows that it has stopped.
+ * limit on its silence shows that it has stopped.
  * @param {string} path
  * @param {object} [body]
  * @param {{edn?: boolean, patienceMs?: number, instant?: (text: string) => unknown}} options
  */
 export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS } = {}) {
+  const silent = new AbortController();
+  let timer = setTimeout(() => silent.abort(), patienceMs);
+  const heard = new TransformStream({
+    transform(chunk, out) {
+      clearTimeout(timer);
+      timer = setTimeout(() => silent.abort(), patienceMs);
+      out.enqueue(chunk);
+    },
+  });
   const request = new Request(path, {
     method: body ? "POST" : "GET",
     headers: {
@@ -96,13 +105,14 @@ export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS }
     },
     body: body && JSON.stringify({ timeoutMs: TIMEOUT_MS, ...body }),
     cache: "no-store",
-    signal: AbortSignal.timeout(patienceMs),
+    signal: silent.signal,
   });
   const silence = (/** @type {unknown} */ cause) => {
     throw new Error("The peer that serves this page does not answer.", { cause });
   };
   const reply = await fetch(request).catch(silence);
-  const content = await reply.blob().catch(silence);
+  const content = await new Response(reply.body?.pipeThrough(heard)).blob().catch(silence);
+  clearTimeout(timer);
   if (!reply.ok) {
     throw new Refusal((edn ? parseEdn : JSON.parse)(await content.text()).error);
   }
@@ -165,4 +175,9 @@ export async function allPages(path, body, options) {
     cursor = page.next;
   } while (cursor);
   return pages.flat();
+}
+
+/** Finds an attribute whatever it is called at a basis. @param {Basis} basis @param {number | undefined} id */
+export function attributeById({ attributes }, id) {
+  return [...attributes.values()].find((attribute) => attribute.id === id);
 }

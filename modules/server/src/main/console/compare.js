@@ -1,9 +1,9 @@
 // An entity at two moments, side by side.
 
 /** @import { View } from "./entity.js" */
-import { call } from "./api.js";
+import { attributeById, call } from "./api.js";
 import { count, form, h, labelled, saveButton, table } from "./dom.js";
-import { elsewhereNotices } from "./holders.js";
+import { elsewhereNotices, holds, tenureBy } from "./holders.js";
 import {
   causeCell,
   momentInput,
@@ -29,7 +29,7 @@ function controls({ steps }, params, submit) {
 }
 
 /** @type {View["body"]} */
-async function body({ story, newest, shared, name }, params) {
+async function body({ story, newest, shared, known, name }, params) {
   const { e, steps } = story;
   const [earlier, later] = await Promise.all([
     resolve(params.from ?? String(steps[0].first.t), newest, params.from ? params.db : newest.db),
@@ -41,7 +41,16 @@ async function body({ story, newest, shared, name }, params) {
   const { rows, before, after } = await readRows(e, earlier, later);
   const between = steps.filter(({ first }) => first.t > earlier.t && first.t <= later.t).length;
   const changed = rows.filter((row) => row.changed && (!row.part || row.moved)).length;
-  const diff = { entity: e, from: earlier.t, to: later.t, db: later.db };
+  // By its number, a diff leads from whichever record had that number at the earlier moment.
+  const ident = attributeById(later, known && newest.attributes.get(known.ident)?.id);
+  const [was, is] = [earlier, later].map(({ t }) => known && tenureBy(known.tenures, t));
+  const byNumber = known && ident?.unique && is?.e === e && was?.e !== e && holds(was, earlier.t);
+  const diff = {
+    entity: byNumber ? [ident.ident, known.value] : e,
+    from: earlier.t,
+    to: later.t,
+    db: later.db,
+  };
   return h(
     "section",
     {},
@@ -53,7 +62,7 @@ async function body({ story, newest, shared, name }, params) {
         {},
         `${count(changed, "difference")}, after ${count(between, "transaction")} in between`,
       ),
-      pin(later, "to"),
+      pin({ from: earlier, to: later }),
       saveButton("Differences as CSV", `${name}-t${earlier.t}-t${later.t}.csv`, async () =>
         namedChangesCsv((await call("v1/diff", diff)).result, later),
       ),

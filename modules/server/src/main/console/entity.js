@@ -2,16 +2,17 @@
 
 /** @import { Basis } from "./api.js" */
 /** @import { SharedValue } from "./holders.js" */
-import { basis, send } from "./api.js";
+import { attributeById, basis, send } from "./api.js";
 import { count, h, problem, saveButton } from "./dom.js";
-import { holdersNotice, holds, sharedValues, tenureBy } from "./holders.js";
+import { holdersNotice, holds, sharedValues, tenureBy, tenures } from "./holders.js";
 import { parseMoment } from "./moments.js";
 import { go, link, zone } from "./place.js";
 import { resolve, Story } from "./record.js";
 import { namedChangesCsv, names, text } from "./values.js";
 
 /**
- * @typedef {{story: Story, newest: Basis, shared: SharedValue[], name: string}} Subject
+ * @typedef {{story: Story, newest: Basis, shared: SharedValue[], known?: SharedValue, name: string}} Subject
+ *   `known` is the unique value by which the record was found, or else is titled
  * @typedef {object} View
  * @property {string} page
  * @property {string} moment the field that holds the latest moment shown
@@ -22,8 +23,8 @@ import { namedChangesCsv, names, text } from "./values.js";
 
 const TABS = { timeline: "Timeline", compare: "Compare two dates" };
 
-/** @param {View} view @param {Record<string, string>} params */
-export async function entityPage(view, params) {
+/** @param {View} view @param {Record<string, string>} params @param {AbortSignal} left */
+export async function entityPage(view, params, left) {
   const e = Number(params.e);
   if (!Number.isSafeInteger(e)) {
     throw new Error(
@@ -41,13 +42,31 @@ export async function entityPage(view, params) {
       `Entity ${e} has never had any facts. Choose Find, and type the claim number there.`,
     );
   }
-  const name = (await names([e], newest)).get(e) ?? (await lastName(story));
+  // The page itself reports a moment that cannot be read.
+  const shown = await resolve(params[view.moment], newest, params.db).catch(() => newest);
+  const name = (await names([e], shown)).get(e) ?? (await nearestName(story, shown));
   const title = name?.text ?? `Entity ${e}`;
   const file = `${title.slice(0, 80)}-t${newest.t}`;
   const shared = await sharedValues(story, newest);
-  const subject = { story, newest, shared, name: title.slice(0, 80) };
-  const submit = async (/** @type {Record<string, string>} */ fields) =>
-    go(view.page, { e: await recordAt(subject, fields[view.moment]), ...fields });
+  const { by, is } = params;
+  const sought = is && attributeById(newest, Number(by))?.ident;
+  const titled = attributeById(newest, name?.id)?.ident;
+  const known = sought
+    ? {
+        ident: sought,
+        value: JSON.parse(is),
+        tenures: await tenures(sought, JSON.parse(is), newest),
+      }
+    : shared.find(({ ident }) => ident === titled);
+  const subject = { story, newest, shared, known, name: title.slice(0, 80) };
+  let submitted = 0;
+  const submit = async (/** @type {Record<string, string>} */ fields) => {
+    const own = ++submitted;
+    const then = await recordAt(subject, fields[view.moment]);
+    if (own === submitted && !left.aborted) {
+      go(view.page, { e: then, by, is, ...fields });
+    }
+  };
   const summary = [
     name?.attribute,
     `entity ${e}`,
@@ -74,7 +93,11 @@ export async function entityPage(view, params) {
       "nav",
       { class: "tabs", "aria-label": "Views" },
       Object.entries(TABS).map(([page, label]) =>
-        h("a", { href: link(page, { e }), "aria-current": page === view.page && "page" }, label),
+        h(
+          "a",
+          { href: link(page, { e, by, is }), "aria-current": page === view.page && "page" },
+          label,
+        ),
       ),
       h("a", { href: link("reads", { id: e, name: name?.text }) }, "Who read it"),
     ),
@@ -89,14 +112,17 @@ export async function entityPage(view, params) {
  * that came later than the number's last holder.
  * @param {Subject} subject @param {string} typed
  */
-async function recordAt({ story, newest, shared }, typed) {
-  // The page itself reports a moment that cannot be read.
-  const moment = shared[0] && (await resolve(typed, newest, newest.db).catch(() => undefined));
-  const then = moment && tenureBy(shared[0].tenures, moment.t);
+async function recordAt({ story, newest, known }, typed) {
+  const moment = known && (await resolve(typed, newest, newest.db).catch(() => undefined));
+  const then = moment && tenureBy(known.tenures, moment.t);
   return then && (holds(then, moment.t) || story.steps[0].first.t > moment.t) ? then.e : story.e;
 }
 
-/** Returns what an entity was called just before its last change. @param {Story} story */
-async function lastName({ e, steps, basis: { db } }) {
-  return (await names([e], await basis(steps[steps.length - 1].first.t - 1, db))).get(e);
+/**
+ * Returns what an entity was called just before its last change by a moment, or else first.
+ * @param {Story} story @param {Basis} moment
+ */
+async function nearestName({ e, steps, basis: { db } }, moment) {
+  const last = steps.findLast(({ first }) => first.t <= moment.t);
+  return (await names([e], await basis(last ? last.first.t - 1 : steps[0].first.t, db))).get(e);
 }

@@ -1,7 +1,7 @@
 // Finds an entity by a unique value, past or present, and lists the latest transactions.
 
 /** @import { Attribute, Basis, Change, Fact, Stamp } from "./api.js" */
-import { basis, call, parseExactly, Refusal } from "./api.js";
+import { attributeById, basis, call, parseExactly, Refusal } from "./api.js";
 import { count, form, h, labelled, problem, table } from "./dom.js";
 import { tenureBy, tenures } from "./holders.js";
 import { go, link } from "./place.js";
@@ -12,8 +12,8 @@ const LATEST = 15;
 const ENTITIES_SHOWN = 4;
 const ID = "db/id";
 
-/** @param {Record<string, string>} params */
-export async function findPage({ q = "", a = "", at, db }) {
+/** @param {Record<string, string>} params @param {AbortSignal} left */
+export async function findPage({ q = "", a = "", at, db }, left) {
   const newest = await basis();
   const unique = [...newest.attributes.values()].filter((attribute) => attribute.unique);
   const choices = [...unique.map(({ ident }) => ident).sort(), ID];
@@ -44,25 +44,34 @@ export async function findPage({ q = "", a = "", at, db }) {
       ),
       h("button", { class: "primary" }, "Find"),
     ),
-    await (q === "" ? latest(newest) : search(q, a, unique, newest, at, db)).catch(problem),
+    await (q === "" ? latest(newest) : search({ q, only: a, at, db }, unique, newest, left)).catch(
+      problem,
+    ),
   ];
 }
 
 /**
- * @param {string} q
- * @param {string} only the attribute to look in, or nothing for all
+ * @param {object} sought
+ * @param {string} sought.q
+ * @param {string} sought.only the attribute to look in, by its name at that moment, or nothing for all
+ * @param {string | undefined} sought.at the moment at which to open what is found
+ * @param {string | undefined} sought.db the database that a number in that moment comes from
  * @param {Attribute[]} unique
  * @param {Basis} newest
- * @param {string | undefined} at the moment at which to open what is found
- * @param {string | undefined} db the database that a number in that moment comes from
+ * @param {AbortSignal} left
  */
-async function search(q, only, unique, newest, at, db) {
-  const { t } = await resolve(at, newest, db);
-  const tried = [...unique, { ident: ID, type: "ref" }].filter(
-    ({ ident }) => !only || ident === only,
-  );
+async function search({ q, only, at, db }, unique, newest, left) {
+  const { t, attributes } = await resolve(at, newest, db);
+  const byId = { id: undefined, ident: ID, type: "ref" };
+  const named =
+    only === ID
+      ? byId
+      : (attributeById(newest, attributes.get(only)?.id) ?? newest.attributes.get(only));
+  if (only && !named) {
+    throw new Error(`There is no attribute ${only}. Choose another.`);
+  }
   const found = await Promise.all(
-    tried.map(async ({ ident, type }) => {
+    (named ? [named] : [...unique, byId]).map(async ({ id, ident, type }) => {
       // Pasted text often brings spaces along, but a stored value may have them too.
       for (const value of new Set([q, q.trim()])) {
         const e = await holder(ident, type, value, newest, t).catch((error) => {
@@ -75,14 +84,16 @@ async function search(q, only, unique, newest, at, db) {
           return otherType ? undefined : Promise.reject(error);
         });
         if (e !== undefined) {
-          return [{ ident, e }];
+          return [{ ident, e, by: id, is: id && JSON.stringify(typedAs(type, value)) }];
         }
       }
       return [];
     }),
   ).then((lists) => lists.flat());
   if (new Set(found.map(({ e }) => e)).size === 1) {
-    location.replace(link("timeline", { e: found[0].e, at }));
+    const [{ e, by, is }] = found;
+    left.throwIfAborted();
+    location.replace(link("timeline", { e, by, is, at }));
     return null;
   }
   if (found.length === 0) {
@@ -110,7 +121,7 @@ async function search(q, only, unique, newest, at, db) {
  * @param {number} t
  */
 async function holder(ident, type, typed, newest, t) {
-  const value = ["ref", "tuple", "boolean"].includes(type) ? parseExactly(typed, String) : typed;
+  const value = typedAs(type, typed);
   if (ident !== ID) {
     const all = await tenures(ident, value, newest);
     return (tenureBy(all, t) ?? all.at(0))?.e;
@@ -123,6 +134,11 @@ async function holder(ident, type, typed, newest, t) {
     db: newest.db,
   });
   return result.at(0)?.e;
+}
+
+/** @param {string} type @param {string} typed */
+function typedAs(type, typed) {
+  return ["ref", "tuple", "boolean"].includes(type) ? parseExactly(typed, String) : typed;
 }
 
 /** @param {Basis} newest */

@@ -17,8 +17,8 @@ import { timeline } from "./timeline.js";
 /** @type {Record<string, Page>} */
 const PAGES = {
   find: findPage,
-  timeline: (params) => entityPage(timeline, params),
-  compare: (params) => entityPage(compare, params),
+  timeline: (params, left) => entityPage(timeline, params, left),
+  compare: (params, left) => entityPage(compare, params, left),
   query: queryPage,
   reads: readsPage,
   cluster: clusterPage,

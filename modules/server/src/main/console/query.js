@@ -108,7 +108,7 @@ async function run({ q, args = "", at, db }, newest) {
       "div",
       { class: "stepper" },
       h("h2", {}, `${size} · ${moment.note}`),
-      pin(moment, "at"),
+      pin({ at: moment }),
       saveButton("All rows as CSV", `query-t${moment.t}.csv`, async () => {
         const options = { edn: true, instant: (/** @type {string} */ at) => new Time(at, zone()) };
         const answer = shape.single
@@ -124,7 +124,7 @@ async function run({ q, args = "", at, db }, newest) {
                 ? (named.get(idOf(value))?.text ?? value)
                 : withNames(value, named),
             ),
-            ...entities.map((i) => row[i]),
+            ...entities.map((i) => (Number.isSafeInteger(idOf(row[i])) ? row[i] : null)),
           ]),
         ]);
       }),
@@ -137,7 +137,12 @@ async function run({ q, args = "", at, db }, newest) {
           const shown = value !== null && text(asText(withNames(value, known)));
           const to = targets[i];
           if (to === ENTITY) {
-            return h("td", {}, shown && entityLink(idOf(value), known, moment.t));
+            const e = idOf(value);
+            return h(
+              "td",
+              {},
+              shown && Number.isSafeInteger(e) ? entityLink(e, known, moment.t) : shown,
+            );
           }
           return h("td", {}, shown && to ? h("a", { href: to(asText(value)) }, shown) : shown);
         }),

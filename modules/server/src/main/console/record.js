@@ -7,7 +7,7 @@ import { h } from "./dom.js";
 import { parseMoment } from "./moments.js";
 import { here, link, zone } from "./place.js";
 import { align } from "./rows.js";
-import { names, text, valueNode, when, who } from "./values.js";
+import { batches, FIRST_TRANSACTION, names, text, valueNode, when, who } from "./values.js";
 
 /** The whole history of an entity and its parts, up to a basis. */
 export class Story {
@@ -20,22 +20,30 @@ export class Story {
   /** One for each transaction, oldest first. @type {{first: Change, facts: number}[]} */
   steps = [];
 
-  /** Reads it again only if the entity has changed. @param {number} e @param {Basis} newest */
+  /** Reads it again only if the entity or the schema has changed. @param {number} e @param {Basis} newest */
   static async of(e, newest) {
     const request = { entity: e, components: true, asOf: newest.t, db: newest.db };
     const last = Story.#last;
-    if (last?.e === e && last.basis.db === newest.db && last.basis.t <= newest.t) {
+    const schema = (/** @type {Basis} */ { db, attributes }) => JSON.stringify([db, ...attributes]);
+    if (last?.e === e && last.basis.t <= newest.t && schema(last.basis) === schema(newest)) {
       const since = await call("v1/history", { ...request, from: last.basis.t + 1, limit: 1 });
       if (since.result.length === 0) {
         return last;
       }
     }
-    Story.#last = new Story(e, newest, await allPages("v1/history", request));
+    /** @type {Change[]} */
+    const changes = await allPages("v1/history", request);
+    const parts = changes.map((change) => change.e).filter((one) => one !== e);
+    Story.#last = new Story(e, newest, changes, await writes(parts, newest));
     return Story.#last;
   }
 
-  /** @param {number} e @param {Basis} basis @param {Change[]} changes */
-  constructor(e, basis, changes) {
+  /**
+   * @param {number} e @param {Basis} basis @param {Change[]} changes
+   * @param {Set<string>} written what {@link writes} gives for its parts
+   */
+  constructor(e, basis, changes, written) {
+    this.written = written;
     this.e = e;
     this.basis = basis;
     this.changes = changes;
@@ -52,12 +60,42 @@ export class Story {
     }
   }
 
+  /** Tells whether a transaction only moved the part that has a fact. @param {Change} change */
+  isMove({ e, a, t, added }) {
+    return (
+      e !== this.e && !this.written.has([e, this.basis.attributes.get(a)?.id, t, added].join())
+    );
+  }
+
   /** Returns the change that left a row as it was at t. @param {Row} row @param {number} t */
   cause({ e, attribute, before, after }, t) {
     const key = JSON.stringify([e, attribute.id, after ?? before]);
     const last = this.#byFact.get(key)?.findLast((change) => change.t <= t);
     return last?.added === (after !== undefined) ? last : undefined;
   }
+}
+
+/**
+ * Says which attributes of some entities each transaction wrote itself.
+ * @param {number[]} entities @param {Basis} basis
+ */
+async function writes(entities, { t, db }) {
+  /** @type {Set<string>} */
+  const written = new Set();
+  for (const batch of batches(entities)) {
+    /** @type {[number, number, number, boolean][]} */
+    const rows = await allPages("v1/query", {
+      query: "[:find ?e ?a ?tx ?added :in $ [?e ...] :where [?e ?a _ ?tx ?added]]",
+      args: [batch],
+      history: true,
+      asOf: t,
+      db,
+    });
+    for (const [e, a, tx, added] of rows) {
+      written.add([e, a, tx - FIRST_TRANSACTION, added].join());
+    }
+  }
+  return written;
 }
 
 /**
@@ -81,12 +119,14 @@ export async function resolve(typed, newest, from) {
 
 /**
  * Returns a link to this page with "now" fixed as a number. It also becomes the page's URL.
- * @param {Basis & {moving: boolean}} moment @param {string} field
+ * @param {Record<string, Basis & {moving: boolean}>} moments by field
  */
-export function pin({ moving, t, db }, field) {
+export function pin(moments) {
   const { page, params } = here();
-  const href = link(page, { ...params, [field]: t, db });
-  return moving && h("a", { class: "pin", href }, "Link to this moment");
+  const moving = Object.entries(moments).filter(([, moment]) => moment.moving);
+  const fixed = Object.fromEntries(moving.map(([field, { t }]) => [field, t]));
+  const href = link(page, { ...params, ...fixed, db: moving.at(0)?.[1].db });
+  return moving.length > 0 && h("a", { class: "pin", href }, "Link to this moment");
 }
 
 /** @param {string} name @param {string | undefined} value */
@@ -162,6 +202,12 @@ export function causeCell(story, change, withReason) {
       h("a", { href: link("timeline", { e: story.e, at: change.t }) }, when(change)),
       " ",
       h("span", {}, who(change)),
+      story.isMove(change) &&
+        h(
+          "small",
+          { class: "move" },
+          change.added ? " (came with its part)" : " (left with its part)",
+        ),
       withReason && change.reason !== null && h("q", {}, text(change.reason)),
     ],
   );

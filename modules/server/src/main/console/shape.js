@@ -8,22 +8,28 @@
  *   `single`: one row, not a list of them; `bare`: a row is a value, not a list of them
  */
 
-const TOKENS = /"(?:\\.|[^"\\])*"|;.*|[[\](){}]|[^\s,[\](){}]+/g;
+const TOKENS = /"(?:\\.|[^"\\])*"|;.*|#_|#\{|[[\](){}]|[^\s,[\](){}]+/g;
 
 /** @param {string} edn @returns {Form[]} */
 function forms(edn, tokens = edn.matchAll(TOKENS), end = { index: 0 }) {
+  /** @type {Form[]} */
   const items = [];
+  let discards = 0;
+  const add = (/** @type {Form} */ form) => (discards > 0 ? discards-- : items.push(form));
   for (let next = tokens.next(); !next.done; next = tokens.next()) {
     const { 0: token, index } = next.value;
     if ("])}".includes(token)) {
       end.index = index + 1;
       break;
     }
-    if ("[({".includes(token)) {
+    if (token === "#_") {
+      discards++;
+    } else if (["[", "(", "{", "#{"].includes(token)) {
       const inner = forms(edn, tokens, end);
-      items.push({ text: edn.slice(index, end.index), items: inner });
-    } else if (!token.startsWith(";")) {
-      items.push({ text: token, items: [] });
+      add({ text: edn.slice(index, end.index), items: inner });
+    } else if (!/^[;#]/.test(token)) {
+      // A tag, such as #inst, belongs to the form after it.
+      add({ text: token, items: [] });
     }
   }
   return items;

@@ -42,7 +42,7 @@ export const timeline = {
       "div",
       { class: "stepper" },
       h("h2", {}, moment.note),
-      pin(moment, "at"),
+      pin({ at: moment }),
       stepLink(story, index - 1, "← Earlier", "ArrowLeft"),
       stepLink(story, index + 1, "Later →", "ArrowRight"),
     );

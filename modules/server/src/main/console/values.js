@@ -8,10 +8,10 @@ import { Numeral } from "./edn.js";
 import { formatExactly, formatInstant, formatWithOffset } from "./moments.js";
 import { link, zone } from "./place.js";
 
-/** @typedef {Map<number, {attribute: string, text: string}>} Names */
+/** @typedef {Map<number, {id: number | undefined, attribute: string, text: string}>} Names */
 
 const BATCH = 5000;
-const FIRST_TRANSACTION = 2 ** 52;
+export const FIRST_TRANSACTION = 2 ** 52;
 
 /** Lists the attributes that can name an entity, best first. @param {Basis} basis */
 function naming(basis) {
@@ -26,7 +26,7 @@ function naming(basis) {
 }
 
 /** @param {number[]} entities */
-function batches(entities) {
+export function batches(entities) {
   const distinct = [...new Set(entities)];
   return Array.from({ length: Math.ceil(distinct.length / BATCH) }, (_, i) =>
     distinct.slice(i * BATCH, (i + 1) * BATCH),
@@ -88,7 +88,11 @@ export async function names(entities, basis) {
   for (const tree of result) {
     const attribute = pattern.slice(1).find((ident) => tree?.[ident] !== undefined);
     if (tree && attribute) {
-      found.set(Number(tree["db/id"]), { attribute, text: asText(tree[attribute]) });
+      found.set(Number(tree["db/id"]), {
+        id: basis.attributes.get(attribute)?.id,
+        attribute,
+        text: asText(tree[attribute]),
+      });
     }
   }
   return found;

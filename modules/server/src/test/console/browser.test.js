@@ -381,6 +381,123 @@ test("the page and its CSV credit a moved part to whoever moved it", async () =>
   );
 });
 
+test("a value that came with its part says so", async () => {
+  await find("M-2");
+  await follow("Compare two dates");
+  await page.getByLabel("Later").fill(String((await transact({ data: [] })).t - 2));
+  await press("Compare");
+  await see("0012345");
+  assert.deepEqual(await texts("tr:has-text('0012345') .move"), [" (came with its part)"]);
+  assert.equal(await page.locator(".move").count(), 1);
+});
+
+test("a slow search does not override a later one", async () => {
+  let release = () => {};
+  const held = new Promise((resolve) => {
+    release = () => resolve(undefined);
+  });
+  await page.route("**/v1/query", async (route) => {
+    await (route.request().postData()?.includes('"M-1"') && held);
+    await route.continue();
+  });
+  await find("M-1");
+  await page.goto(`${start.origin}/#/find?q=M-2`);
+  await page.getByRole("heading", { name: "M-2" }).waitFor();
+  const late = page.waitForResponse((reply) => !!reply.request().postData()?.includes('"M-1"'));
+  release();
+  await late;
+  await page.waitForTimeout(1500);
+  await page.unrouteAll({ behavior: "wait" });
+  assert.deepEqual(await texts("h1"), ["M-2"]);
+});
+
+test("a record is followed by the value that found it, through reuse and renaming", async () => {
+  /** @param {string} ident */
+  const unique = (ident) => ({
+    "db/ident": ident,
+    "db/valueType": "string",
+    "db/cardinality": "one",
+    "db/unique": "identity",
+  });
+  await transact({ data: [unique("case/outside"), unique("case/number")] });
+  const first = await transact({
+    data: [
+      { "case/number": "R-4", "claim/reserve": "4.00" },
+      { "case/number": "OTHER", "case/outside": "EXT-9" },
+    ],
+  });
+  await transact({
+    data: [
+      ["db/retractEntity", ["case/number", "R-4"]],
+      ["db/retract", ["case/number", "OTHER"], "case/outside", "EXT-9"],
+    ],
+  });
+  await transact({ data: [{ "case/outside": "EXT-9", "claim/reserve": "5.00" }] });
+  await transact({ data: [{ "case/outside": "EXT-9", "case/number": "R-4" }] });
+  await find("R-4");
+  await see("5.00");
+
+  await follow("Compare two dates");
+  await page.getByLabel("Earlier").fill(String(first.t));
+  await press("Compare");
+  await see("was another record");
+  assert.match(readFileSync(await saved("Differences as CSV"), "utf8"), /,4.00,"retracted"/);
+
+  await follow("Timeline");
+  await see("Now · after");
+  await transact({ data: [["db/add", ":case/number", "db/ident", "case/reference"]] });
+  await press("Show");
+  await see("case/reference");
+  await page.getByLabel("As it stood on").fill(String(first.t));
+  await press("Show");
+  await see("4.00");
+  assert.deepEqual(await texts("h1"), ["R-4"]);
+
+  await follow("Query");
+  await see("Attributes");
+  await page.getByLabel("Datalog").fill("[:find ?n :where [?c :case/number ?n]]");
+  await page.getByLabel("As of").fill(String(first.t));
+  await press("Run");
+  await follow("R-4");
+  await see("4.00");
+});
+
+test("a link shows the number and both moments that it was copied with", async () => {
+  await transact({ data: [{ "claim/number": "C-old" }] });
+  await find("C-old");
+  await see("Link to this moment");
+  const timeline = page.url();
+  await follow("Compare two dates");
+  await page.getByLabel("Earlier").fill("now");
+  await press("Compare");
+  await page.getByText("Now", { exact: true }).nth(1).waitFor();
+  const compared = page.url();
+  await transact({ data: [["db/add", ["claim/number", "C-old"], "claim/number", "C-new"]] });
+  await page.goto(timeline);
+  await page.getByRole("heading", { name: /^After transaction/ }).waitFor();
+  assert.deepEqual(await texts("h1"), ["C-old"]);
+  await page.goto(compared);
+  await see("0 differences");
+});
+
+test("an argument that names a record is shown as one, and a wide answer fits on paper", async () => {
+  const columns = Array.from({ length: 9 }, (_, i) => `?settlement${i}`);
+  await follow("Query");
+  await see("Attributes");
+  await page.getByLabel("Datalog").fill(`[:find ?c ${columns.join(" ")} :in $ ?c
+ :where [?c :claim/number] ${columns.map((name) => `[(ground "reinstatement") ${name}]`).join(" ")}]`);
+  await page.getByLabel("Arguments").fill('["claim/number", "C-1001"]');
+  await press("Run");
+  await see("1 row");
+  assert.match((await texts("tbody td"))[0], /C-1001/);
+  await page.emulateMedia({ media: "print" });
+  await page.setViewportSize({ width: 718, height: 800 });
+  const box = await page.locator("tbody td").last().boundingBox();
+  await page.emulateMedia({ media: null });
+  await page.setViewportSize(WINDOW);
+  assert.ok(box && box.x + box.width <= 718, JSON.stringify(box));
+});
+
 test("a link names its database, and another database refuses it", async () => {
   await find("M-1");
   await see("2 transactions");

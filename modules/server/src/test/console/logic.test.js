@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { send } from "../../main/console/api.js";
 import { sample } from "../../main/console/cluster.js";
 import { csv } from "../../main/console/csv.js";
 import { Numeral, parseEdn } from "../../main/console/edn.js";
@@ -165,6 +166,7 @@ test("every find form becomes a table", () => {
     ["[:find [?a ?b] :where]", [1, 2], ["?a", "?b"], [[1, 2]]],
     ["; ] \n[:find (pull ?e [:a]) . :where]", null, ["(pull ?e [:a])"], []],
     ["{:where [] :find [?a .]}", false, ["?a"], [[false]]],
+    ["[:find ?n #_?x #_ (sum ?y) ?m :where]", [[1, 2]], ["?n", "?m"], [[1, 2]]],
     ["[:find ?a :keys x :where]", [{ x: 1 }], ["x"], [[1]]],
   ];
   for (const [query, result, columns, rows] of cases) {
@@ -189,4 +191,31 @@ test("the plots follow the newest writer and the slowest peer", () => {
   const relay = { name: "relay", role: "relay", up: true, t: 158, peerLag: 40 };
   assert.equal(sample([...nodes, relay], 3000).lag, 42);
   assert.deepEqual(sample(nodes.slice(2), 3000), { ms: 3000 });
+});
+
+test("a reply is given up for its silence, and not for its length", async (t) => {
+  let chunks = 0;
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(AbortSignal, "timeout", (/** @type {number} */ ms) => {
+    const limit = new AbortController();
+    setTimeout(() => limit.abort(), ms);
+    return limit.signal;
+  });
+  Object.assign(globalThis, { sessionStorage: { getItem: () => "token" } });
+  /** @param {number} gapMs */
+  const download = (gapMs) => {
+    t.mock.method(globalThis, "fetch", async (/** @type {Request} */ { signal }) => {
+      /** @param {ReadableStreamDefaultController} out */
+      async function pull(out) {
+        await new Promise((resolve) => setImmediate(resolve));
+        t.mock.timers.tick(gapMs);
+        signal.throwIfAborted();
+        return ++chunks % 6 === 0 ? out.close() : out.enqueue(new Uint8Array(1));
+      }
+      return new Response(new ReadableStream({ pull }));
+    });
+    return send("http://localhost/v1/query", undefined, { patienceMs: 1000 });
+  };
+  assert.equal((await download(600)).size, 5);
+  await assert.rejects(download(1100), /does not answer/);
 });
