@@ -5,6 +5,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.peer.WriterClient;
+import dev.varve.quorum.Holdings;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.LogFiles;
 import dev.varve.quorum.LogStatus;
@@ -107,6 +108,11 @@ public final class RunningSource extends Source {
     List<Holder> holders = new ArrayList<>();
     addresses.forEach((name, address) -> holders.add(new Node(name, address, status)));
     return holders;
+  }
+
+  @Override
+  List<String> disagreements() {
+    return Holdings.problems(host, cluster, host.await(quorum.status()).group());
   }
 
   @Override

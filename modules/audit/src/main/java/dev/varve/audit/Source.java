@@ -68,6 +68,11 @@ public abstract sealed class Source permits RunningSource, StoppedSource, Backup
 
   abstract List<Holder> holders();
 
+  /** Returns a sentence for each thing that too few of the log's members hold, or hold alike. */
+  List<String> disagreements() {
+    return List.of();
+  }
+
   /** Returns how many copies a segment should have. */
   abstract int copies();
 

@@ -144,6 +144,11 @@ public final class StoppedSource extends Source {
   }
 
   @Override
+  List<String> disagreements() {
+    return log.disagreements();
+  }
+
+  @Override
   int copies() {
     return copies;
   }

@@ -55,6 +55,7 @@ public final class Verifier {
     Verifier verifier = new Verifier(source, progress);
     CopyCheck copies = new CopyCheck(source, verifier.findings);
     long lastT = source.lastT();
+    source.disagreements().forEach(verifier.findings::add);
     Catalog first;
     try {
       first = source.catalog();

@@ -95,6 +95,13 @@ public final class StoppedLog implements LogTail, RefReader {
         && members.values().stream().allMatch(m -> m.held.damage().committedT() <= lastT());
   }
 
+  /** Returns a sentence for each thing that too few members hold, or hold alike. */
+  public List<String> disagreements() {
+    Map<String, Holdings.Held> held = new TreeMap<>();
+    members.forEach((name, one) -> held.put(name, Holdings.Held.of(one.chain(), one.held.refs())));
+    return Holdings.problems(group, held, held);
+  }
+
   /** Returns what one member knows to be committed. */
   public LogTail committedOn(String name) {
     Member member = Objects.requireNonNull(members.get(name));
