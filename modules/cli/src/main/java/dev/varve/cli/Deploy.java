@@ -90,6 +90,7 @@ final class Deploy {
             "Each host's first port, or 0 for ports that are free here. A node takes two. Default: 7400.")
     private int port = Ports.USUAL;
 
+    /** Off for the reasons given at {@link Up#importing}. */
     @Option(names = "--importing", description = "As for \"varve up\".")
     private boolean importing;
 

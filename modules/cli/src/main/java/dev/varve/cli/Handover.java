@@ -32,6 +32,12 @@ final class Handover implements Callable<Integer> {
       description = "Default: the standby that has got furthest.")
   private @Nullable String name;
 
+  /**
+   * Hands over without waiting for the standby to warm up. It is off because a writer with no file
+   * of current values committed about 400 of 3,000 transactions a second at first, and one that
+   * lacks a function cannot run it. Turn it on when the writer must go at once. See
+   * journal/warm-file.md.
+   */
   @Option(
       names = "--force",
       description = "Even if it is cold, or lacks a function or predicate that the writer has.")

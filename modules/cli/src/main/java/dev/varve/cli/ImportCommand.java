@@ -52,6 +52,7 @@ final class ImportCommand implements Callable<Integer> {
           "Names this import, and keys transactions without a key as KEY/1, KEY/2 and so on. Default: the file's name.")
   private @Nullable String key;
 
+  /** Off for the reasons given at {@link dev.varve.api.Import#inAnyOrder}. */
   @Option(
       names = "--any-order",
       description = "Save a new transaction even if a later one of its file is already saved.")

@@ -50,6 +50,11 @@ final class Up implements Callable<Integer> {
       description = "Write a run as soon as so many facts are unindexed. Remembered.")
   @Nullable Long indexAfter;
 
+  /**
+   * Lets history be loaded with its own dates, and with larger flushes, whose gain was not measured
+   * alone. It is off because instants are then the loader's word, and not the writer's. Turn it on
+   * for a new database that starts from another system's history. See journal/bulk-import.md.
+   */
   @Option(
       names = "--importing",
       description = "Let a new database take past instants, until \"varve import --finish\".")

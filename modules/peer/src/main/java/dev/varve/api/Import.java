@@ -49,7 +49,11 @@ public record Import(
     return new Import(name, items, from, newListener, ordered);
   }
 
-  /** Saves whatever is missing, for items of which any may have been saved in another way. */
+  /**
+   * Saves whatever is missing, for items of which any may have been saved in another way. Any gain
+   * in speed was not measured. It is off because an item can then commit after its successors, so
+   * turn it on only if their order does not matter. See journal/import-order.md.
+   */
   public Import inAnyOrder() {
     return new Import(name, items, from, listener, false);
   }

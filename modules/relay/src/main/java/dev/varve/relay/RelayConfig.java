@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param noveltyBytes the most heap for unindexed transactions
  * @param db the heap for other histories, single values and the holders of common values
  * @param runs the heap for blocks and filters
- * @param group a group whose members may read the cache, besides the relay's own user
+ * @param group a group whose members may read the cache, besides the relay's own user. Peers that
+ *     run as other users then read its file and need not call, a gain that was not measured alone.
+ *     There is none by default, because members read facts with no credentials. Name one if the
+ *     peers on the machine run as other users. See journal/shared-files.md
  */
 public record RelayConfig(
     long cacheBytes,

@@ -81,7 +81,12 @@ public record TransactorConfig(
         feed);
   }
 
-  /** Returns the settings of a transactor that has a data directory. */
+  /**
+   * Returns the settings of a transactor that has a data directory, where it saves its current
+   * values. With 500,000 open claims a restart was then warm in 2.3 to 2.5 s, and in 102 s with no
+   * file. Saving is off because it needs a directory of the process's own, and on for every
+   * transactor that has one. See journal/warm-file.md.
+   */
   public TransactorConfig withDisk() {
     return new TransactorConfig(
         queuedBytes,

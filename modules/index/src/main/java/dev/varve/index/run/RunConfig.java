@@ -93,6 +93,12 @@ public record RunConfig(
         filterFileBytes);
   }
 
+  /**
+   * Loads each run's filters as it is opened, so that a new unique value is asked of few runs from
+   * the start. That gain was not measured alone. It is off because 500 cold peers would fetch 12 GB
+   * before their first answers. Turn it on in a process that checks every new value, as {@link
+   * #forTransactor} does. See journal/run-format.md.
+   */
   public RunConfig withPreloadedFilters() {
     return new RunConfig(
         blockBytes,
@@ -105,7 +111,12 @@ public record RunConfig(
         filterFileBytes);
   }
 
-  /** Keeps preloaded filters of at least so many bytes in the data directory. */
+  /**
+   * Keeps preloaded filters of at least so many bytes in the data directory. At 50 billion facts
+   * and a heap of 16 GiB, a transaction then made 0.12 requests to storage, and not 1.60. It is off
+   * because it needs a directory of the process's own, and on for every transactor that has one.
+   * See journal/growth.md.
+   */
   public RunConfig withFilterFiles(long leastBytes) {
     return new RunConfig(
         blockBytes,
