@@ -24,8 +24,10 @@ class LimitsTest {
   void productsOfArgumentsAndOfResults() {
     List<Integer> many = IntStream.range(0, 20_000).boxed().toList();
     assertTooLarge("[:find ?a ?b :in $ [[?a ...] [?b ...]]]", List.of(many, many));
-    assertTooLarge(
-        "[:find ?a ?b :in $ ?n :where [(range ?n) ?r] [(tuple ?r ?r) [[?a ...] [?b ...]]]]", 1000);
+    for (int n : new int[] {1000, 20_000}) {
+      assertTooLarge(
+          "[:find ?a ?b :in $ ?n :where [(range ?n) ?r] [(tuple ?r ?r) [[?a ...] [?b ...]]]]", n);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import static dev.varve.storage.SegmentReader.Priority.SHORT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.Backoff;
@@ -81,6 +82,26 @@ class ReadTest {
     assertThat(w.total("segment_read_requests")).isEqualTo(16);
     reads.forEach(w.world::await);
     assertThat(w.total("segment_read_requests")).isEqualTo(count);
+  }
+
+  @Test
+  void withNoBackoffEachOfABacklogIsAnsweredOrOverloadedAndNoneIsFetchedTwice() {
+    SegmentWorld w = new SegmentWorld(9, 1);
+    SegmentId id = w.put(1, 0);
+    w.world.network().delay(Duration.ofMillis(40), Duration.ofMillis(40));
+    List<CompletableFuture<String>> reads =
+        IntStream.range(0, 2000)
+            .mapToObj(i ->
+                w.client
+                    .read(List.of(range(id, 0, i)), SHORT)
+                    .handle(
+                        (_, e) -> e == null ? "answered" : VarveException.from(e).code().name()))
+            .toList();
+    List<String> outcomes = reads.stream().map(w.world::await).toList();
+    assertThat(outcomes).isSubsetOf("answered", ErrorCode.OVERLOADED.name());
+    long answered = outcomes.stream().filter("answered"::equals).count();
+    assertThat(answered).isGreaterThanOrEqualTo(1100);
+    assertThat(w.total("segment_read_requests")).isEqualTo(answered);
   }
 
   @Test

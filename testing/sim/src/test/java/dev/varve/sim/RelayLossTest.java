@@ -62,6 +62,22 @@ class RelayLossTest {
   }
 
   @Test
+  void aReadWaitsForRelaysThatAreASecondBehind() {
+    Stage.play(stage -> {
+      SimNetwork.Trap direct = settle(stage);
+      SimNetwork.Trap feed =
+          stage.network.hold(message -> message.to().startsWith("r") && message.reply());
+      stage.world.schedule(Duration.ofMillis(1100), feed::close);
+      CompletableFuture<Boolean> written = stage.send("p3", stage.setReserve(5));
+      stage.world.runFor(Duration.ofMillis(100));
+      assertThat(stage.answers("p1", Basis.NEWEST.synced(), Question.claim(0))).isTrue();
+      assertThat(stage.world.await(written)).isTrue();
+      assertThat(direct.caught()).isZero();
+      direct.close();
+    });
+  }
+
+  @Test
   void aReadWaitsForARelayThatIsASecondBehind() {
     Stage.play(stage -> {
       SimNetwork.Trap direct = settle(stage);
