@@ -17,6 +17,7 @@ A failed row was tested only against the clauses left in its own body.
 
 A failure that its body accepts is passed out as an answer of the rule, with the values bound so far (`Body.Outcome`). Each caller's remaining clauses
 then doubt it in turn, and only the query's own end throws it.
+If those clauses bind more of the rule's arguments, the rule is asked again with them, so that its own later clauses get their say.
 
 ## Cost
 

@@ -3,6 +3,7 @@ package dev.varve.query;
 import dev.varve.db.Db;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
+import java.util.Comparator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,21 @@ record Context(Map<Symbol, Object> named, Budget budget, Steering steering, Type
     throw VarveException.invalid(name + " must be a database here, and not its history");
   }
 
-  /** Returns the database that a call reads, or resolves names in. */
+  /**
+   * Returns the database that a call reads, or in which it resolves a name that meets no attribute:
+   * its own source, or else the first.
+   */
   @Nullable Db database(Clause.Call call) {
     if (call.function().readsDatabase()) {
       return database(((Term.SourceName) call.args().getFirst()).name());
     }
-    return named.get(call.source()) instanceof Source.Facts facts ? facts.db() : null;
+    if (named.get(call.source()) instanceof Source.Facts facts) {
+      return facts.db();
+    }
+    return named.entrySet().stream()
+        .filter(entry -> entry.getValue() instanceof Source.Facts)
+        .min(Comparator.comparing(entry -> entry.getKey().text()))
+        .map(entry -> ((Source.Facts) entry.getValue()).db())
+        .orElse(null);
   }
 }

@@ -76,16 +76,38 @@ final class Stage implements Rows.Sink {
 
   private record Doubt(@Nullable String failure, BitSet bound) {}
 
-  /** The end of the clauses that are asked about a failed row. */
-  private record Failing(Rows.Sink end, VarveException failure) implements Rows.Sink {
+  /** The end of a plan that looks only for failures, which it passes to the end of this one. */
+  private class OnlyFailures implements Rows.Sink {
     @Override
-    public void accept(List<@Nullable Object[]> rows) {
-      rows.forEach(row -> end.fail(row, failure));
-    }
+    public void accept(List<@Nullable Object[]> rows) {}
 
     @Override
-    public void fail(@Nullable Object[] row, VarveException other) {
-      end.fail(row, other);
+    public final void fail(@Nullable Object[] row, VarveException failure) {
+      plan.end().fail(row, failure);
+    }
+  }
+
+  /** The end of the clauses that are asked about a failed row. */
+  private final class Failing extends OnlyFailures {
+    private final Clause failed;
+    private final BitSet known;
+    private final VarveException failure;
+
+    Failing(Clause failed, BitSet known, VarveException failure) {
+      this.failed = failed;
+      this.known = known;
+      this.failure = failure;
+    }
+
+    /** A rule is asked again with what those have bound, which its own clauses may then reject. */
+    @Override
+    public void accept(List<@Nullable Object[]> rows) {
+      BitSet now = filled(failed, rows.getFirst());
+      if (failed instanceof Clause.Use && !now.equals(known)) {
+        lenient(new OnlyFailures(), List.of(failed), now, failed).accept(rows);
+      } else {
+        rows.forEach(row -> fail(row, failure));
+      }
     }
   }
 
@@ -301,23 +323,31 @@ final class Stage implements Rows.Sink {
    * and then those of each caller.
    */
   private void doubt(Clause clause, @Nullable Object[] row, VarveException failure) {
-    BitSet known = clause.slots();
-    known.stream().filter(slot -> row[slot] == null).boxed().toList().forEach(known::clear);
-    known.or(bound);
+    BitSet known = filled(clause, row);
     Doubt doubt = new Doubt(failure.getMessage(), known);
     Stage rest = doubts.get(doubt);
     if (rest == null) {
-      Rows.Sink end = new Failing(plan.end(), failure);
-      rest =
-          new Stage(
-              new Plan(plan.context(), plan.rules(), plan.wanted(), end, true),
-              without(clause),
-              known);
+      rest = lenient(new Failing(clause, known, failure), without(clause), known, clause);
       if (doubts.size() < KEPT_DOUBTS) {
         doubts.put(doubt, rest);
       }
     }
     rest.accept(Collections.singletonList(row.clone()));
+  }
+
+  /**
+   * Returns the variables that are bound here, with those of a clause that a row has values for.
+   */
+  private BitSet filled(Clause clause, @Nullable Object[] row) {
+    BitSet known = (BitSet) bound.clone();
+    clause.slots().stream().filter(slot -> row[slot] != null).forEach(known::set);
+    return known;
+  }
+
+  private Stage lenient(Rows.Sink end, List<Clause> clauses, BitSet known, Clause failed) {
+    BitSet wanted = failed.slots();
+    wanted.or(plan.wanted());
+    return new Stage(new Plan(plan.context(), plan.rules(), wanted, end, true), clauses, known);
   }
 
   @SuppressWarnings("ReferenceEquality")

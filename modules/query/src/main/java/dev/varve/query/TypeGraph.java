@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
+import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import java.util.ArrayDeque;
@@ -10,6 +11,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,11 +25,14 @@ import org.jspecify.annotations.Nullable;
  * place in a tuple does. For one thread.
  */
 final class TypeGraph {
-  /** In a path, any item of a collection, any key of a map, and any value of a map. */
+  /** In a path, besides an index: any item of a collection, its last, and any key of a map. */
   static final int ITEM = -1;
 
-  static final int KEY = -2;
-  static final int VALUE = -3;
+  static final int LAST = -2;
+  static final int KEY = -3;
+
+  /** Any value of a map. The places below are those of the values under single keys. */
+  private static final int VALUE = -4;
 
   private static final int DEEPEST_PATH = 3;
   private static final int STEP_BYTES = 128;
@@ -109,6 +114,7 @@ final class TypeGraph {
   private final IdentityHashMap<Given, Node> constants = new IdentityHashMap<>();
 
   private final Map<Origin, List<Met>> found = new HashMap<>();
+  private final Map<String, Integer> namedKeys = new HashMap<>();
   private int places;
 
   TypeGraph(Context context, Program query, Map<Term, List<Given>> arguments) {
@@ -149,6 +155,11 @@ final class TypeGraph {
     return longer;
   }
 
+  /** Returns the place of a map's value. Those under keys that no clause names are all alike. */
+  int placeUnder(@Nullable Object key) {
+    return namedKeys.getOrDefault(textOf(key), VALUE - 1);
+  }
+
   /** Returns the types that a node's value, or a part of it, meets. The nearest come first. */
   List<Met> met(Node node, List<Integer> path, Budget budget) {
     return path.size() > DEEPEST_PATH
@@ -157,7 +168,7 @@ final class TypeGraph {
   }
 
   private static List<Met> search(Origin origin, Budget budget) {
-    List<Met> met = new ArrayList<>();
+    Set<Met> met = new LinkedHashSet<>();
     Set<Visit> seen = new HashSet<>();
     Deque<Reached> waiting = new ArrayDeque<>();
     waiting.add(new Reached(new Visit(origin.node(), origin.path(), false, null), 0));
@@ -186,7 +197,7 @@ final class TypeGraph {
       }
     }
     budget.hold((long) met.size() * STEP_BYTES - heldBytes);
-    return met;
+    return List.copyOf(met);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -221,7 +232,9 @@ final class TypeGraph {
   }
 
   private static boolean overlap(int place, int other) {
-    return place == other || Math.min(place, other) == ITEM;
+    return place == other
+        || ((place == ITEM || other == ITEM) && Math.min(place, other) >= LAST)
+        || Math.max(place, other) == VALUE;
   }
 
   private void add(@Nullable Rule within, Body body) {
@@ -275,6 +288,7 @@ final class TypeGraph {
       for (int i = 0; i < slots.size(); i++) {
         part(value, slots.size() == 1 ? ITEM : i).types.add(new Stored(slots.get(i), db));
       }
+      part(value, LAST).types.add(new Stored(slots.getLast(), db));
     }
   }
 
@@ -306,13 +320,21 @@ final class TypeGraph {
         for (int i = 0; i < args.size(); i++) {
           join(Way.SAME, part(result, i), args.get(i));
         }
+        if (!args.isEmpty()) {
+          join(Way.SAME, part(result, LAST), args.getLast());
+        }
       }
       case "first" -> join(Way.SAME, result, part(args.getFirst(), 0));
       case "second" -> join(Way.SAME, result, part(args.getFirst(), 1));
-      case "last" -> join(Way.SAME, result, part(args.getFirst(), ITEM));
+      case "last" -> join(Way.SAME, result, part(args.getFirst(), LAST));
       case "nth", "get" -> {
-        join(Way.SAME, result, part(args.getFirst(), place(call.args().get(1))));
-        join(Way.SAME, result, part(args.getFirst(), VALUE));
+        Object index =
+            call.args().get(1) instanceof Term.Constant(Given given) ? given.raw() : null;
+        if (index == null || index instanceof Long) {
+          int place = index instanceof Long at ? Math.clamp(at, 0, Short.MAX_VALUE) : ITEM;
+          join(Way.SAME, result, part(args.getFirst(), place));
+        }
+        join(Way.SAME, result, part(args.getFirst(), valueUnder(call.args().get(1))));
         join(Way.COMPARED, args.get(1), part(args.getFirst(), KEY));
         if (args.size() == 3) {
           addDefault(result, args.getLast(), call.args().getLast());
@@ -363,10 +385,16 @@ final class TypeGraph {
     other.edges.add(new Edge(way, one, 0, null));
   }
 
-  private static int place(Term index) {
-    return index instanceof Term.Constant(Given given) && given.raw() instanceof Long place
-        ? Math.clamp(place, ITEM, Short.MAX_VALUE)
-        : ITEM;
+  private int valueUnder(Term key) {
+    if (!(key instanceof Term.Constant(Given given))) {
+      return VALUE;
+    }
+    namedKeys.putIfAbsent(textOf(given.raw()), VALUE - 2 - namedKeys.size());
+    return placeUnder(given.raw());
+  }
+
+  private static String textOf(@Nullable Object key) {
+    return key instanceof Keyword(String text) ? text : String.valueOf(key);
   }
 
   private static Type entity(Db db) {

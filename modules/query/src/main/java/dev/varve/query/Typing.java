@@ -5,6 +5,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.query.TypeGraph.Met;
@@ -76,7 +77,7 @@ final class Typing {
         continue;
       }
       try {
-        Object value = as(one.type(), raw);
+        Object value = isMarker(one, raw, met) ? null : as(one.type(), raw);
         if (value != null && (best == null || suits(value, raw) > suits(best, raw))) {
           nearest = one;
           best = value;
@@ -112,6 +113,19 @@ final class Typing {
     return met.type() instanceof TypeGraph.AttributeName && met.distance() == 0;
   }
 
+  /**
+   * A default such as {@code :none} is a mere keyword if it is no ident at the basis. It must stay
+   * one when some entity is later given that name.
+   */
+  private static boolean isMarker(Met one, Object raw, List<Met> met) {
+    return raw instanceof Keyword ident
+        && one.type() instanceof TypeGraph.Stored(ValueType type, Db db)
+        && type == ValueType.REF
+        && db != null
+        && db.resolve(ident) == Ids.NONE
+        && met.stream().anyMatch(other -> other.type().equals(new TypeGraph.Other(ident)));
+  }
+
   private static boolean mayMeetItsLike(Object raw, List<Met> met) {
     return met.stream()
         .anyMatch(one ->
@@ -141,9 +155,10 @@ final class Typing {
   private Object parts(Object raw, List<Integer> path) {
     if (raw instanceof Map<?, ?> map) {
       List<Integer> keys = graph.into(path, TypeGraph.KEY);
-      List<Integer> values = graph.into(path, TypeGraph.VALUE);
+
       Map<@Nullable Object, @Nullable Object> typed = new TreeMap<>(Ordering::compare);
-      map.forEach((key, value) -> typed.put(meaning(key, keys), meaning(value, values)));
+      map.forEach((key, value) ->
+          typed.put(meaning(key, keys), meaning(value, graph.into(path, graph.placeUnder(key)))));
       return Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(typed);
     }
     if (raw instanceof Set<?> items) {
@@ -154,7 +169,12 @@ final class Typing {
     }
     if (raw instanceof Collection<?> items) {
       List<@Nullable Object> typed = new ArrayList<>(items.size());
-      items.forEach(item -> typed.add(meaning(item, graph.into(path, typed.size()))));
+      for (Object item : items) {
+        List<Integer> place = graph.into(path, typed.size());
+        boolean asLast =
+            typed.size() == items.size() - 1 && graph.met(node, place, budget).isEmpty();
+        typed.add(meaning(item, asLast ? graph.into(path, TypeGraph.LAST) : place));
+      }
       return Collections.<@Nullable Object>unmodifiableList(typed);
     }
     return raw;

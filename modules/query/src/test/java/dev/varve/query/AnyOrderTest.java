@@ -14,7 +14,8 @@ class AnyOrderTest {
   private static final String RULES =
       """
       [[(due ?c ?q) [?c :claim/tags ?q]] [(due ?c ?q) [?c :claim/days ?n] [(quot 10 ?n) ?q]]
-       [(dues ?c ?q) (due ?c ?q)] [(dues ?c ?q) [?c :claim/parts ?p] (dues ?p ?q)]]
+       [(dues ?c ?q) (due ?c ?q)] [(dues ?c ?q) [?c :claim/parts ?p] (dues ?p ?q)]
+       [(large ?c ?q) [?c :claim/tags ?q]] [(large ?c ?q) (due ?c ?q) [(> ?q 4)]]]
       """;
 
   @ParameterizedTest
@@ -27,6 +28,7 @@ class AnyOrderTest {
           [?c :claim/status :open] (due ?c ?q)                                                      | [3 5]
           [?c :claim/status :open] (dues ?c ?q)                                                     | [3 5]
           [?c :claim/status :open] [?c :claim/days ?q] (not-join [?q] [(quot 10 ?q) ?y] [(> ?y 9)]) | [2]
+          [_ :claim/tags ?q] (large ?c ?q)                                                          | [3]
           [?c :claim/status :void] (due ?c ?q)                                                      | failed
           [?c :claim/status :held] (dues ?c ?q)                                                     | failed
           [?c :claim/days ?q] (not-join [?q] [(quot 10 ?q) ?y] [(> ?y 9)])                          | failed

@@ -68,6 +68,8 @@ class TypingTest {
           ?n :in $ % ?x :where [(tuple "USD" 100M) ?l] [(= ?l ?x)] [(ground 1) ?n]                 | ["USD" 100]            | [[1]]
           ?v :in $ % ?m :where [_ :claim/status ?s] [(get ?m ?s) ?v]                               | {"open" "7"}           | [["7"]]
           ?d ?n :in $ % [?d ...] :where [?d :desk/number ?n] | [:desk/head] | [[:desk/head 0]]
+          ?n ?z :in $ % ?m :where [(get ?m "r") ?r] [(get ?m "z") ?z] [?c :claim/reserve ?r] [?c :claim/number ?n] | {"r" "9.5" "z" "007" "x" "a b"} | [[1 "007"]]
+          ?z :in $ % ?p :where [(last ?p) ?r] [(first ?p) ?z] [_ :claim/reserve ?r]                | ["007" "a b" "9.5"]    | [["007"]]
           ?a ?v :in $ % [?a ...] :where [:desk/head ?a ?v]                                         | [:desk/number]         | [[:desk/number 0]]
           ?v :in $ % ?w :where [:desk/head ?a ?v] [(= ?a ?w)]                                      | "desk/number"          | [[0]]
           ?n :in $ % :where [?d :desk/number ?n] [(get-else $ ?d :desk/above :none) ?a] [(= ?a :none)] |                    | [[0] [8]]
@@ -96,6 +98,24 @@ class TypingTest {
                 query.formatted("$ $then", ":claim/adjuster", "=", "[:desk/number 1]"),
                 List.of(now, facts(then))))
         .isEqualTo("[[2]]");
+  }
+
+  @Test
+  void withNoDefaultSourceANameIsStillAnEntity() {
+    assertThat(
+            ask(
+                "?n :in $then :where [$then ?c :claim/number ?n] [$then ?c _ ?v] [(= ?v :stage/new)]",
+                List.of(facts(then))))
+        .isEqualTo("[[1]]");
+  }
+
+  @Test
+  void aDefaultThatWasNoIdentStaysAKeywordInThePast() {
+    assertThat(
+            ask(
+                "?a :where [(get-else $ :desk/head :desk/above :stage/settled) ?a]",
+                List.of(facts(then))))
+        .isEqualTo("[[:stage/settled]]");
   }
 
   @Test
