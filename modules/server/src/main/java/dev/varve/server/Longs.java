@@ -64,6 +64,9 @@ final class Longs {
   }
 
   private static @Nullable Object ifLarge(@Nullable Object value) {
+    if (value instanceof List<?> tuple) {
+      return tuple.stream().<@Nullable Object>map(Longs::ifLarge).toList();
+    }
     return value instanceof Long number && (number >= Ids.LIMIT || number <= -Ids.LIMIT)
         ? number.toString()
         : value;

@@ -94,6 +94,26 @@ class QueryCallTest {
   }
 
   @Test
+  void aLongThatADoubleWouldRoundIsAlwaysAString() {
+    String past = "', 'asOf': 2, 'longsAsStrings': true";
+    http.ok(
+        "transact",
+        "{'data': [{'db/ident': 'claim/pair', 'db/valueType': 'tuple', 'db/tupleTypes': ['long', 'long'], 'db/cardinality': 'one'}]}");
+    http.ok("transact", "{'data': [{'db/id': 1048576, 'claim/pair': ['9007199254740993', 1]}]}");
+    String swap =
+        "{'data': [['db/cas', 1048576, 'claim/pair', [1, 1], [2, 2]]], 'longsAsStrings': true}";
+
+    assertThat(ask("'query': '[:find (distinct ?k) . :where [_ :claim/count ?k]]" + past))
+        .endsWith("'result':['9007199254740993']}");
+    assertThat(
+            ask(
+                "'query': '[:find [?k ...] :where (or [_ :claim/count ?k] [?k :claim/count])]"
+                    + past))
+        .endsWith("'result':[1048576,'9007199254740993']}");
+    assertThat(http.post("transact", swap).text()).contains("[\"9007199254740993\",1]");
+  }
+
+  @Test
   void layeredRulesAreNotWalkedOnceForEachPath() {
     StringBuilder rules = new StringBuilder("[[(r40 ?n) [_ :claim/count ?n]]");
     for (int i = 0; i < 80; i++) {
