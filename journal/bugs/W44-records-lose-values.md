@@ -18,6 +18,7 @@ and the record looked only for its own.
 
 Each nested pattern selects something that every entity has. A second component on one attribute gets a key of its own. `Database.query(Class, ...)`
 finds names through the schema, and so does a new form of `Records.read`.
+A ref to an ident is named by the schema where the pull has no `db/ident`, as in a since view, which a tester saw refused.
 
 ## Cost
 

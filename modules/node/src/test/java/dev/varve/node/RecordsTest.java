@@ -287,4 +287,15 @@ class RecordsTest {
       }
     }
   }
+
+  @Test
+  void aRefToAnIdentIsReadInASinceViewAndFromAWildcard() {
+    @Ident("claim")
+    record Staged(Status stage) {}
+    Database db = connection.db();
+
+    assertThat(db.since(1).pull(Staged.class, CLAIM)).isEqualTo(new Staged(Status.OPEN));
+    assertThat(db.query(Staged.class, "[:find [(pull ?c [*]) ...] :where [?c :claim/stage]]"))
+        .containsExactly(new Staged(Status.OPEN));
+  }
 }

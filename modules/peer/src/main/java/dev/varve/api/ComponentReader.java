@@ -17,7 +17,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a value of a result to the type of one record component. See {@link Records}. */
@@ -57,34 +56,40 @@ final class ComponentReader {
     return target == Keyword.class || target == String.class || target.isEnum();
   }
 
-  @Nullable Object read(@Nullable Object value, UnaryOperator<Keyword> pulledAs) {
+  @Nullable Object read(@Nullable Object value, PulledNames names) {
     if (declared == List.class || declared == Set.class) {
       Collection<?> given =
           value instanceof Collection<?> many ? many : value == null ? List.of() : List.of(value);
       List<@Nullable Object> items = new ArrayList<>(given.size());
       for (Object item : given) {
-        items.add(item == null ? null : convert(item, pulledAs));
+        items.add(item == null ? null : convert(item, names));
       }
       return declared == List.class ? Collections.unmodifiableList(items) : new ValueSet(items);
     }
     if (value == null && declared.isPrimitive()) {
       throw refusal("has no value: declare it as " + target.getSimpleName() + " to allow that");
     }
-    Object converted = value == null ? null : convert(value, pulledAs);
+    Object converted = value == null ? null : convert(value, names);
     return declared == Optional.class ? Optional.ofNullable(converted) : converted;
   }
 
-  private Object convert(Object value, UnaryOperator<Keyword> pulledAs) {
+  private Object convert(Object value, PulledNames names) {
     if (target.isInstance(value)) {
       return value;
     }
     Object converted =
         switch (value) {
-          case Map<?, ?> ref when takesKeywords() ->
-              ref.get(IDENT) instanceof Keyword ident ? convert(ident, pulledAs) : null;
+          case Map<?, ?> ref when takesKeywords() -> {
+            // A since view hides an old ident's own fact, and a wildcard gives only the id.
+            Object ident =
+                ref.get(IDENT) == null && ref.get(ID) instanceof Long e
+                    ? names.schema().ident(e)
+                    : ref.get(IDENT);
+            yield ident instanceof Keyword ? convert(ident, names) : null;
+          }
           case Map<?, ?> ref when target == Long.class -> ref.get(ID);
           case Map<?, ?> _, List<?> _ when target.isRecord() ->
-              RecordShape.of(target).read(value, pulledAs);
+              RecordShape.of(target).read(value, names);
           case Keyword keyword when target == String.class -> keyword.text();
           case Keyword keyword -> constants.get(plain(keyword.name()));
           case Long number when target == Integer.class && number == number.intValue() ->

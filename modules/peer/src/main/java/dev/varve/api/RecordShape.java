@@ -20,7 +20,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,16 +139,15 @@ final class RecordShape {
     return new Keyword("record/component" + component);
   }
 
-  /** Takes a way to find the name that an attribute had when the result was pulled. */
-  Object read(@Nullable Object result, UnaryOperator<Keyword> pulledAs) {
+  Object read(@Nullable Object result, PulledNames names) {
     @Nullable Object[] values = new Object[components.size()];
     if (result instanceof Map<?, ?> map) {
       for (int i = 0; i < values.length; i++) {
-        values[i] = components.get(i).reader().read(valueIn(map, i, pulledAs), pulledAs);
+        values[i] = components.get(i).reader().read(valueIn(map, i, names), names);
       }
     } else if (result instanceof List<?> row && row.size() == values.length) {
       for (int i = 0; i < values.length; i++) {
-        values[i] = components.get(i).reader().read(row.get(i), pulledAs);
+        values[i] = components.get(i).reader().read(row.get(i), names);
       }
     } else {
       throw VarveException.invalid(
@@ -166,13 +164,13 @@ final class RecordShape {
   }
 
   /** Finds a component's value in a pulled entity, or in a row whose columns have names. */
-  private @Nullable Object valueIn(Map<?, ?> map, int place, UnaryOperator<Keyword> pulledAs) {
+  private @Nullable Object valueIn(Map<?, ?> map, int place, PulledNames names) {
     Component component = components.get(place);
     boolean isRow = map instanceof KeyedRow;
     List<Object> keys = new ArrayList<>(List.of(ownKey(place)));
     for (Keyword spelling : component.spellings()) {
       keys.add(isRow ? spelling.text() : spelling);
-      keys.add(pulledAs.apply(spelling));
+      keys.add(names.atBasis(spelling));
     }
     for (String column : component.columns()) {
       // An attribute with no namespace is not a column of the same name, as a key from :as is.

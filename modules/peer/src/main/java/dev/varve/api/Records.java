@@ -1,9 +1,6 @@
 package dev.varve.api;
 
-import dev.varve.model.Attribute;
-import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +36,7 @@ public final class Records {
 
   /** Reads a pulled entity, or a row of a query, as a record. */
   public static <R extends Record> R read(Class<R> type, @Nullable Object result) {
-    return type.cast(RecordShape.of(type).read(result, name -> name));
+    return type.cast(RecordShape.of(type).read(result, PulledNames.UNKNOWN));
   }
 
   /**
@@ -48,12 +45,6 @@ public final class Records {
    */
   public static <R extends Record> R read(
       Class<R> type, @Nullable Object result, Schema schema, Schema newest) {
-    UnaryOperator<Keyword> pulledAs =
-        name -> {
-          Attribute known = (schema.attribute(name) != null ? schema : newest).attribute(name);
-          Attribute then = known == null ? null : schema.attribute(known.id());
-          return then == null ? name : then.ident();
-        };
-    return type.cast(RecordShape.of(type).read(result, pulledAs));
+    return type.cast(RecordShape.of(type).read(result, new PulledNames(schema, newest)));
   }
 }

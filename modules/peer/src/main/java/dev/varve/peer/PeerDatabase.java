@@ -204,7 +204,7 @@ final class PeerDatabase implements Database {
   public <R extends Record> @Nullable R pull(Class<R> type, Object entity) {
     return time.read(() -> {
       Map<Keyword, Object> pulled = pull(patternOf(type), entity);
-      return pulled == null ? null : Records.read(type, pulled);
+      return pulled == null ? null : Records.read(type, pulled, schema(), schema());
     });
   }
 

@@ -1,0 +1,23 @@
+package dev.varve.api;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
+
+/**
+ * What a record needs to know of the names in a result.
+ *
+ * @param schema that of the basis, which names the entities that have idents
+ * @param newest the one that knows every later name of an attribute
+ */
+record PulledNames(Schema schema, Schema newest) {
+  /** For a result that came without its schema. */
+  static final PulledNames UNKNOWN = new PulledNames(Schema.BUILT_IN, Schema.BUILT_IN);
+
+  /** Returns the name under which a wildcard gave an attribute. */
+  Keyword atBasis(Keyword name) {
+    Attribute known = (schema.attribute(name) != null ? schema : newest).attribute(name);
+    Attribute then = known == null ? null : schema.attribute(known.id());
+    return then == null ? name : then.ident();
+  }
+}
