@@ -84,6 +84,10 @@
                 <shadedPattern>dev.varve.shaded.org.bouncycastle</shadedPattern>
               </relocation>
               <relocation>
+                <pattern>org.joda</pattern>
+                <shadedPattern>dev.varve.shaded.org.joda</shadedPattern>
+              </relocation>
+              <relocation>
                 <pattern>org.pcollections</pattern>
                 <shadedPattern>dev.varve.shaded.org.pcollections</shadedPattern>
               </relocation>

@@ -14,6 +14,11 @@
       <groupId>dev.varve</groupId>
       <artifactId>varve-db</artifactId>
     </dependency>
+    <!-- For its copy of the time zones' rules. A newer one can change past answers: say so in the changelog. -->
+    <dependency>
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+    </dependency>
     <dependency>
       <groupId>dev.varve</groupId>
       <artifactId>varve-simhost</artifactId>
