@@ -55,9 +55,10 @@ final class Collector {
 
   void step() {
     Catalog catalog = term.catalog();
+    delete(term.takeAbandoned(catalog));
     long copiedT = copiedT(catalog.log());
     if (host.nowNs() - nextSweepNs >= 0) {
-      long graceNs = swept ? grace.toNanos() : grace.toNanos() / INHERITED_SHARE;
+      long graceNs = swept ? grace.toNanos() : inherited(grace).toNanos();
       long nowNs = host.nowNs();
       nextSweepNs = nowNs + Math.min(graceNs, grace.toNanos() / SWEEPS_PER_GRACE);
       sweep(catalog, copiedT, nowNs, graceNs);
@@ -93,6 +94,29 @@ final class Collector {
         due.add(job);
       }
     }
+    delete(due);
+  }
+
+  /**
+   * Deletes the dead runs of a catalog that nobody can change, which takes no term. They may be
+   * what fills the log's disks.
+   */
+  static void deleteDeadRuns(Host host, SegmentStore store, Catalog catalog) {
+    List<SegmentId.Job> dead =
+        catalog.dead(host.await(store.jobs())).stream()
+            .filter(job -> Term.Kind.of(job) == Term.Kind.RUN)
+            .toList();
+    if (!dead.isEmpty()) {
+      host.await(store.delete(dead));
+    }
+  }
+
+  /** Returns the grace of jobs that were dead before an indexer looked. */
+  static Duration inherited(Duration grace) {
+    return grace.dividedBy(INHERITED_SHARE);
+  }
+
+  private void delete(List<SegmentId.Job> due) {
     if (!due.isEmpty()) {
       host.await(store.delete(due));
       collected.add(due.size());

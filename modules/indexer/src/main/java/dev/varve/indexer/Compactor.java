@@ -6,13 +6,16 @@ import dev.varve.model.Search;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.SegmentId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /**
  * Merges neighbouring pieces of one kind, runs or stretches, as their {@link Tiering} advises. Each
@@ -36,6 +39,7 @@ final class Compactor<T> {
   private final Crew crew;
   private final Pieces<T> pieces;
   private final Tiering tiering;
+  private final Duration longestRest;
   private final LongAdder merges;
   private final List<Running<T>> running = new ArrayList<>();
   private volatile boolean behind;
@@ -47,7 +51,9 @@ final class Compactor<T> {
       Workshop workshop,
       Crew crew,
       Pieces<T> pieces,
-      Tiering tiering) {
+      Tiering tiering,
+      Duration longestRest) {
+    this.longestRest = longestRest;
     this.host = host;
     this.term = term;
     this.pacer = pacer;
@@ -115,10 +121,32 @@ final class Compactor<T> {
 
   private void start(List<T> neighbours, int tier, boolean imported) {
     CompletableFuture<Unit> done =
-        host.spawnHeavy(
-            "merge", () -> term.retry("a merge", () -> merge(neighbours, imported, tier >= LARGE)));
+        host.spawnHeavy("merge", () -> insist(() -> merge(neighbours, imported, tier >= LARGE)));
     term.watch(done);
     running.add(new Running<>(neighbours, tier, done));
+  }
+
+  /**
+   * A merge that has no room takes what there is, so it leaves flushes ever more time between
+   * tries.
+   */
+  private Unit insist(Supplier<Unit> merge) {
+    AtomicLong restNs = new AtomicLong();
+    return term.retry(
+        "a merge",
+        () -> {
+          if (restNs.get() > 0) {
+            host.awaitAtMost(Duration.ofNanos(restNs.get()), term.ended());
+            term.checkNotEnded();
+          }
+          long startNs = host.nowNs();
+          try {
+            return merge.get();
+          } finally {
+            restNs.updateAndGet(
+                last -> Math.min(longestRest.toNanos(), 2 * last + host.nowNs() - startNs));
+          }
+        });
   }
 
   /**

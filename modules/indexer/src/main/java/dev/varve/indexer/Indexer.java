@@ -13,6 +13,7 @@ import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -91,6 +92,7 @@ public final class Indexer implements AutoCloseable {
       new Helper(host, indexer.workshop, config).serve();
     }
     host.spawn(indexer::run);
+    host.spawn(indexer::collectWhileTheCatalogStandsStill);
     return indexer;
   }
 
@@ -164,6 +166,29 @@ public final class Indexer implements AutoCloseable {
     return Unit.UNIT;
   }
 
+  /** While the log's disks are full no term can begin, so this needs none. */
+  private Unit collectWhileTheCatalogStandsStill() {
+    Duration pause =
+        Collections.max(
+            List.of(
+                Collector.inherited(config.timing().grace()),
+                config.timing().lease().multipliedBy(3)));
+    long seenVersion = 0;
+    while (!closed) {
+      try {
+        RefReader.Ref ref = host.await(refs.peek(Catalog.REF));
+        if (ref.version() > 0 && ref.version() == seenVersion) {
+          Collector.deleteDeadRuns(host, store, Catalog.decode(ref));
+        }
+        seenVersion = ref.version();
+      } catch (VarveException e) {
+        LOG.debug("{} cannot look for dead runs: {}", host.name(), e.getMessage());
+      }
+      host.await(host.delay(pause));
+    }
+    return Unit.UNIT;
+  }
+
   /** Tries to take the epoch and, if that works, returns when the term has ended. */
   private void serve(RefReader.Ref seen) {
     Term next = new Term(host, refs, seen, config.timing().poll());
@@ -204,10 +229,24 @@ public final class Indexer implements AutoCloseable {
     Pacer pacer = new Pacer(host, config.limits().mergeBytesPerSecond());
     Compactor<RunRef> runs =
         new Compactor<>(
-            host, current, pacer, workshop, crew, new Pieces.OfRuns(workshop), config.runTiers());
+            host,
+            current,
+            pacer,
+            workshop,
+            crew,
+            new Pieces.OfRuns(workshop),
+            config.runTiers(),
+            config.timing().grace());
     Compactor<Stretch> stretches =
         new Compactor<>(
-            host, current, pacer, workshop, crew, new Pieces.OfStretches(), config.logTiers());
+            host,
+            current,
+            pacer,
+            workshop,
+            crew,
+            new Pieces.OfStretches(),
+            config.logTiers(),
+            config.timing().grace());
     current.repeat(
         "planning merges",
         () -> {

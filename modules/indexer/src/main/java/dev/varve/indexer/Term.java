@@ -1,7 +1,9 @@
 package dev.varve.indexer;
 
+import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.Tombstones;
+import dev.varve.index.run.RunRef;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -18,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +53,8 @@ final class Term {
   private final LongAdder failures;
   private final CompletableFuture<Unit> ended = new CompletableFuture<>();
   private final Set<SegmentId.Job> running = new LinkedHashSet<>();
+  private final Set<SegmentId.Job> published = new LinkedHashSet<>();
+  private final Set<SegmentId.Job> abandoned = new LinkedHashSet<>();
   private long nextJob;
   private CompletableFuture<Unit> lastUpdate = Unit.done();
   private long version;
@@ -106,6 +111,16 @@ final class Term {
   /** Lets go of a job that has been published or given up. */
   synchronized void finish(SegmentId.Job job) {
     running.remove(job);
+    if (!published.remove(job)) {
+      abandoned.add(job);
+    }
+  }
+
+  /** Hands over the jobs that were given up and are dead in a catalog. No reader knows of them. */
+  synchronized List<SegmentId.Job> takeAbandoned(Catalog committed) {
+    List<SegmentId.Job> dead = committed.dead(List.copyOf(abandoned));
+    dead.forEach(abandoned::remove);
+    return dead;
   }
 
   private synchronized Tombstones tombstones() {
@@ -149,6 +164,13 @@ final class Term {
       checkNotEnded();
     }
     version++;
+    synchronized (this) {
+      Stream.concat(
+              next.root().runs().stream().map(RunRef::job),
+              next.log().stretches().stream().map(Stretch::job))
+          .filter(running::contains)
+          .forEach(published::add);
+    }
     catalog = next;
   }
 

@@ -130,6 +130,11 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public Room room() {
+    return new Room(root.toFile().getTotalSpace(), root.toFile().getUsableSpace());
+  }
+
+  @Override
   public void syncDirectory(String directory) throws IOException {
     sync(resolve(directory));
   }

@@ -67,6 +67,11 @@ public interface Disk {
   /** Deletes a file if it exists. Those who have it open can still read it. */
   void delete(String path) throws IOException;
 
+  /** The size of a file system, and how much of it can still be written. */
+  record Room(long totalBytes, long freeBytes) {}
+
+  Room room() throws IOException;
+
   /** Makes a directory's entries durable. The top directory is the empty string. */
   void syncDirectory(String directory) throws IOException;
 

@@ -48,6 +48,8 @@ final class Shelf implements AutoCloseable {
   static final String DIRECTORY = "segments";
 
   private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
+  private static final long MIB = 1 << 20;
+  private static final long MOST_RESERVE_BYTES = 256 * MIB;
   private static final int WRITE_THREADS = 8;
   private static final Pattern NAME =
       Pattern.compile(
@@ -259,6 +261,7 @@ final class Shelf implements AutoCloseable {
               done.complete(Unit.UNIT);
               return;
             }
+            checkRoom(file.length);
             try (Disk.OpenFile out = disk.create(temporary)) {
               out.write(0, file, 0, file.length);
               out.sync();
@@ -270,6 +273,16 @@ final class Shelf implements AutoCloseable {
           }
         });
     return done;
+  }
+
+  /** Without a log that can be written, nothing could be declared dead and deleted. */
+  private void checkRoom(int bytes) throws IOException {
+    Disk.Room room = disk.room();
+    long reserve = Math.min(MOST_RESERVE_BYTES, room.totalBytes() / (20 * MIB) * MIB);
+    if (reserve > 0 && room.freeBytes() - bytes < reserve) {
+      throw new IOException(
+          "No space left on device, but for " + reserve + " bytes kept for the log");
+    }
   }
 
   /** Gives every staged file its name, with one sync of the directory for them all. */

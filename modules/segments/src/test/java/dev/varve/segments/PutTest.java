@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.SegmentId;
@@ -108,6 +109,23 @@ class PutTest {
     w.world.runFor(Duration.ofSeconds(4));
     w.put(2, 2);
     assertThat(w.world.network().calls().get("segments.put")).isEqualTo(3 + 2);
+  }
+
+  @Test
+  void aKeeperLeavesRoomForTheLog() {
+    SegmentWorld w = new SegmentWorld(5, 1);
+    Disk disk = w.hosts.get("s0").disk();
+    w.world.await(
+        w.hosts
+            .get("s0")
+            .spawn(() -> {
+              disk.replace("filler", new byte[19 << 20]);
+              return Unit.UNIT;
+            }));
+    w.world.disk("s0").capacity(20 << 20);
+    assertThatThrownBy(() -> w.put(1, 1)).hasMessageContaining("kept for the log");
+    w.world.disk("s0").capacity(21 << 20);
+    w.check(w.client, w.put(2, 2));
   }
 
   @Test

@@ -94,6 +94,12 @@ public final class SimDisk {
     }
 
     @Override
+    public Room room() {
+      return new Room(
+          capacity, capacity == Long.MAX_VALUE ? capacity : Math.max(0, capacity - usedBytes()));
+    }
+
+    @Override
     public void syncDirectory(String directory) throws IOException {
       List<Move> covered = unsynced.stream().filter(m -> m.directory().equals(directory)).toList();
       take(SYNC_NS);
