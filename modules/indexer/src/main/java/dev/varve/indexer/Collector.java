@@ -20,9 +20,10 @@ import java.util.concurrent.atomic.LongAdder;
  * Trims the log tail and deletes dead jobs. For one thread.
  *
  * <p>Neither step drops a copy of a transaction until the stretch that now holds it has all its
- * copies. The grace period is only a kindness to readers, who can also go on from a newer root, so
- * it is kept in memory. Jobs that are dead when a term begins get only a little of it: a whole one
- * for each term would let them fill the disks while indexers keep failing.
+ * copies, or two if waiting for a keeper would fill the other disks. The grace period is only a
+ * kindness to readers, who can also go on from a newer root, so it is kept in memory. Jobs that are
+ * dead when a term begins get only a little of it: a whole one for each term would let them fill
+ * the disks while indexers keep failing.
  */
 final class Collector {
   private static final int SWEEPS_PER_GRACE = 8;
@@ -70,12 +71,17 @@ final class Collector {
     }
   }
 
-  /** Returns the t up to which every stretch has all its copies. */
+  /** Returns the t up to which every stretch has all the copies that it can be given. */
   private long copiedT(SealedLog sealed) {
     copied.retainAll(new HashSet<>(sealed.stretches()));
     for (Stretch stretch : sealed.stretches()) {
       if (!copied.contains(stretch) && !host.await(store.fullyCopied(stretch.segments()))) {
-        return stretch.afterT();
+        List<SegmentId> rest =
+            sealed.stretches().stream()
+                .filter(other -> !copied.contains(other))
+                .flatMap(other -> other.segments().stream())
+                .toList();
+        return host.await(store.mustDoWithTwoCopies(rest)) ? sealed.lastT() : stretch.afterT();
       }
       copied.add(stretch);
     }

@@ -61,4 +61,17 @@ class GarbageTest {
     rig.world.runFor(Duration.ofSeconds(15));
     assertThat(dead()).noneMatch(job -> Term.Kind.of(job) == Term.Kind.RUN);
   }
+
+  @Test
+  void theTailIsTrimmedWithoutAThirdCopyOnceDisksFill() {
+    rig.copying = false;
+    rig.start("a");
+    rig.write(20);
+    rig.awaitIndexed();
+    rig.world.runFor(Duration.ofSeconds(2));
+    assertThat(rig.log.trimmedT()).isZero();
+    rig.filling = true;
+    rig.world.runFor(Duration.ofSeconds(2));
+    assertThat(rig.log.trimmedT()).isEqualTo(20);
+  }
 }

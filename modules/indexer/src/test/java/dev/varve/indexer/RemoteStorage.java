@@ -114,6 +114,11 @@ final class RemoteStorage implements LogStore, Refs, SegmentStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> mustDoWithTwoCopies(List<SegmentId> ids) {
+    return CompletableFuture.completedFuture(rig.filling);
+  }
+
+  @Override
   public CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids) {
     return call("unseen", () -> rig.segments.unseen(ids));
   }

@@ -64,6 +64,7 @@ final class Rig {
   List<String> crew = List.of();
   RefReader.Ref staleRef;
   boolean copying = true;
+  boolean filling;
   Supplier<Duration> putTime = () -> Duration.ZERO;
   Map<String, Duration> extraPutTime = Map.of();
   Position position;

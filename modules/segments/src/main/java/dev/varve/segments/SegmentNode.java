@@ -101,6 +101,7 @@ public final class SegmentNode implements AutoCloseable {
     node.serve(
         SegmentFolder.INSPECT_DELETED,
         _ -> host.spawnHeavy("inspect", () -> SegmentFolder.inspectDeleted(host.disk())));
+    node.serve(SegmentProtocol.ROOM, _ -> host.spawn(() -> host.disk().room()));
     node.serve(SegmentProtocol.DELETE, request -> node.shelf.delete(request.jobs()));
     node.serve(Neighbours.HEARTBEAT, beat -> host.spawn(() -> node.balancer.answer(beat)));
     node.loop.execute(node::load);

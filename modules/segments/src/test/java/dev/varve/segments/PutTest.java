@@ -91,6 +91,18 @@ class PutTest {
   }
 
   @Test
+  void twoCopiesMustDoWhileAKeeperIsDownAndDisksFill() {
+    SegmentWorld w = new SegmentWorld(4, 3);
+    w.hosts.get("s2").kill();
+    List<SegmentId> ids = w.fill(3);
+    assertThat(w.world.await(w.client.mustDoWithTwoCopies(ids))).isFalse();
+    w.world.disk("s0").capacity(w.world.disk("s0").usedBytes() * 3 / 2);
+    assertThat(w.world.await(w.client.mustDoWithTwoCopies(ids))).isTrue();
+    w.hosts.get("s1").kill();
+    assertThat(w.world.await(w.client.mustDoWithTwoCopies(ids))).isFalse();
+  }
+
+  @Test
   void aFrozenKeeperDoesNotHoldUpTheRetryOfAnotherOnesRefusal() {
     SegmentWorld w = new SegmentWorld(8, 3);
     w.fill(1);

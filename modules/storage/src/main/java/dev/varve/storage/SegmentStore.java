@@ -22,6 +22,14 @@ public interface SegmentStore extends SegmentReader {
    */
   CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids);
 
+  /**
+   * Tells whether segments have two copies each, and must do with those: a keeper is down, and
+   * another has used over half of its disk.
+   */
+  default CompletableFuture<Boolean> mustDoWithTwoCopies(List<SegmentId> ids) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   /** Returns those of these segments of which no node that answers reports a sound copy. */
   CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids);
 

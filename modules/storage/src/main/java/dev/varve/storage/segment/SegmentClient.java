@@ -12,6 +12,7 @@ import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import dev.varve.storage.segment.Keepers.Keeper;
 import dev.varve.storage.segment.SegmentProtocol.Range;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
@@ -28,6 +30,8 @@ import java.util.function.Function;
  */
 public final class SegmentClient implements SegmentStore {
   private static final int SURVEY_PAGE = 2048;
+
+  private static final Duration ROOM_TIMEOUT = Duration.ofSeconds(1);
 
   private final Host host;
   private final UUID database;
@@ -75,10 +79,40 @@ public final class SegmentClient implements SegmentStore {
   @Override
   public CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids) {
     Keepers keepers = roster.keepers();
+    return haveCopies(keepers, ids, keepers.copies());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mustDoWithTwoCopies(List<SegmentId> ids) {
+    Keepers keepers = roster.keepers();
+    AtomicBoolean down = new AtomicBoolean();
+    AtomicBoolean filling = new AtomicBoolean();
+    List<CompletableFuture<?>> asked = new ArrayList<>();
+    for (Keeper keeper : keepers.all()) {
+      asked.add(
+          host.network()
+              .call(keeper.address(), SegmentProtocol.ROOM, Unit.UNIT, ROOM_TIMEOUT)
+              .whenComplete((room, _) -> {
+                if (room == null) {
+                  down.set(true);
+                } else if (room.freeBytes() < room.totalBytes() / 2) {
+                  filling.set(true);
+                }
+              }));
+    }
+    return Unit.all(asked)
+        .exceptionally(_ -> Unit.UNIT)
+        .thenCompose(_ ->
+            down.get() && filling.get()
+                ? haveCopies(keepers, ids, 2)
+                : CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> haveCopies(Keepers keepers, List<SegmentId> ids, int copies) {
     Map<Keeper, List<SegmentId>> asks = new LinkedHashMap<>();
     Map<SegmentId, Integer> lacking = new HashMap<>();
     for (SegmentId id : new LinkedHashSet<>(ids)) {
-      lacking.put(id, keepers.copies());
+      lacking.put(id, copies);
       keepers
           .takers(id.shard())
           .forEach(keeper -> asks.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(id));

@@ -1,5 +1,6 @@
 package dev.varve.storage.segment;
 
+import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
@@ -24,6 +25,7 @@ public final class SegmentProtocol {
   public static final Rpc<Survey, Holdings> SURVEY =
       internal("survey", Survey.class, Holdings.class);
   public static final Rpc<Unit, Jobs> JOBS = internal("jobs", Unit.class, Jobs.class);
+  public static final Rpc<Unit, Disk.Room> ROOM = internal("room", Unit.class, Disk.Room.class);
   public static final Rpc<Jobs, Unit> DELETE = internal("delete", Jobs.class, Unit.class);
 
   /**
