@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +92,8 @@ public final class Indexer implements AutoCloseable {
     if (!others.isEmpty()) {
       new Helper(host, indexer.workshop, config).serve();
     }
-    host.spawn(indexer::run);
-    host.spawn(indexer::collectWhileTheCatalogStandsStill);
+    host.spawn(() -> indexer.keepUp(indexer::run));
+    host.spawn(() -> indexer.keepUp(indexer::collectWhileTheCatalogStandsStill));
     return indexer;
   }
 
@@ -122,6 +123,19 @@ public final class Indexer implements AutoCloseable {
                   ? (double) figure.applyAsLong(current.catalog())
                   : 0;
             });
+  }
+
+  /** Runs a duty in a task of its own, so that an Error too is logged and ends only that task. */
+  private Unit keepUp(Callable<Unit> duty) {
+    while (!closed) {
+      try {
+        host.await(host.spawn(duty));
+      } catch (VarveException e) {
+        LOG.error("{} failed, and starts again", host.name(), e);
+        host.await(host.delay(beat));
+      }
+    }
+    return Unit.UNIT;
   }
 
   private Unit run() {

@@ -102,7 +102,9 @@ final class Mender implements AutoCloseable {
     for (SegmentId id = take(); id != null; id = take()) {
       try {
         if (shelf.takesSegments() && shelf.holding(id) == SegmentProtocol.Holding.LACKING) {
-          mend(id);
+          // In a task of its own, so that no failure of any kind ends this worker.
+          SegmentId lacking = id;
+          host.await(host.spawn(() -> mend(lacking)));
         }
       } catch (VarveException e) {
         LOG.warn("{} cannot fetch {} now: {}", host.name(), id, e.getMessage());
@@ -113,13 +115,14 @@ final class Mender implements AutoCloseable {
     return Unit.UNIT;
   }
 
-  private void mend(SegmentId id) {
+  private Unit mend(SegmentId id) {
     long startNs = host.nowNs();
     byte[] file = new SegmentFile(database, id).encode(host.await(client.readAll(id)));
     try {
       host.await(shelf.store(id, file, () -> true));
       mendedCount.increment();
       mendedBytes.add(file.length);
+      return Unit.UNIT;
     } catch (VarveException e) {
       if (e.getCause() instanceof IOException) {
         host.await(host.delay(REST_AFTER_REFUSAL));
