@@ -13,6 +13,7 @@ import dev.varve.quorum.Protocol.Verdict;
 import dev.varve.quorum.Protocol.Vote;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
+import dev.varve.runtime.Network;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.tail.Group;
@@ -41,6 +42,7 @@ final class EpochWriter implements LogWriter {
   private static final int MAX_CALLS_PER_MEMBER = 1024;
   private static final int TICKS_BETWEEN_RESENDS = 4;
   private static final int MAX_BYTES_TO_OVERTAKE = 1 << 20;
+  private static final int SLOW_BYTES_PER_MS = 4000;
   private static final Duration ANNOUNCE_AFTER = Duration.ofMillis(5);
 
   /** An append or a confirmation that a caller is waiting for. */
@@ -250,8 +252,7 @@ final class EpochWriter implements LogWriter {
       link.calls++;
       link.bytes += size;
       link.awaited = true;
-      electorate
-          .call(link.member, Protocol.APPEND, new Append(beat(true), record))
+      call(link.member, record)
           .whenCompleteAsync(
               (vote, _) -> {
                 link.calls--;
@@ -263,6 +264,26 @@ final class EpochWriter implements LogWriter {
               },
               loop);
     }
+  }
+
+  /** Beats must get past a large record, or the lease would lapse while it is on its way. */
+  private CompletableFuture<Vote> call(Member member, LogRecord record) {
+    Append append = new Append(beat(true), record);
+    return record.frames().length <= Network.LARGE_MESSAGE
+        ? electorate.call(member, Protocol.APPEND, append)
+        : host.network()
+            .callApart(
+                electorate.view().address(member), Protocol.APPEND, append, patienceForAppends());
+  }
+
+  /** Leaves time for a slow link to carry the large records to every member. */
+  private Duration patienceForAppends() {
+    long bytes =
+        pending.values().stream()
+            .mapToLong(append -> append.record.frames().length)
+            .filter(size -> size > Network.LARGE_MESSAGE)
+            .sum();
+    return config.patience().plusMillis(bytes * group.everyone().size() / SLOW_BYTES_PER_MS);
   }
 
   /** Notes any reply, and tells whether this writer goes on. */
@@ -395,7 +416,8 @@ final class EpochWriter implements LogWriter {
     boolean inTouch = group.isQuorum(n -> links.containsKey(n) && links.get(n).silentTicks < limit);
     unheardTicks = inTouch ? 0 : unheardTicks + 1;
     stalledTicks = pending.isEmpty() && unconfirmed.isEmpty() ? 0 : stalledTicks + 1;
-    if (Math.max(stalledTicks, unheardTicks) > config.patience().dividedBy(config.tick())) {
+    if (unheardTicks > config.patience().dividedBy(config.tick())
+        || stalledTicks > patienceForAppends().dividedBy(config.tick())) {
       end(
           new VarveException(
               ErrorCode.UNAVAILABLE,

@@ -203,6 +203,17 @@ class LogTest {
   }
 
   @Test
+  void aWriterOutlastsALargeRecordThatIsSlowToArrive() {
+    Rig rig = Rig.of(3);
+    LogWriter writer = rig.writer("a");
+    SimNetwork.Trap slow = rig.world.network().hold(SimNetwork.requests("log.append"));
+    CompletableFuture<Unit> large = writer.append(batch(1, "x".repeat(3_900_000)));
+    rig.run(5000);
+    slow.close();
+    rig.await(large);
+  }
+
+  @Test
   void rolesAreKeptToTheirCalls() {
     Rig rig = Rig.of(3);
     QuorumClient peer = rig.client("peer", Role.PEER);

@@ -15,6 +15,9 @@ public interface Network {
   /** The largest request or reply, in bytes. */
   int MAX_MESSAGE = 96 << 20;
 
+  /** A message over this size can take a slow link longer than a lease lasts. */
+  int LARGE_MESSAGE = 2 << 20;
+
   /** Who made a call, as its credentials say. */
   record Caller(String name, Role role) {}
 
@@ -28,9 +31,16 @@ public interface Network {
    * with {@code UNAVAILABLE} if the request certainly reached no handler, with {@code
    * UNKNOWN_OUTCOME} if it may have and no reply came in time, and otherwise with whatever {@link
    * dev.varve.model.VarveException} the handler raised. Only a {@link Refusal} shows that the node
-   * is gone. Callbacks run on a network thread.
+   * is gone. Time is not up while a large reply from that node is arriving. Callbacks run on a
+   * network thread.
    */
   <Q, R> CompletableFuture<R> call(Address to, Rpc<Q, R> rpc, Q request, Duration timeout);
+
+  /** As {@link #call}, for a large request that later calls must not wait behind. */
+  default <Q, R> CompletableFuture<R> callApart(
+      Address to, Rpc<Q, R> rpc, Q request, Duration timeout) {
+    return call(to, rpc, request, timeout);
+  }
 
   /**
    * Makes a call on this thread, if a connection for that is at hand. For {@link Host#exchange}.

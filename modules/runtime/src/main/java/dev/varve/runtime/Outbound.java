@@ -33,10 +33,13 @@ final class Outbound extends Wire {
    */
   private static final long SILENCE_NS = Duration.ofSeconds(2).toNanos();
 
+  /** The seconds for which a call may outlast its time, behind a large reply that is moving. */
+  private static final int MOST_EXTENSIONS = 120;
+
   private final class Call<R> {
     final Rpc<?, R> rpc;
     final CompletableFuture<R> reply;
-    final Future<?> timeout;
+    Future<?> timeout;
     byte @Nullable [] unsent;
 
     Call(Rpc<?, R> rpc, byte[] request, CompletableFuture<R> reply, Future<?> timeout) {
@@ -103,7 +106,7 @@ final class Outbound extends Wire {
             request,
             reply,
             loop.schedule(
-                () -> expire(id, timeout),
+                () -> expire(id, timeout, MOST_EXTENSIONS),
                 TimeUnit.NANOSECONDS.convert(timeout),
                 TimeUnit.NANOSECONDS));
     if (endedBecause != null) {
@@ -185,9 +188,12 @@ final class Outbound extends Wire {
     send(channel, new ByteWriter(48).writeVarLong(id).writeString(call.rpc.name()), request);
   }
 
-  private void expire(long id, Duration timeout) {
-    Call<?> call = calls.remove(id);
-    if (call != null) {
+  private void expire(long id, Duration timeout, int extensions) {
+    Call<?> call = calls.get(id);
+    if (call != null && extensions > 0 && isReceivingLargeMessage()) {
+      call.timeout = loop.schedule(() -> expire(id, timeout, extensions - 1), 1, TimeUnit.SECONDS);
+    } else if (call != null) {
+      calls.remove(id);
       call.fail("nothing came within " + timeout.toMillis() + " ms");
       dropIfSilent();
       closeIfDrained();
@@ -201,7 +207,10 @@ final class Outbound extends Wire {
   }
 
   private void dropIfSilent() {
-    if (ready != null && expecting && System.nanoTime() - expectingSinceNs > SILENCE_NS) {
+    if (ready != null
+        && expecting
+        && !isReceivingLargeMessage()
+        && System.nanoTime() - expectingSinceNs > SILENCE_NS) {
       end("the connection went silent", false);
       ready.close();
     }

@@ -73,6 +73,7 @@ final class TlsNetwork implements SystemHost.Link {
   private final long bytesPerKey;
   private final LongAdder renewals;
   private final Map<Address, Route> routes = new ConcurrentHashMap<>();
+  private final Map<Address, Route> sideRoutes = new ConcurrentHashMap<>();
   private final Map<Address, BlockingPool> pools = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
@@ -124,6 +125,17 @@ final class TlsNetwork implements SystemHost.Link {
 
   @Override
   public <Q, R> CompletableFuture<R> call(Address to, Rpc<Q, R> rpc, Q request, Duration timeout) {
+    return call(routes, to, rpc, request, timeout);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> callApart(
+      Address to, Rpc<Q, R> rpc, Q request, Duration timeout) {
+    return call(sideRoutes, to, rpc, request, timeout);
+  }
+
+  private <Q, R> CompletableFuture<R> call(
+      Map<Address, Route> ways, Address to, Rpc<Q, R> rpc, Q request, Duration timeout) {
     byte[] bytes = rpc.request().encode(request);
     if (bytes.length > MAX_MESSAGE) {
       return CompletableFuture.failedFuture(
@@ -132,7 +144,7 @@ final class TlsNetwork implements SystemHost.Link {
               "the request takes " + bytes.length + " bytes, and the limit is " + MAX_MESSAGE));
     }
     CompletableFuture<R> reply = new CompletableFuture<>();
-    Route route = routes.computeIfAbsent(to, Route::new);
+    Route route = ways.computeIfAbsent(to, Route::new);
     try {
       route.loop.execute(() -> route.connection().call(rpc, bytes, timeout, reply));
     } catch (RejectedExecutionException e) {
@@ -217,6 +229,7 @@ final class TlsNetwork implements SystemHost.Link {
     // A call that still waits for a look-up has no channel whose closing would fail it.
     if (!loops.isShuttingDown()) {
       routes.values().forEach(route -> route.loop.execute(route::abandon));
+      sideRoutes.values().forEach(route -> route.loop.execute(route::abandon));
     }
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
   }

@@ -44,6 +44,31 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int GATHERED_BYTES = 128 << 10;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
 
+  /** Cuts messages out of the stream, and notes when part of a large one last came. */
+  private static final class Frames extends LengthFieldBasedFrameDecoder {
+    private boolean arriving;
+    private long arrivedNs;
+
+    Frames() {
+      super(MAX_FRAME, 0, 4, 0, 4);
+    }
+
+    @Override
+    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+      Object frame = super.decode(context, in);
+      if (frame == null
+          && in.readableBytes() >= 4
+          && in.getInt(in.readerIndex()) > Network.LARGE_MESSAGE) {
+        arriving = true;
+        arrivedNs = System.nanoTime();
+      }
+      return frame;
+    }
+  }
+
+  private static final long STALLED_NS = Duration.ofSeconds(2).toNanos();
+
+  private final Frames frames = new Frames();
   private final UUID database;
   private final LongAdder sentBytes;
   private final LongAdder receivedBytes;
@@ -78,13 +103,12 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   final void install(Channel channel, SslHandler tls) {
     tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT.toMillis());
     tls.setCloseNotifyFlushTimeoutMillis(1);
-    channel
-        .pipeline()
-        .addLast(
-            tls,
-            new FlushConsolidationHandler(256, true),
-            new LengthFieldBasedFrameDecoder(MAX_FRAME, 0, 4, 0, 4),
-            this);
+    channel.pipeline().addLast(tls, new FlushConsolidationHandler(256, true), frames, this);
+  }
+
+  /** Tells whether a large message is coming in, or has just done so. Others wait behind it. */
+  final boolean isReceivingLargeMessage() {
+    return frames.arriving && System.nanoTime() - frames.arrivedNs < STALLED_NS;
   }
 
   /** Returns how much has passed under this connection's keys, both ways. */
