@@ -90,7 +90,11 @@ public final class RunningSource extends Source {
 
   @Override
   long lastT() {
-    return host.await(quorum.status()).committedT();
+    LogStatus status = host.await(quorum.status());
+    if (status.nodes().stream().allMatch(node -> node.state() == LogStatus.State.UNREACHABLE)) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "no log node said how far the log has got");
+    }
+    return status.committedT();
   }
 
   @Override

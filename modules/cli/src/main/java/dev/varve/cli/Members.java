@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,15 +93,20 @@ final class Members {
     }
 
     void changeLog(@Nullable String leaving, Cluster.@Nullable Node joining) {
-      Group group = log().group();
-      List<Group.Member> members =
-          new ArrayList<>(group.isChanging() ? group.next() : group.members());
-      members.removeIf(member -> member.name().equals(leaving));
-      if (joining != null
-          && members.stream().noneMatch(member -> member.name().equals(joining.name()))) {
-        members.add(new Group.Member(joining.name(), joining.address()));
-      }
-      host.await(quorum.changeGroup(members));
+      // Connects to the members, whose probes have little patience.
+      log();
+      host.await(
+          quorum.exchangeMembers(
+              leaving,
+              joining == null ? null : new Group.Member(joining.name(), joining.address())));
+    }
+
+    /** Returns the log's members and the keepers, as a quorum has them. */
+    Set<String> onDuty() {
+      Set<String> names = new TreeSet<>();
+      host.await(quorum.steadyGroup()).members().forEach(member -> names.add(member.name()));
+      keepers.list().all().forEach(keeper -> names.add(keeper.name()));
+      return names;
     }
 
     @Override
@@ -207,7 +214,7 @@ final class Members {
 
   private static boolean hasDuties(ClusterDir dir, String name) {
     try (Admin admin = Admin.of(dir)) {
-      return admin.keepers().list().named(name).isPresent() || admin.log().group().includes(name);
+      return admin.onDuty().contains(name);
     }
   }
 
@@ -243,6 +250,10 @@ final class Members {
       }
       while (keepers.list().named(old.name()).isPresent()) {
         Thread.sleep(DRAIN_POLL);
+      }
+      if (admin.onDuty().contains(old.name())) {
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE, "another command has made " + old.name() + " a member again");
       }
       revoke(dir, admin, old);
     }
@@ -290,6 +301,19 @@ final class Members {
     }
   }
 
+  /** An older copy of the folder would give a newcomer the name of a member. */
+  private static void checkIsCurrent(ClusterDir dir) {
+    try (Admin admin = Admin.of(dir)) {
+      Set<String> unlisted = admin.onDuty();
+      dir.cluster().nodes().forEach(node -> unlisted.remove(node.name()));
+      if (!unlisted.isEmpty()) {
+        throw VarveException.invalid(
+            "%s does not list %s, so it is an older copy: use the folder from which the cluster was last changed"
+                .formatted(dir.clusterFile(), String.join(", ", unlisted)));
+      }
+    }
+  }
+
   private static Cluster.Node listed(
       ClusterDir dir, Newcomer newcomer, Cluster.@Nullable Node old) {
     List<Cluster.Node> nodes = new ArrayList<>(dir.cluster().nodes());
@@ -318,6 +342,7 @@ final class Members {
       throw VarveException.invalid("this cluster spans machines: give --address");
     }
     dir.checkNewName(name);
+    checkIsCurrent(dir);
     Cluster.Node node = new Cluster.Node(name, Role.STORAGE, address, http, false, false);
     nodes.add(node);
     dir.update(Layout.sorted(nodes));

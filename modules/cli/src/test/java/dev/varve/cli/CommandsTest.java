@@ -322,6 +322,7 @@ class CommandsTest {
     assertThat(second.out()).contains("storage-2 does not vote", "no answer from storage-2");
     assertThat(varve.run("member replace", "storage-2", "--name", "storage-1").err())
         .contains("storage-1 is a member already");
+    String older = Files.readString(dir.clusterFile());
     Process first = varve.builder("member replace", "storage-2").start();
     while (first.isAlive() && dir.pidFile("storage-4").pid() == null) {
       Thread.sleep(10);
@@ -331,6 +332,11 @@ class CommandsTest {
         .contains("storage-4 has taken its place");
     assertThat(varve.ok("member list").out()).contains("storage-4").doesNotContain("storage-2");
     assertThat(varve.run("start", "storage-2").err()).contains("retired");
+    String current = Files.readString(dir.clusterFile());
+    Files.writeString(dir.clusterFile(), older);
+    Result stale = varve.run("member add");
+    Files.writeString(dir.clusterFile(), current);
+    assertThat(stale.err()).contains("does not list storage-4");
     try (Host admin = dir.admin()) {
       Refs refs = new QuorumClient(admin, dir.cluster(), LogConfig.defaults()).refs();
       assertThat(AccessList.of(admin.await(refs.read(AccessList.REF))).revokedCertificates())

@@ -44,8 +44,9 @@ final class Canvass<R extends Stamped> {
       return canvass.outcome;
     }
 
-    /** Asks the other storage nodes for the group, in case every member known here has left. */
+    /** Asks other nodes for the group, in case every member known here has left. */
     void askOutsiders() {
+      view.inquire();
       for (Member node : view.outsiders()) {
         call(node, Protocol.PROBE, Unit.UNIT).thenAccept(r -> view.learn(r.stamp().group()));
       }

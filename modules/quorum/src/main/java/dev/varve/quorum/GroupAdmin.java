@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's calls. They block. */
@@ -157,22 +158,33 @@ final class GroupAdmin {
     }
   }
 
-  boolean hasBeenMember(String name) {
-    Set<String> known = new HashSet<>();
-    for (Probed node : probe(status().group().everyone())) {
-      if (node.report != null) {
-        known.addAll(node.report.stamp().incarnations().keySet());
-      }
-    }
-    return view.group().includes(name) || view.hasBeenMember(name, known);
+  /** Returns the group as a quorum has it, once no change is under way. */
+  Group steadyGroup() {
+    return awaitSteady(0);
   }
 
-  Group change(List<Member> members) {
+  boolean hasBeenMember(String name) {
+    if (steadyGroup().includes(name)) {
+      return true;
+    }
+    Canvass.Outcome<Report> probes =
+        host.await(electorate.ask(Protocol.PROBE, Unit.UNIT, _ -> true));
+    if (!probes.won()) {
+      throw probes.unavailable("say who has been a member");
+    }
+    Set<String> known = new HashSet<>();
+    probes.ayes().forEach(report -> known.addAll(report.stamp().incarnations().keySet()));
+    return view.hasBeenMember(name, known);
+  }
+
+  /** Applies an edit to the very group that the change then replaces. */
+  Group change(UnaryOperator<List<Member>> edit) {
+    Group from = steadyGroup();
+    List<Member> members = edit.apply(from.members());
     if (members.isEmpty()
         || members.stream().map(Member::name).distinct().count() < members.size()) {
       throw VarveException.invalid("a log group needs at least one member, each named once");
     }
-    Group from = awaitSteady(0);
     // A node that stays is listed as it was, so that both lists name it alike.
     List<Member> next =
         members.stream()

@@ -9,6 +9,7 @@ import dev.varve.storage.Refs;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,26 @@ public final class QuorumClient {
    * LogNode}. Once this completes, the others may be shut down.
    */
   public CompletableFuture<Group> changeGroup(List<Group.Member> members) {
-    return host.spawn(() -> admin.change(members));
+    return host.spawn(() -> admin.change(_ -> members));
+  }
+
+  /** As {@link #changeGroup}, for one node that leaves, one that joins, or both. The rest stay. */
+  public CompletableFuture<Group> exchangeMembers(
+      @Nullable String leaving, Group.@Nullable Member joining) {
+    return host.spawn(() ->
+        admin.change(members -> {
+          List<Group.Member> next = new ArrayList<>(members);
+          next.removeIf(member -> member.name().equals(leaving));
+          if (joining != null
+              && next.stream().noneMatch(member -> member.name().equals(joining.name()))) {
+            next.add(joining);
+          }
+          return next;
+        }));
+  }
+
+  /** Returns the group as a quorum has it, once no change is under way. */
+  public CompletableFuture<Group> steadyGroup() {
+    return host.spawn(admin::steadyGroup);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
@@ -13,6 +14,7 @@ import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -131,5 +133,51 @@ class GroupChangeTest {
     rig.host("s2").kill();
     assertThatThrownBy(() -> rig.await(rig.admin().changeGroup(rig.members("s2", "s3", "s4"))))
         .hasMessageContaining("s2 is not");
+  }
+
+  @Test
+  void anEditThatBeginsInAnOutageAppliesToTheGroupOfTheDay() {
+    Rig rig = filled(3);
+    rig.await(rig.admin().changeGroup(rig.members("s1", "s2", "s3", "s4")));
+    QuorumClient admin = rig.admin();
+    SimNetwork.Trap outage = rig.world.network().hold(m -> m.from().equals("admin"));
+    CompletableFuture<Boolean> member = admin.hasBeenMember("s4");
+    CompletableFuture<Group> change = admin.exchangeMembers("s1", null);
+    rig.run(3500);
+    outage.close();
+    assertThat(rig.await(member)).isTrue();
+    assertThat(rig.await(change).members()).isEqualTo(rig.members("s2", "s3", "s4"));
+  }
+
+  @Test
+  void anEditPutsBackNobodyWhomAnotherIsTakingOut() {
+    for (int lag = 0; lag < 200; lag += 10) {
+      Rig rig = filled(5);
+      CompletableFuture<Group> first = rig.client("one", Role.ADMIN).exchangeMembers("s4", null);
+      rig.run(lag);
+      CompletableFuture<Group> second = rig.client("two", Role.ADMIN).exchangeMembers("s5", null);
+      List<Boolean> left = List.of(rig.failure(first) == null, rig.failure(second) == null);
+      Group group = rig.await(rig.admin().steadyGroup());
+      assertThat(List.of(!group.includes("s4"), !group.includes("s5")))
+          .isEqualTo(left)
+          .contains(true);
+    }
+  }
+
+  @Test
+  void aNodeThatMissedTheReplacementOfAllItKnowsAsksTheTransactors() {
+    Rig rig = filled(3);
+    Address address = new Address("a", 1);
+    List<Cluster.Node> nodes = new ArrayList<>(rig.cluster.nodes().subList(0, 3));
+    nodes.add(new Cluster.Node("a", Role.TRANSACTOR, address, address, false, false));
+    Cluster old = new Cluster(rig.cluster.database(), nodes);
+    TailClient awake = new TailClient(rig.world.host(old.node("a")), old);
+    rig.await(rig.admin().changeGroup(rig.members("s4", "s5", "s6")));
+    rig.await(awake.peek("r"));
+    Stream.of("s1", "s2", "s3").forEach(node -> rig.host(node).kill());
+    TailClient asleep = new TailClient(rig.world.host("peer", Role.PEER), old);
+    rig.failure(asleep.peek("r"));
+    rig.run(100);
+    assertThat(Rig.text(rig.await(asleep.peek("r")))).isEqualTo("1:kept");
   }
 }

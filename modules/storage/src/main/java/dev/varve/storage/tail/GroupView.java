@@ -4,24 +4,43 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** The newest group that a node has heard of. Every reply names its sender's. Thread-safe. */
 public final class GroupView {
+  private static final Duration INQUIRY_PACE = Duration.ofSeconds(1);
+  private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Host host;
   private final Cluster cluster;
   private final AtomicReference<Group> group;
 
-  private GroupView(Cluster cluster) {
+  private final AtomicLong nextInquiryNs;
+
+  private GroupView(Host host, Cluster cluster) {
+    this.host = host;
+    this.nextInquiryNs = new AtomicLong(host.nowNs());
     this.cluster = cluster;
     this.group = new AtomicReference<>(Group.founding(cluster));
   }
 
   /** Returns a node's one view, so that clients which are seldom used learn from those in use. */
   public static GroupView of(Host host, Cluster cluster) {
-    return host.shared(GroupView.class, () -> new GroupView(cluster));
+    return host.shared(
+        GroupView.class,
+        () -> {
+          GroupView view = new GroupView(host, cluster);
+          host.network()
+              .serve(TailProtocol.GROUP, (_, _) -> CompletableFuture.completedFuture(view.group()));
+          return view;
+        });
   }
 
   public Group group() {
@@ -30,6 +49,22 @@ public final class GroupView {
 
   public void learn(Group heard) {
     group.updateAndGet(known -> heard.generation() > known.generation() ? heard : known);
+  }
+
+  /** Asks the transactors and indexers, in case every storage node known here has been replaced. */
+  public void inquire() {
+    long dueNs = nextInquiryNs.get();
+    long nowNs = host.nowNs();
+    if (nowNs - dueNs >= 0 && nextInquiryNs.compareAndSet(dueNs, nowNs + INQUIRY_PACE.toNanos())) {
+      for (Cluster.Node node : cluster.nodes()) {
+        if ((node.role() == Role.TRANSACTOR || node.role() == Role.INDEXER)
+            && !node.name().equals(host.name())) {
+          host.network()
+              .call(node.address(), TailProtocol.GROUP, Unit.UNIT, INQUIRY_TIMEOUT)
+              .thenAccept(this::learn);
+        }
+      }
+    }
   }
 
   /** Returns where to reach a member. The cluster file has the last word, so nodes can move. */

@@ -133,6 +133,7 @@ final class Search<Q, R extends Answer> {
       causes = String.join("; ", failures.stream().sorted().toList());
     }
     if (found.isEmpty()) {
+      view.inquire();
       result.completeExceptionally(
           new VarveException(ErrorCode.UNAVAILABLE, "no log node answered (" + causes + ")"));
     } else {

@@ -2,6 +2,7 @@ package dev.varve.storage.tail;
 
 import dev.varve.model.Batch;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ public final class TailProtocol {
 
   public static final Rpc<Glance, Glanced> GLANCE =
       Rpc.open("log.glance", Glance.class, Glanced.class);
+
+  /** Asks any node which group it knows. */
+  static final Rpc<Unit, Group> GROUP = Rpc.open("log.group", Unit.class, Group.class);
 
   /** The most that one read returns, unless a single transaction is larger. */
   public static final int MAX_READ_BYTES = 8 << 20;
