@@ -32,7 +32,7 @@ public final class Allowance implements AutoCloseable {
    * Opens a share for what the read holds for a moment. It does not count towards the read's limit,
    * and what the read holds does not crowd it out.
    */
-  Allowance part() {
+  public Allowance part() {
     Allowance part = new Allowance(memory, this);
     part.markLong();
     part.watch(_ -> take(0));

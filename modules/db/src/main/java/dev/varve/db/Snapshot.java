@@ -229,7 +229,10 @@ public final class Snapshot implements Db {
   @Override
   public Iterator<Datom> scan(Scan scan, Sieve sieve) {
     if (isOneEntity(scan)) {
-      return facts(scan.firstE(), scan.a()).iterator();
+      Attribute only = schema.attribute(scan.a());
+      return only != null && only.many() && historyOf(scan.firstE()).isGiant()
+          ? longList(Scan.entity(scan.firstE(), scan.a()))
+          : facts(scan.firstE(), scan.a()).iterator();
     }
     if (spansAttributes(scan)) {
       return Datoms.concat(byAttribute(scan), this::scan);
@@ -594,6 +597,12 @@ public final class Snapshot implements Db {
       tiered.lastEntities.put(key.id(), new TieredDb.LastEntity(t, last));
     }
     return last;
+  }
+
+  private Iterator<Datom> longList(Scan field) {
+    return new LongList(
+        () -> scanner().history(field, -1, baseT, imagined.select(field, baseT), _ -> {}),
+        pins == null ? () -> {} : () -> pins.allowance.take(0));
   }
 
   private Scanner scanner() {

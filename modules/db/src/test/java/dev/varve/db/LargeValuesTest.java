@@ -4,6 +4,7 @@ import static dev.varve.db.Ledger.BODY;
 import static dev.varve.db.Ledger.FRIENDS;
 import static dev.varve.db.Ledger.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
@@ -18,16 +19,20 @@ import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -113,6 +118,68 @@ class LargeValuesTest {
     assertThat(bodies.hasNext()).isTrue();
     assertThat(storage.segments.bytesRead() - before).isLessThan(ONE_BATCH * 9 / 16);
     assertThat(Ledger.list(bodies).equals(ledger.facts(Scan.attribute(BODY), ledger.t()))).isTrue();
+  }
+
+  @Test
+  void aListThatNoReadCanHoldIsPagedAndStreamed() {
+    Ledger lists = new Ledger();
+    int a = 140;
+    lists.define(a, "claim/documents", ValueType.STRING, true).commit();
+    List<String> kept = new ArrayList<>();
+    for (int i = 0; i < 45; i++) {
+      kept.add("%02d".formatted(i * 7 % 45) + "x".repeat(LENGTH));
+      lists.set(FOLDER, a, kept.getLast());
+      if (i % 15 == 14) {
+        lists.retract(FOLDER, a, kept.remove(i / 3));
+      }
+      lists.commit();
+    }
+    Collections.sort(kept);
+    RealStorage runs = new RealStorage(host, RunConfig.defaults());
+    runs.flush(lists.frames, lists.schema(lists.t()));
+    Db db = runs.open(DbConfig.defaults()).latest();
+
+    Object page =
+        Pull.pull(db, PullPattern.parse("[[:claim/documents :offset 40 :limit 5]]"), FOLDER)
+            .get(new Keyword("claim/documents"));
+
+    assertThat(page.equals(kept.subList(40, 42))).isTrue();
+    assertThat(
+            Ledger.list(db.scan(Scan.entity(FOLDER, a))).stream()
+                .map(Datom::v)
+                .toList()
+                .equals(kept))
+        .isTrue();
+  }
+
+  @Test
+  void oneValueUnderManyNamesIsChargedForEach() {
+    Db db = storage.open(DbConfig.defaults()).latest();
+    String names =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "[:note/body :as :n" + i + "]")
+            .collect(Collectors.joining(" ", "[", "]"));
+
+    assertThatThrownBy(() -> Pull.pull(db, PullPattern.parse(names), documents.getFirst()))
+        .hasMessageContaining("needs over 80 MiB");
+  }
+
+  @Test
+  void textThatATransformBuildsIsCharged() {
+    Ledger chain = new Ledger();
+    for (int i = 1; i <= 24; i++) {
+      chain.set(Ids.of(i, 0), NAME, "link").set(Ids.of(i, 0), Ledger.PARTY, Ids.of(i + 1, 0));
+    }
+    chain.commit();
+    Db db =
+        chain.feed(
+            TieredDb.empty(
+                host, new DbConfig(1 << 20, 1 << 20, 1 << 14, 1 << 10, 1 << 14, 4 << 20)));
+
+    assertThatThrownBy(() ->
+            Pull.pull(
+                db, PullPattern.parse("[:party/name {[:claim/party :xform str] ...}]"), FOLDER))
+        .hasMessageContaining("needs over 4 MiB");
   }
 
   @Test

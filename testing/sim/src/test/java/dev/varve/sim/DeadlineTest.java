@@ -10,6 +10,7 @@ import dev.varve.api.Database;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Query;
+import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads end with their time limits, and a peer still finds its way to a relay that works. */
 class DeadlineTest {
@@ -138,6 +140,19 @@ class DeadlineTest {
       stage.world.runFor(Duration.ofSeconds(10));
       assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
     });
+  }
+
+  @Test
+  @ExpectedToFail("C25: a read at a known basis waits for relays that answer polls but no reads")
+  void aKnownBasisIsReadWhileOnlyTheRelaysAreSlow() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.restart("p1");
+          try (var _ = stage.network.hold(Stage.from("p1", Timed.READ.name()))) {
+            assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(3))).isTrue();
+          }
+        });
   }
 
   private static CompletableFuture<?> start(Stage stage, Runnable read) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in a pull's tree for an entity that has not been fetched yet. */
@@ -11,9 +12,9 @@ final class Hole {
   /**
    * A row's value that has holes in it, at any depth.
    *
-   * @param options whose default and transform have to wait, or null under a wildcard
+   * @param complete applies the default and the transform, which have to wait
    */
-  record Unfinished(@Nullable Object value, PullPattern.@Nullable Options options) {}
+  record Unfinished(@Nullable Object value, UnaryOperator<@Nullable Object> complete) {}
 
   final Trail trail;
   @Nullable Row row;
@@ -36,7 +37,7 @@ final class Hole {
       if (value instanceof Unfinished unfinished) {
         pairs = pairs == row.pairs ? pairs.clone() : pairs;
         value = finish(unfinished.value);
-        value = unfinished.options == null ? value : unfinished.options.complete(value);
+        value = unfinished.complete.apply(value);
       }
       if (value != null && pairs != row.pairs) {
         pairs[kept] = row.pairs[i];

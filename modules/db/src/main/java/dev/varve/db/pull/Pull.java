@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -266,6 +267,10 @@ public final class Pull {
     for (PullPlan.Step step : plan.steps) {
       Object value = isSkipped(step, trail) ? null : selection(step, base, trail, history);
       if (value != null) {
+        if (plan.repeatsAttributes && !(value instanceof List)) {
+          // Whoever writes the row out makes a copy for each name.
+          charge(Views.heapBytes(value));
+        }
         rows.put(plan.keysMayRepeat ? first : rows.top, step.selection().options().key(), value);
       }
     }
@@ -281,9 +286,40 @@ public final class Pull {
     }
     for (PullPlan.Step step : plan.steps) {
       if (step.attribute() != null && !step.reverse() && !isSkipped(step, trail)) {
-        rows.read(db.facts(trail.e(), step.attribute().id()), plan, base);
+        boolean isPaged =
+            step.attribute().many() && plan.mostRead[step.place()] < Integer.MAX_VALUE;
+        rows.read(
+            isPaged
+                ? firstFacts(trail.e(), plan, step.place())
+                : db.facts(trail.e(), step.attribute().id()),
+            plan,
+            base);
       }
     }
+  }
+
+  /** Reads a list as far as a plan's pages reach. Values before them only keep their places. */
+  private List<Datom> firstFacts(long e, PullPlan plan, int place) {
+    int passed =
+        Stream.of(plan.steps)
+            .filter(step -> step.attribute() != null && !step.reverse() && step.place() == place)
+            .mapToInt(step -> step.selection().options().offset())
+            .min()
+            .orElseThrow();
+    List<Datom> facts = new ArrayList<>();
+    Iterator<Datom> all = db.scan(Scan.entity(e, plan.selected[place]));
+    try (Allowance own = batches.allowance.part()) {
+      while (facts.size() < plan.mostRead[place] && all.hasNext()) {
+        Datom fact = all.next();
+        if (facts.isEmpty() || facts.size() >= passed) {
+          own.take(fact);
+          facts.add(fact);
+        } else {
+          facts.add(facts.getFirst());
+        }
+      }
+    }
+    return facts;
   }
 
   /** Turns the stored values that a wildcard has left, from a place in the stack, into results. */
@@ -294,7 +330,8 @@ public final class Pull {
         Object value =
             follow(Objects.requireNonNull(rows.stack[i + 1]), attribute, null, trail, history);
         rows.stack[i] = attribute.ident();
-        rows.stack[i + 1] = holes.size() == holesBefore ? value : new Hole.Unfinished(value, null);
+        rows.stack[i + 1] =
+            holes.size() == holesBefore ? value : new Hole.Unfinished(value, whole -> whole);
       }
     }
   }
@@ -312,8 +349,17 @@ public final class Pull {
     int holesBefore = holes.size();
     Object value = stored == null ? null : follow(stored, attribute, step, trail, history);
     return holes.size() == holesBefore
-        ? options.complete(value)
-        : new Hole.Unfinished(value, options);
+        ? completed(options, value)
+        : new Hole.Unfinished(value, whole -> completed(options, whole));
+  }
+
+  /** Printing what has been printed doubles its escapes, so text that is built is charged too. */
+  private @Nullable Object completed(PullPattern.Options options, @Nullable Object value) {
+    Object result = options.complete(value);
+    if (options.transform() != null && !(value instanceof String)) {
+      charge(Views.heapBytes(result));
+    }
+    return result;
   }
 
   /** Returns the refs to an entity, or for a component its one parent. */

@@ -32,6 +32,9 @@ final class PullPlan {
   /** Whether a step's key can already be in the row, and must then replace that value. */
   final boolean keysMayRepeat;
 
+  /** Whether several steps read one attribute forwards. */
+  final boolean repeatsAttributes;
+
   /** Whether it reads only single values that are not refs, so that a row is the same anywhere. */
   final boolean isFlat;
 
@@ -80,6 +83,9 @@ final class PullPlan {
             .distinct()
             .toArray();
     this.steps = Arrays.stream(steps).map(step -> step.among(selected)).toArray(Step[]::new);
+    repeatsAttributes =
+        Arrays.stream(steps).filter(step -> step.attribute() != null && !step.reverse()).count()
+            > selected.length;
     mostRead = new int[selected.length];
     for (Step step : this.steps) {
       if (step.attribute != null && !step.reverse) {
