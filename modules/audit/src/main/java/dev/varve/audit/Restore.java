@@ -75,6 +75,11 @@ public final class Restore {
     parentEnd = lastT;
   }
 
+  /** Tells whether the database comes back importing. */
+  public boolean isImporting() {
+    return !backup.acknowledged().live();
+  }
+
   /** Takes a host with an operator's credentials, and returns the new database's identity. */
   public DatabaseInfo into(Host admin, Cluster cluster, Consumer<String> progress) {
     DatabaseInfo parent = catalog.root().database();
@@ -169,9 +174,10 @@ public final class Restore {
 
   /**
    * Starts the log where the sealed one ends, and appends the rest. A last watermark at the present
-   * keeps later transactions out of the dates that were lost. An import has no such dates.
+   * keeps later transactions out of the dates that were lost. An import may go on in them, so it
+   * gets none.
    *
-   * @return that watermark's instant
+   * @return the last of those dates
    */
   private long fillLog(Host admin, QuorumClient quorum) {
     Position end = backup.acknowledged();
@@ -184,12 +190,12 @@ public final class Restore {
         admin.await(writer.append(batch));
         t = batch.end().t();
       }
-      Position last =
-          reached.max(end).max(end.live() ? new Position(0, admin.wallMicros(), true) : end);
+      long nowMicros = Math.max(admin.wallMicros(), admin.await(quorum.clockMicros()));
+      Position last = reached.max(end).max(end.live() ? new Position(0, nowMicros, true) : end);
       admin.await(writer.append(Batch.watermark(last)));
       admin.await(writer.confirm());
       admin.await(quorum.log().trim(sealedT));
-      return last.settledMicros();
+      return Math.max(last.settledMicros(), nowMicros);
     }
   }
 

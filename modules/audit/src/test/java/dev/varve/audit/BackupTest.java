@@ -13,13 +13,16 @@ import dev.varve.model.Instants;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
+import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.SegmentId;
+import dev.varve.tx.TxProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -124,6 +127,47 @@ class BackupTest {
                 .transact("[[:db/add \"db/tx\" :db/txInstant #inst \"2001-01-01T00:00:00Z\"]]")
                 .instant())
         .isEqualTo("2001-01-01T00:00:00Z");
+  }
+
+  @Test
+  void aRestoredImportLosesTheDatesThatItDoesNotReach() throws IOException {
+    String dated = "[[:db/add \"db/tx\" :db/txInstant #inst \"%s-01-01T00:00:00Z\"]]";
+    Rig parent = Rig.created(4, true);
+    parent.peer().transact(dated.formatted(2001));
+    Disk disk = parent.admin.disk();
+    Backup.run(parent.running(), disk, _ -> {});
+    goLive(parent);
+    Instant answered = parent.peer().transact("[]").instant();
+    Rig child = new Rig(parent.world, "child-");
+    parent.world.runFor(Duration.ofSeconds(5));
+    Restore.checked(BackupSource.of(parent.admin, disk), _ -> {})
+        .into(child.admin, child.cluster, _ -> {});
+    child.start(Role.TRANSACTOR, Role.INDEXER);
+    Instant last = child.peer().transact(dated.formatted(2003)).instant();
+    goLive(child);
+    Instant live = child.peer().transact("[]").instant();
+
+    assertThat(child.peer().db(Basis.NEWEST.asOf(last.minusSeconds(1))).t()).isOne();
+    assertThat(child.peer().db(Basis.NEWEST.asOf(last)).t()).isEqualTo(2);
+    assertLost(child.peer(), Basis.NEWEST.asOf(last.plusSeconds(1)), Basis.NEWEST.asOf(answered));
+    assertThat(child.peer().db(Basis.NEWEST.asOf(live)).t()).isEqualTo(3);
+  }
+
+  private static void goLive(Rig rig) {
+    Address writer = rig.cluster.nodes(Role.TRANSACTOR).getFirst().address();
+    rig.world.await(
+        rig.admin.network().call(writer, TxProtocol.GO_LIVE, Unit.UNIT, Duration.ofMinutes(1)));
+  }
+
+  @Test
+  void theLostDatesEndByTheClustersClock() throws IOException {
+    backUp(rig, "b");
+    Instant lost = rig.write(1).instant();
+    Rig child = new Rig(world, "child-");
+    child.admin.jumpClock(Duration.ofMinutes(-10));
+    Restore.checked(open("b"), _ -> {}).into(child.admin, child.cluster, _ -> {});
+    child.start(Role.TRANSACTOR, Role.INDEXER);
+    assertLost(child.peer(), Basis.NEWEST.asOf(lost));
   }
 
   @Test

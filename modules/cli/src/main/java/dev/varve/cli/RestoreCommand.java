@@ -70,7 +70,7 @@ final class RestoreCommand implements Callable<Integer> {
           up.storage = storage;
           up.initialise(dir);
         }
-        report(dir, fill(dir, local, restore));
+        report(dir, fill(dir, local, restore), restore.isImporting());
       }
     }
     return 0;
@@ -121,7 +121,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static void report(ClusterDir dir, DatabaseInfo database) {
+  private static void report(ClusterDir dir, DatabaseInfo database, boolean importing) {
     DatabaseInfo.Fork fork = database.forks().getLast();
     Console.print(
         "Restored database %s up to t = %d, as the new database %s"
@@ -130,7 +130,9 @@ final class RestoreCommand implements Callable<Integer> {
       Console.print(
           "The dates after %s up to %s are lost"
               .formatted(
-                  Instants.format(Instants.ofMicros(fork.settledMicros())),
+                  importing
+                      ? "the last that is imported"
+                      : Instants.format(Instants.ofMicros(fork.settledMicros())),
                   Instants.format(Instants.ofMicros(fork.restoredMicros()))));
     }
     Console.note(

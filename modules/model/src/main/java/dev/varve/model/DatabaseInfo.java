@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public record DatabaseInfo(UUID id, List<Fork> forks) {
   /**
    * Where a restored database left its parent. The parent's transactions after {@code t}, and the
-   * dates after {@code settledMicros} up to {@code restoredMicros}, are lost.
+   * dates after {@code settledMicros} up to {@code restoredMicros}, are lost, but for those that an
+   * import has gone on past.
    */
   public record Fork(UUID parent, long t, long settledMicros, long restoredMicros) {}
 

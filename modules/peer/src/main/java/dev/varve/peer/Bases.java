@@ -1,6 +1,7 @@
 package dev.varve.peer;
 
 import dev.varve.api.Basis;
+import dev.varve.db.Db;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
 import dev.varve.index.root.ParentEnd;
@@ -49,7 +50,8 @@ final class Bases {
         Math.max(
             basis.minT(),
             basis.asOfT() != null ? basis.asOfT() : basis.asOfInstant() != null ? 0 : ownT.get());
-    long micros = basis.asOfInstant() == null ? Position.NEVER : checkedMicros(basis.asOfInstant());
+    long micros =
+        basis.asOfInstant() == null ? Position.NEVER : Instants.toMicros(basis.asOfInstant());
     Follower.View view = follower.view();
     if (!basis.sync() && view.position().t() >= t && view.position().settledMicros() >= micros) {
       return view;
@@ -87,11 +89,18 @@ final class Bases {
     return reach(Basis.NEWEST).db().schema();
   }
 
-  /** Converts a date that is asked about, unless it falls between a fork and its restore. */
-  long checkedMicros(Instant instant) {
+  /**
+   * Refuses a date between a fork and its restore, unless an import has since gone on past it. Only
+   * an import can date a transaction in that span. Blocks.
+   *
+   * @param db has settled the date
+   */
+  void checkNotLost(Instant instant, Db db) {
     long micros = Instants.toMicros(instant);
     for (DatabaseInfo.Fork fork : database.forks()) {
-      if (micros > fork.settledMicros() && micros <= fork.restoredMicros()) {
+      if (micros > fork.settledMicros()
+          && micros <= fork.restoredMicros()
+          && host.await(db.tAt(fork.restoredMicros())) <= host.await(db.tAt(micros - 1))) {
         throw new VarveException(
             ErrorCode.LOST_HISTORY,
             Instants.format(instant)
@@ -101,7 +110,6 @@ final class Bases {
                 + fork.t());
       }
     }
-    return micros;
   }
 
   static VarveException notReady(Position held, Position goal) {

@@ -143,10 +143,11 @@ final class PeerDatabase implements Database {
   @Override
   public Database asOf(Instant instant) {
     return time.read(() -> {
-      long micros = shared.bases().checkedMicros(instant);
+      long micros = Instants.toMicros(instant);
       if (micros > origin.position().settledMicros()) {
         throw Bases.notReady(origin.position(), new Position(0, micros, false));
       }
+      shared.bases().checkNotLost(instant, origin.db());
       long savedT = lineage().savedT();
       if (savedT < origin.db().t()) {
         long t = shared.host().await(origin.db().tAt(micros));

@@ -71,6 +71,20 @@ final class GroupAdmin {
         nodes);
   }
 
+  long clockMicros() {
+    Group group = view.group();
+    Map<String, Long> clocks = new TreeMap<>();
+    for (Probed node : probe(group.everyone())) {
+      if (node.report != null) {
+        clocks.put(node.name, node.report.wallMicros());
+      }
+    }
+    return clocks.values().stream()
+        .filter(at -> group.isQuorum(name -> clocks.getOrDefault(name, Long.MIN_VALUE) >= at))
+        .max(Long::compare)
+        .orElseThrow(() -> new VarveException(ErrorCode.UNAVAILABLE, "too few log nodes answered"));
+  }
+
   private static LogStatus.Node describe(Probed node) {
     Report report = node.report;
     if (report == null) {

@@ -55,6 +55,11 @@ public final class QuorumClient {
     return host.spawn(admin::status);
   }
 
+  /** Returns the latest time that the clocks of a quorum have reached. */
+  public CompletableFuture<Long> clockMicros() {
+    return host.spawn(admin::clockMicros);
+  }
+
   /**
    * Lets restarted members vote again. A member that is gone leaves the group, and whatever only it
    * still held is lost, acknowledged or not. One whose damage cannot be healed stays, without what
