@@ -16,6 +16,8 @@ import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -97,6 +99,15 @@ public final class Backup {
         (int) all.stream().filter(backup.copied::contains).count(),
         backup.copiedBytes.get(),
         backup.findings.problems());
+  }
+
+  /** Throws if a directory that is about to get a new database holds a backup. */
+  public static void checkNotIn(Path directory) {
+    if (Files.isRegularFile(directory.resolve(BackupManifest.FILE))
+        && Files.isDirectory(directory.resolve(BackupManifest.PIECES))) {
+      throw VarveException.invalid(
+          directory + " holds a backup, which must be restored into another directory");
+    }
   }
 
   /** Throws unless a directory is empty, or holds a backup or the start of one. */

@@ -1,8 +1,11 @@
 package dev.varve.audit;
 
 import dev.varve.api.Import.Mark;
+import dev.varve.index.root.Catalog;
+import dev.varve.index.root.ParentEnd;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
+import dev.varve.peer.Numbering;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
@@ -54,6 +57,13 @@ public final class ImportMarks {
         .map(row -> new Entry(name, row.saved, row.origin))
         .findAny()
         .orElse(null);
+  }
+
+  /** Returns the judge of the transaction numbers that an import's requests hold. Blocks. */
+  public Numbering numbering() {
+    Catalog catalog = Catalog.decode(patiently(host, () -> host.await(refs.read(Catalog.REF))));
+    return new Numbering(
+        catalog.root().database(), () -> patiently(host, () -> host.await(ParentEnd.peek(refs))));
   }
 
   /** Replaces the entry of the same name. Blocks. */

@@ -1,5 +1,6 @@
 package dev.varve.cli;
 
+import dev.varve.audit.Backup;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.CertificateAuthority;
@@ -205,6 +206,7 @@ record ClusterDir(Path root) {
     if (exists()) {
       return;
     }
+    Backup.checkNotIn(root);
     Stream<Path> keys =
         Files.exists(unfinishedClusterFile())
             ? Stream.of()

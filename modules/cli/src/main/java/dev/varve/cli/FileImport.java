@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,12 @@ final class FileImport {
   record Options(String name, boolean named, boolean anyOrder) {}
 
   /** The database that it goes to. */
-  record Target(Host host, Cluster cluster, ImportMarks marks, ImportedRequests imported) {}
+  record Target(
+      Host host,
+      Cluster cluster,
+      ImportMarks marks,
+      UnaryOperator<Import> numbersChecked,
+      ImportedRequests imported) {}
 
   private static final long MARK_EVERY_NS = Duration.ofSeconds(2).toNanos();
 
@@ -100,7 +106,8 @@ final class FileImport {
   }
 
   private Import job(ImportInput input, Mark from, boolean anyOrder) throws IOException {
-    Import job = Import.of(options.name, new TransactionFile(input)).from(from);
+    Import job =
+        target.numbersChecked.apply(Import.of(options.name, new TransactionFile(input)).from(from));
     return anyOrder ? job.inAnyOrder() : job;
   }
 
@@ -165,7 +172,7 @@ final class FileImport {
   }
 
   private VarveException explained(VarveException e, Mark from) {
-    if (e.code() == ErrorCode.LOST_HISTORY && progress == null && from.transactions() > 0) {
+    if (e.getMessage().startsWith(Importer.LOST_MARK)) {
       target.marks.remove(options.name);
       return new VarveException(
           e.code(),

@@ -7,6 +7,7 @@ import dev.varve.audit.RunningSource;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.peer.Numbering;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,6 +60,12 @@ final class ImportCommand implements Callable<Integer> {
       description = "Save a new transaction even if a later one of its file is already saved.")
   private boolean anyOrder;
 
+  @Option(
+      names = "--db",
+      paramLabel = "ID",
+      description = "The identity of the database that the ids and numbers in the files come from.")
+  private @Nullable UUID database;
+
   @Spec private @Nullable CommandSpec spec;
 
   @Option(
@@ -71,11 +79,14 @@ final class ImportCommand implements Callable<Integer> {
     if (!imports.isEmpty()) {
       try (Host host = dirOption.get().admin()) {
         Cluster cluster = dirOption.get().cluster();
+        ImportMarks marks = new ImportMarks(host, cluster);
+        Numbering numbering = marks.numbering();
         FileImport.Target target =
             new FileImport.Target(
                 host,
                 cluster,
-                new ImportMarks(host, cluster),
+                marks,
+                job -> numbering.checked(job, database),
                 new ImportedRequests(
                     RunningSource.of(host, cluster, new RateOption().bytesPerSecond()),
                     Console::note));

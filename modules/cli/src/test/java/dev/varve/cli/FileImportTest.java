@@ -69,6 +69,11 @@ class FileImportTest {
       assertThat(varve.ok("import", file("march", "abg"), "--key", "march.jsonl").out())
           .contains("imported 1 ");
       assertThat(varve.ok("import", "lost.jsonl").out()).contains("imported 2 ", "t = 309");
+
+      Files.writeString(home.resolve("guarded.edn"), "[[:db/unchangedSince :db/doc 309]]");
+      assertThat(varve.run("import", "guarded.edn").err()).contains("lost-history", "line 1");
+      String identity = new ClusterDir(home.resolve("db")).cluster().database().toString();
+      varve.ok("import", "guarded.edn", "--db", identity);
     } finally {
       varve.run("down");
     }

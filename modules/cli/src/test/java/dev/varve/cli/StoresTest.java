@@ -134,6 +134,15 @@ class StoresTest {
     assertThat(new ClusterDir(home.resolve("db")).isEmbedded()).isTrue();
   }
 
+  @Test
+  void noDatabaseIsMadeInABackup(@TempDir Path home) throws Exception {
+    Path backup = Files.createDirectories(home.resolve("db/pieces")).resolveSibling(".");
+    Files.copy(FIXTURE.resolve("backup/manifest"), backup.resolve("manifest"));
+    assertThatThrownBy(() -> Embedded.open(backup).close()).hasMessageContaining("holds a backup");
+    assertThat(new Shell(home).run("init", "--storage=a", "--transactors=a", "--indexers=a").err())
+        .contains("holds a backup");
+  }
+
   private static void replacesTheKey(Shell varve, Path home, ClusterDir dir) throws Exception {
     Path key = dir.keys().resolve(KeyFiles.PUBLIC);
     Path old = Files.copy(key, home.resolve("old.pub"));

@@ -2,6 +2,7 @@ package dev.varve.node;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.audit.Backup;
 import dev.varve.audit.BackupSource;
 import dev.varve.audit.Notary;
 import dev.varve.audit.Restore;
@@ -133,6 +134,9 @@ public final class Embedded {
     if (Files.exists(directory.resolve("cluster.json"))) {
       throw VarveException.invalid(
           directory + " holds a cluster: start it with varve up, and use Varve.connect");
+    }
+    if (!Files.exists(directory.resolve(CLUSTER_FILE))) {
+      Backup.checkNotIn(directory);
     }
     Host storage = host(node(Role.STORAGE), directory);
     Cluster cluster = cluster(directory.resolve(CLUSTER_FILE));

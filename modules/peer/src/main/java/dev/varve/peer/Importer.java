@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * call starts a session, so no late call of an abandoned one can save what a later one refused.
  */
 public final class Importer {
+  /** Starts the message of the error for a mark that the database does not bear out. */
+  public static final String LOST_MARK = "the import's mark stands for";
+
   private static final int CALL_BYTES = 256 << 10;
   private static final int CALL_TRANSACTIONS = 4096;
   private static final long WINDOW_BYTES = 8 << 20;

@@ -1,6 +1,8 @@
 package dev.varve.peer;
 
 import dev.varve.api.Bookmark;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
 import dev.varve.api.Query;
 import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
@@ -9,26 +11,50 @@ import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import dev.varve.query.Datalog;
+import dev.varve.query.NamedTransactions;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a caller's transaction number unless it surely means the transaction that has it here.
  * After a restore, the numbers past the fork were given twice: by the parent, and by this database.
  */
-final class Numbering {
+public final class Numbering {
   /** A number further than this past a fork is a value of the caller's, and no transaction. */
   private static final long MOST_LOST = 1L << 34;
+
+  private record Checked(ImportItem item, UnaryOperator<TxRequest> check) implements ImportItem {
+    @Override
+    public TxRequest request() {
+      return check.apply(item.request());
+    }
+
+    @Override
+    public String place(long number) {
+      return item.place(number);
+    }
+
+    @Override
+    public int bytes() {
+      return item.bytes();
+    }
+  }
 
   private final DatabaseInfo database;
   private final LongSupplier fetchParentEnd;
   private volatile long parentEnd = ParentEnd.UNKNOWN;
 
   /** Takes a way to read the {@link ParentEnd}, which is used only for a number in doubt. */
-  Numbering(DatabaseInfo database, LongSupplier fetchParentEnd) {
+  public Numbering(DatabaseInfo database, LongSupplier fetchParentEnd) {
     this.database = database;
     this.fetchParentEnd = fetchParentEnd;
   }
@@ -62,8 +88,40 @@ final class Numbering {
     return checked(bookmark.t(), bookmark.database());
   }
 
+  /** Returns an import whose transactions are each checked as a write is, when they are made. */
+  public Import checked(Import job, @Nullable UUID from) {
+    checkOwn(from);
+    Iterator<ImportItem> items =
+        new Iterator<>() {
+          @Override
+          public boolean hasNext() {
+            return job.items().hasNext();
+          }
+
+          @Override
+          public ImportItem next() {
+            return new Checked(job.items().next(), request -> checked(request, from));
+          }
+        };
+    return new Import(job.name(), items, job.from(), job.listener(), job.ordered());
+  }
+
+  /** A write may hold entity ids, which mean nothing in another database, a parent included. */
+  private void checkOwn(@Nullable UUID from) {
+    if (from != null && !from.equals(database.id())) {
+      boolean parent = database.forkFrom(from) != null;
+      throw new VarveException(
+          parent ? ErrorCode.LOST_HISTORY : ErrorCode.INVALID,
+          "db: this is database "
+              + database.id()
+              + (parent ? ", restored from " : ", not ")
+              + from);
+    }
+  }
+
   /** Checks the transactions that a write names, and returns it with bookmarks as numbers. */
   TxRequest checked(TxRequest request, @Nullable UUID from) {
+    checkOwn(from);
     checkEntities(request.data(), from);
     return request.withEachUnchangedSince(given ->
         switch (given) {
@@ -85,23 +143,45 @@ final class Numbering {
       return;
     }
     switch (given) {
-      case Long e -> {
+      case Number number -> {
+        long e = number.longValue();
         if (Ids.isTransaction(e) && Ids.t(e) - database.forks().getFirst().t() < MOST_LOST) {
           checked(e, from);
         }
       }
       case Collection<?> items -> items.forEach(item -> checkEntities(item, from));
+      case Object[] items -> checkEntities(Arrays.asList(items), from);
       case Map<?, ?> map -> checkEntities(map.values(), from);
       case null, default -> {}
     }
   }
 
-  /** As {@link #checkEntities}, for a query or its arguments, which may be text. */
+  /**
+   * As {@link #checkEntities}, for a query and its rules, which may be text, and for the numbers
+   * that it takes for transactions.
+   */
   void checkQuery(Query query, @Nullable UUID from) {
-    if (!database.forks().isEmpty()) {
-      checkEntities(query.query() instanceof String edn ? Edn.parseAll(edn) : query.query(), from);
-      checkEntities(query.args(), from);
+    if (database.forks().isEmpty() || database.id().equals(from)) {
+      return;
     }
+    List<String> inputs = Datalog.readInputs(query.query());
+    List<@Nullable Object> arguments = new ArrayList<>(query.args());
+    if (arguments.size() < inputs.size() && inputs.contains("$")) {
+      arguments.add(Math.min(inputs.indexOf("$"), arguments.size()), null);
+    }
+    if (arguments.size() != inputs.size()) {
+      return; // Running it says so.
+    }
+    checkEntities(NamedTransactions.in(query.query(), arguments), from);
+    checkEntities(arguments, from);
+    checkEntities(read(query.query()), from);
+    if (inputs.contains("%")) {
+      checkEntities(read(arguments.get(inputs.indexOf("%"))), from);
+    }
+  }
+
+  private static @Nullable Object read(@Nullable Object textOrData) {
+    return textOrData instanceof String edn ? Edn.parseAll(edn) : textOrData;
   }
 
   /** Returns where this history left an ancestor's, and refuses any other database. */

@@ -41,8 +41,8 @@ final class PassedKeys {
     if (missing != null) {
       throw new VarveException(
           ErrorCode.LOST_HISTORY,
-          "the import's mark stands for the key %s, which this database does not have. Nothing was saved: import again without the mark"
-              .formatted(Coercion.describe(missing)));
+          "%s the key %s, which this database does not have. Nothing was saved: import again without the mark"
+              .formatted(Importer.LOST_MARK, Coercion.describe(missing)));
     }
     return lastSavedT;
   }

@@ -190,10 +190,13 @@ public final class Peer implements Connection {
     return Importer.run(
         host,
         cluster,
-        job.withListener(progress -> {
-          bases.acknowledged(progress.t());
-          job.listener().accept(progress);
-        }));
+        bases
+            .numbering
+            .checked(job, null)
+            .withListener(progress -> {
+              bases.acknowledged(progress.t());
+              job.listener().accept(progress);
+            }));
   }
 
   @Override

@@ -8,15 +8,20 @@ import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.HistoryRequest;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
+import dev.varve.api.Sender;
 import dev.varve.api.Subscription;
 import dev.varve.api.Transaction;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
+import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -90,6 +95,7 @@ class RestoredNumbersTest {
   @ValueSource(
       strings = {
         "pull 'entity': E, 'pattern': ['*']",
+        "pull 'entity': E.0, 'pattern': ['*']",
         "query 'query': '[:find ?a :where [E :db/txAuthor ?a]]'",
         "query 'query': '[:find ?a :in $ [?t ...] :where [?t :db/txAuthor ?a]]', 'args': [[E]]",
         "datoms 'index': 'eavt', 'components': [E]",
@@ -103,6 +109,33 @@ class RestoredNumbersTest {
     String body = "{" + call.substring(path.length()).replace("E", "" + Ids.transaction(t));
     assertThat(http.post(path, body + "}").outcome()).isEqualTo("410 lost-history");
     http.ok(path, body + ", 'db': '" + varve.info().id() + "'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ":where [(t->tx T) ?tx] [?tx :db/txAuthor ?a]]'",
+        ":in $ ?t :where [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]', 'args': [T]",
+        ":in $ [[_ ?t]] :where [?tx :db/txAuthor ?a] [(tx->t ?tx) ?t]]', 'args': [[[1, T]]]",
+        ":where [?tx :db/txAuthor ?a] [(tx->t ?tx) ?t] (not [(< ?t T)])]'",
+        ":in $ % ?t :where (by ?t ?a)]', 'args': ['[[(by ?n ?a) [(t->tx ?n) ?x] [?x :db/txAuthor ?a]]]', T]",
+        ":in $ % :where (by ?a)]', 'args': ['[[(by ?a) [E :db/txAuthor ?a]]]']",
+        ":in $ $l :where [$l ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]', 'args': [[[T]]]"
+      })
+  void soDoesANumberThatAQueryTakesForATransaction(String rest) {
+    String body = "{'query': '[:find ?a " + rest;
+    String lost = body.replace("T", "" + t).replace("E", "" + Ids.transaction(t));
+    assertThat(http.post("query", lost + "}").outcome()).isEqualTo("410 lost-history");
+    http.ok("query", lost + ", 'db': '" + varve.info().id() + "'}");
+    http.ok("query", body.replace("T", "1").replace("E", "" + Ids.transaction(1)) + "}");
+  }
+
+  @Test
+  void aQueryMayGiveNumbersAndCompareOtherValuesWithoutIt() {
+    String query =
+        "[:find (max ?t) . :in $ ?most :where [_ :is/long ?n ?tx] [(< ?n ?most)] [(tx->t ?tx) ?t]]";
+    assertThat(http.ok("query", "{'query': '" + query + "', 'args': [" + t + "]}").at("result"))
+        .isEqualTo(t + 1);
   }
 
   @Test
@@ -130,6 +163,11 @@ class RestoredNumbersTest {
         .isEqualTo("410 lost-history");
   }
 
+  private static Import guarded(String name, Object since) {
+    List<Object> guard = List.of("db/unchangedSince", List.of("claim/number", "new-0"), since);
+    return Import.of(name, List.<ImportItem>of(() -> TxRequest.of(List.of(guard))).iterator());
+  }
+
   @Test
   void inJavaABookmarkCarriesTheIdentity() {
     Bookmark own = Bookmark.parse(varve.bookmark(t).toString());
@@ -140,8 +178,13 @@ class RestoredNumbersTest {
     assertThat(firstAfter(own)).isEqualTo(varve.bookmark(t + 1));
     assertThat(firstAfter(new Bookmark(fork.parent(), fork.t())).t()).isEqualTo(fork.t() + 1);
     varve.transact(List.of(List.of("db/unchangedSince", List.of("claim/number", "new-0"), own)));
+    varve.importAll(guarded("own", own));
+    Sender parent = new Sender(null, null, fork.parent(), Duration.ZERO);
     for (Runnable call :
         List.<Runnable>of(
+            () -> varve.importAll(guarded("bare", t)),
+            () -> varve.importAll(guarded("lost", lost)),
+            () -> varve.transactFor(parent, TxRequest.of(List.of()), Duration.ofMinutes(1)).join(),
             () -> varve.subscribe(t, _ -> {}),
             () -> varve.subscribe(lost, _ -> {}),
             () -> varve.db().asOf(t),
