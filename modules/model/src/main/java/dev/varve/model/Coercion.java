@@ -66,7 +66,7 @@ public final class Coercion {
       case BIGINT -> whole(given);
       case BIGDEC -> decimal(given);
       case DOUBLE -> given instanceof Number number ? finite(number.doubleValue() + 0.0) : null;
-      case FLOAT -> given instanceof Number number ? finite(number.floatValue() + 0.0f) : null;
+      case FLOAT -> given instanceof Number number ? finite(nearestFloat(number) + 0.0f) : null;
       case UUID -> given instanceof String text ? uuid(text) : given instanceof UUID ? given : null;
       case INSTANT -> inMicros(instant(given));
       case BYTES ->
@@ -79,32 +79,50 @@ public final class Coercion {
     };
   }
 
+  /** EDN gives a float as a double. Its digits are rounded once, where its bits would be twice. */
+  private static float nearestFloat(Number number) {
+    return number instanceof Double ? Float.parseFloat(number.toString()) : number.floatValue();
+  }
+
   private static @Nullable Long exactLong(@Nullable BigInteger number) {
     return number == null ? null : number.longValueExact();
   }
 
   private static @Nullable BigInteger whole(Object given) {
-    BigDecimal decimal = decimal(given);
-    return decimal == null ? null : decimal.toBigIntegerExact();
+    BigDecimal decimal = exact(given);
+    if (decimal == null) {
+      return null;
+    }
+    // 1e1024 is within the limits, and has to be so too when it comes back with all its zeros.
+    if (decimal.precision() > 2 * MAX_DIGITS
+        || Math.abs((long) decimal.scale()) > MAX_DIGITS
+        || (decimal.precision() > MAX_DIGITS
+            && (decimal.scale() != 0 || decimal.stripTrailingZeros().precision() > MAX_DIGITS))) {
+      throw tooManyDigits(given);
+    }
+    return decimal.toBigIntegerExact();
   }
 
   private static @Nullable BigDecimal decimal(Object given) {
-    BigDecimal decimal =
-        switch (given) {
-          case BigDecimal exact -> exact;
-          case Long number -> BigDecimal.valueOf(number);
-          case Integer number -> BigDecimal.valueOf(number);
-          case BigInteger number -> new BigDecimal(number);
-          // Parsing takes quadratic time, so a long text is refused unread.
-          case String text when text.length() > 2 * MAX_DIGITS -> throw tooManyDigits(given);
-          case String text -> new BigDecimal(text);
-          default -> null;
-        };
+    BigDecimal decimal = exact(given);
     if (decimal != null
         && (decimal.precision() > MAX_DIGITS || Math.abs((long) decimal.scale()) > MAX_DIGITS)) {
       throw tooManyDigits(given);
     }
     return decimal;
+  }
+
+  private static @Nullable BigDecimal exact(Object given) {
+    return switch (given) {
+      case BigDecimal exact -> exact;
+      case Long number -> BigDecimal.valueOf(number);
+      case Integer number -> BigDecimal.valueOf(number);
+      case BigInteger number -> new BigDecimal(number);
+      // Parsing takes quadratic time, so a long text is refused unread.
+      case String text when text.length() > 2 * MAX_DIGITS -> throw tooManyDigits(given);
+      case String text -> new BigDecimal(text);
+      default -> null;
+    };
   }
 
   private static VarveException tooManyDigits(Object given) {

@@ -3,6 +3,7 @@ package dev.varve.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.model.text.Edn;
 import java.math.BigDecimal;
 import java.sql.Date;
 import java.sql.Timestamp;
@@ -56,5 +57,14 @@ class CoercionTest {
     assertThat(Coercion.to(ValueType.INSTANT, Timestamp.from(at))).isEqualTo(at);
     assertThatThrownBy(() -> Coercion.to(ValueType.INSTANT, Date.valueOf("2024-03-01")))
         .hasMessage("2024-03-01 is not of type instant");
+  }
+
+  @Test
+  void aNumberThatWasPrintedIsReadBackAsItself() {
+    Object vast = Coercion.to(ValueType.BIGINT, "1e1024");
+
+    assertThat(Coercion.to(ValueType.BIGINT, vast.toString())).isEqualTo(vast);
+    assertThat(Coercion.to(ValueType.FLOAT, Edn.parse(Edn.print(7.038531E-26f))))
+        .isEqualTo(7.038531E-26f);
   }
 }

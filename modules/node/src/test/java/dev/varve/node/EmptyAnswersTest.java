@@ -12,6 +12,7 @@ import dev.varve.api.HistoryRequest;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.TxRequest;
+import dev.varve.model.text.Edn;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Questions that have an answer or are mistakes, and so must not come back empty. */
 class EmptyAnswersTest {
@@ -146,5 +148,34 @@ class EmptyAnswersTest {
         .hasMessageContaining("t->tx");
     assertThat(varve.db().query("[:find ?v . :where [(t->tx 4) ?tx] [_ :claim/note ?v ?tx]]"))
         .isEqualTo("second");
+  }
+
+  @Test
+  void aNullComponentIsAnErrorAndNotAnyValue() {
+    assertThatThrownBy(() -> varve.db().datoms(Index.AVET, "claim/number", null))
+        .hasMessage("component 2 of AVET is null");
+  }
+
+  @Test
+  void theGreatestOfTwoLeastNumbersCounts() {
+    assertThat(Basis.NEWEST.atLeast(Ids.transaction(4)).atLeast(2).minT()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail("W51: two refs that start with a unique attribute are read as one lookup ref")
+  void twoRefsAreTwoInEitherOrder() {
+    Database db =
+        varve
+            .db()
+            .with(
+                TxRequest.of(
+                    (List<?>)
+                        Edn.parse(
+                            "[{:db/ident :form/fields :db/valueType :db.type/ref :db/cardinality :db.cardinality/many}]")))
+            .after()
+            .with(TxRequest.of((List<?>) Edn.parse("[{:form/fields [:db/ident :claim/note]}]")))
+            .after();
+
+    assertThat(db.query("[:find (count ?f) . :where [_ :form/fields ?f]]")).isEqualTo(2L);
   }
 }

@@ -9,6 +9,7 @@ import dev.varve.api.Database;
 import dev.varve.api.Ident;
 import dev.varve.api.Records;
 import dev.varve.model.Keyword;
+import dev.varve.model.TxRequest;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -297,5 +298,14 @@ class RecordsTest {
     assertThat(db.since(1).pull(Staged.class, CLAIM)).isEqualTo(new Staged(Status.OPEN));
     assertThat(db.query(Staged.class, "[:find [(pull ?c [*]) ...] :where [?c :claim/stage]]"))
         .containsExactly(new Staged(Status.OPEN));
+  }
+
+  @Test
+  void aCycleIsRefusedAndNotCutShortWithNulls() {
+    Object shop = List.of("party/name", "Shop");
+    TxRequest loop = TxRequest.of(List.of(Map.of("party/name", "Group", "party/parent", shop)));
+
+    assertThatThrownBy(() -> connection.db().with(loop).after().pull(Party.class, shop))
+        .hasMessageContaining("go round in a cycle");
   }
 }

@@ -50,8 +50,10 @@ public record Basis(
     return new Basis(null, instant, minT, sync, timeout, database);
   }
 
+  /** Of several such numbers, the greatest counts. */
   public Basis atLeast(long t) {
-    return new Basis(asOfT, asOfInstant, t, sync, timeout, database);
+    long least = t < 0 ? t : Math.max(minT, Ids.number(t));
+    return new Basis(asOfT, asOfInstant, least, sync, timeout, database);
   }
 
   /**

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One record class: the attribute of each component, and how to build it. See {@link Records}. */
 final class RecordShape {
+  /** The key that every entity of a record that holds itself has, unless a cycle cut it short. */
+  private static final Keyword WHOLE = new Keyword("record/whole");
+
   private static final ClassValue<RecordShape> SHAPES =
       new ClassValue<>() {
         @Override
@@ -124,12 +127,13 @@ final class RecordShape {
       edn.append("} ");
     }
     outer.pop();
-    // A pull leaves out a nested entity that matches nothing. Where a recursion ends, an id would
-    // make one more record, with no values.
-    if (recurses) {
-      edn.append("[:db/ident :as :record/exists :default true]");
-    } else if (!outer.isEmpty() && !names.contains(ComponentReader.ID)) {
+    // A pull leaves out a nested entity that matches nothing, and gives only the id of one at which
+    // a cycle ends.
+    if ((recurses || !outer.isEmpty()) && !names.contains(ComponentReader.ID)) {
       edn.append(ComponentReader.ID);
+    }
+    if (recurses) {
+      edn.append("[:db/ident :as ").append(WHOLE).append(" :default true]");
     }
     edn.append(']');
   }
@@ -143,7 +147,11 @@ final class RecordShape {
     @Nullable Object[] values = new Object[components.size()];
     if (result instanceof Map<?, ?> map) {
       for (int i = 0; i < values.length; i++) {
-        values[i] = components.get(i).reader().read(valueIn(map, i, names), names);
+        Object value = valueIn(map, i, names);
+        if (components.get(i).reader().target() == type && map.containsKey(WHOLE)) {
+          refuseCycle(value);
+        }
+        values[i] = components.get(i).reader().read(value, names);
       }
     } else if (result instanceof List<?> row && row.size() == values.length) {
       for (int i = 0; i < values.length; i++) {
@@ -160,6 +168,16 @@ final class RecordShape {
       Throwable cause = e instanceof InvocationTargetException ? e.getCause() : e;
       throw new VarveException(
           ErrorCode.INVALID, type.getSimpleName() + " refused its values: " + cause, cause);
+    }
+  }
+
+  private void refuseCycle(@Nullable Object inner) {
+    if (inner instanceof List<?> many) {
+      many.forEach(this::refuseCycle);
+    } else if (inner instanceof Map<?, ?> entity && !entity.containsKey(WHOLE)) {
+      throw VarveException.invalid(
+          "%s holds itself, and the refs go round in a cycle at entity %s, which no record can hold: read that ref as an id"
+              .formatted(type.getSimpleName(), entity.get(ComponentReader.ID)));
     }
   }
 

@@ -35,6 +35,9 @@ final class Scans {
     }
     Map<Character, Object> given = new HashMap<>();
     for (int i = 0; i < components.length; i++) {
+      if (components[i] == null) {
+        throw VarveException.invalid("component " + (i + 1) + " of " + index + " is null");
+      }
       given.put(index.name().charAt(i), components[i]);
     }
     Object name = given.get('A');
