@@ -101,7 +101,7 @@ class ReadTest {
     assertThat(outcomes).isSubsetOf("answered", ErrorCode.OVERLOADED.name());
     long answered = outcomes.stream().filter("answered"::equals).count();
     assertThat(answered).isGreaterThanOrEqualTo(1100);
-    assertThat(w.total("segment_read_requests")).isEqualTo(answered);
+    assertThat(w.total("segment_read_requests")).isEqualTo((double) answered);
   }
 
   @Test
