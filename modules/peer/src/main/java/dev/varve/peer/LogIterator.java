@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class LogIterator implements Iterator<Transaction> {
   private static final int FIRST_READ_BYTES = 16 << 10;
   private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** A caller may hold this much to make a page, so those that have begun are finished first. */
+  private static final int PAGE_BYTES = 8 << 20;
+
   private static final Duration RETRY = Duration.ofMillis(10);
   private static final Duration TIME_FOR_A_TRY = Duration.ofMillis(250);
 
@@ -39,6 +43,7 @@ final class LogIterator implements Iterator<Transaction> {
   private final long lastT;
   private final Deque<Frame> fetched = new ArrayDeque<>();
   private long afterT;
+  private long givenBytes;
   private int readBytes = FIRST_READ_BYTES;
 
   /** Outlasts a step that runs out of time, so that asking again does not start it afresh. */
@@ -77,13 +82,14 @@ final class LogIterator implements Iterator<Transaction> {
     }
     Frame frame = fetched.removeFirst();
     afterT = frame.t();
+    givenBytes += frame.bytes().length;
     return new Transaction(
         frame.t(), provenance(frame), LoggedFacts.of(schema.asOf(frame.t()), frame), database);
   }
 
   /** Waits its turn, since a fetch brings a whole transaction whatever its size. */
   private CompletableFuture<Batch> start() {
-    CompletableFuture<Unit> turn = fetches.enter(1);
+    CompletableFuture<Unit> turn = fetches.enter(1, givenBytes > 0 && givenBytes < PAGE_BYTES);
     try {
       host.await(turn);
       CompletableFuture<Batch> read = stored.log(afterT, readBytes);

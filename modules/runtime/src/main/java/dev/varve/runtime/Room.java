@@ -22,9 +22,18 @@ public final class Room {
    * gets in must {@link #leave}.
    */
   public CompletableFuture<Unit> enter(long size) {
+    return enter(size, false);
+  }
+
+  /** As {@link #enter(long)}, and ahead of the others for work that holds memory while it waits. */
+  public CompletableFuture<Unit> enter(long size, boolean ahead) {
     Waiter waiter = new Waiter(size, new CompletableFuture<>());
     synchronized (this) {
-      waiters.add(waiter);
+      if (ahead) {
+        waiters.addFirst(waiter);
+      } else {
+        waiters.addLast(waiter);
+      }
     }
     leave(0);
     return waiter.turn();

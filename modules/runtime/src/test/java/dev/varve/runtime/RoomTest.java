@@ -1,0 +1,28 @@
+package dev.varve.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RoomTest {
+  @Test
+  void workGetsInByItsSizeAndInTurn() {
+    Room room = new Room(10);
+    assertThat(room.enter(25)).isDone();
+    CompletableFuture<Unit> givenUp = room.enter(6);
+    CompletableFuture<Unit> second = room.enter(4);
+    CompletableFuture<Unit> third = room.enter(4);
+    CompletableFuture<Unit> ahead = room.enter(3, true);
+    assertThat(ahead).isNotDone();
+    givenUp.cancel(false);
+
+    room.leave(25);
+    assertThat(ahead).isDone();
+    assertThat(second).isDone();
+    assertThat(third).isNotDone();
+
+    room.leave(3);
+    assertThat(third).isDone();
+  }
+}
