@@ -15,7 +15,9 @@ public final class ConflictException extends VarveException {
     CONTRADICTION,
     CHANGED,
     /** An entity check or a transaction function refused the change. */
-    CHECK;
+    CHECK,
+    /** The same request was refused under its key, and nothing shows that this is a new attempt. */
+    REFUSED_BEFORE;
 
     /** Returns the name used in error replies, such as {@code key-reused}. */
     public String label() {

@@ -12,11 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param database the one that the request's transaction numbers come from, if that is known
  * @param age how long ago the client may have sent it. If its key was refused since, it fails as
  *     {@code UNAVAILABLE}
+ * @param attempt the client's count, if the request came by a way that may deliver it late or
+ *     twice. Once it has been refused under its key, only a higher attempt commits
  */
 public record Sender(
-    @Nullable String client, @Nullable String adminToken, @Nullable UUID database, Duration age) {
+    @Nullable String client, @Nullable String adminToken, @Nullable UUID database, Duration age, @Nullable Long attempt) {
   /** This process itself. */
   public static final Sender SELF = new Sender(null, null, null, Duration.ZERO);
+
+  /** Makes one whose every call is meant. */
+  public Sender(
+      @Nullable String client, @Nullable String adminToken, @Nullable UUID database, Duration age) {
+    this(client, adminToken, database, age, null);
+  }
 
   @Override
   public String toString() {

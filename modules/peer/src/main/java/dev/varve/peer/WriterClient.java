@@ -121,13 +121,19 @@ public final class WriterClient implements AutoCloseable {
                         submit,
                         finding.ticket(),
                         request.key() == null ? TxProtocol.Offer.ONLY_CALL : ageNs + waitedNs),
-                    sender.adminToken(),
+                    sender,
                     limit)
                 .thenApply(answer -> heard(finding, answer)));
   }
 
   private CompletableFuture<TxProtocol.Answer> offer(
-      Address writer, TxProtocol.Offer offer, @Nullable String adminToken, Duration limit) {
+      Address writer, TxProtocol.Offer offer, Sender sender, Duration limit) {
+    String adminToken = sender.adminToken();
+    Long attempt = sender.attempt();
+    if (attempt != null) {
+      TxProtocol.Relayed relayed = new TxProtocol.Relayed(offer, attempt, adminToken);
+      return host.network().call(writer, TxProtocol.RELAYED, relayed, limit);
+    }
     return adminToken == null
         ? host.network().call(writer, TxProtocol.OFFER, offer, limit)
         : host.network()

@@ -28,10 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Refusals {
   /**
-   * One key's last refusal.
+   * The last refusal of a key, or of one request under a key.
    *
-   * @param key its hash
-   * @param digest that of the refused request, or {@link #SEVERAL}
+   * @param key the hash of that
+   * @param digest for a key, that of the refused request or {@link #SEVERAL}. For a request, the
+   *     highest attempt that was refused
    */
   record Entry(long key, long digest, long moment) {
     boolean covers(long request) {
@@ -45,10 +46,13 @@ final class Refusals {
   private static final String OLDER = Refs.WRITERS + "older-refusals";
   private static final int FORMAT = 1;
   private static final Codec<Stored> CODEC = Codec.of(Stored.class);
-  private static final long SEVERAL = 0;
+  static final long SEVERAL = 0;
   private static final long NEVER = Long.MIN_VALUE;
-  private static final int MOST = 1 << 13;
-  private static final int MOST_NEWEST = 128;
+
+  /** A refusal takes two entries at most. */
+  private static final int MOST = 2 << 13;
+
+  private static final int MOST_NEWEST = 2 * 128;
 
   /** A flood of refusals writes 2 MB a second at most, so that it does not hold up commits. */
   private static final long REST_NS_PER_BYTE = 500;
@@ -128,13 +132,7 @@ final class Refusals {
 
   private Entry keep(Entry entry) {
     Entry before = entries.get(entry.key);
-    Entry kept =
-        before == null
-            ? entry
-            : new Entry(
-                entry.key,
-                before.digest == entry.digest ? entry.digest : SEVERAL,
-                Math.max(before.moment, entry.moment));
+    Entry kept = before == null || entry.moment > before.moment ? entry : before;
     entries.putLast(kept.key, kept);
     if (entries.size() > MOST) {
       forgotten = Math.max(forgotten, entries.pollFirstEntry().getValue().moment);

@@ -125,12 +125,13 @@ final class Term {
     return admission.queuedBytes() > 0;
   }
 
-  CompletableFuture<TxProtocol.Answer> offer(TxProtocol.Offer offer, Author author) {
+  /** Takes its {@link Tickets.Origin#attempt number} as an attempt. */
+  CompletableFuture<TxProtocol.Answer> offer(TxProtocol.Offer offer, long number, Author author) {
     if (tickets.isExpired(offer.ticket())) {
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
     Attempt attempt =
-        admit(offer.submit().encoded(), author, tickets.origin(offer.ticket(), offer.waitedNs()));
+        admit(offer.submit().encoded(), author, tickets.origin(offer.ticket(), offer.waitedNs(), number));
     return attempt.released.handle((result, failure) ->
         failure == null
             ? new TxProtocol.Answer(tickets.issue(), result, null)

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * both are earlier. Otherwise it is handed back, and a sender that is still waiting sends it again
  * with a newer ticket.
  *
+ * <p>A request that came over HTTP may be a late copy, which no date shows. So once it has been
+ * refused, it commits only as a higher attempt.
+ *
  * <p>Moments are nanoseconds, and each is used once. Only the serial stage calls {@link #refused}
  * and {@link #requireNoRefusalSince}. The rest is thread-safe.
  */
@@ -33,10 +36,14 @@ final class Tickets {
    * @param after a moment before that
    * @param by a moment by which it had
    * @param shared whether other calls may have its key
+   * @param attempt its sender's count, or {@link #DIRECT}
    */
-  record Origin(long after, long by, boolean shared) {
+  record Origin(long after, long by, boolean shared, long attempt) {
+    /** Says that the call began in the peer's own process, so that it is no late copy. */
+    static final long DIRECT = -1;
+
     /** A peer of release 0.2 shows no ticket. */
-    static final Origin UNKNOWN = new Origin(Long.MAX_VALUE, Long.MAX_VALUE, true);
+    static final Origin UNKNOWN = new Origin(Long.MAX_VALUE, Long.MAX_VALUE, true, DIRECT);
   }
 
   private final long epoch;
@@ -64,23 +71,35 @@ final class Tickets {
   }
 
   /** Dates an attempt that has just arrived, and whose call had lasted so long before. */
-  Origin origin(Ticket ticket, long waitedNs) {
+  Origin origin(Ticket ticket, long waitedNs, long attempt) {
     return waitedNs == TxProtocol.Offer.ONLY_CALL
-        ? new Origin(ticket.moment(), Long.MAX_VALUE, false)
-        : new Origin(ticket.moment() - waitedNs, nextMoment() - waitedNs, true);
+        ? new Origin(ticket.moment(), Long.MAX_VALUE, false, Origin.DIRECT)
+        : new Origin(ticket.moment() - waitedNs, nextMoment() - waitedNs, true, attempt);
   }
 
   /** Dates every attempt of an import's session that starts now. */
   Origin session() {
-    return new Origin(nextMoment(), Long.MAX_VALUE, true);
+    return new Origin(nextMoment(), Long.MAX_VALUE, true, Origin.DIRECT);
   }
 
   void refused(Attempt attempt, ErrorCode why) {
     String key = attempt.request.key();
     if (key != null) {
       long name = why == ErrorCode.FORBIDDEN ? forbidden(hash(key)) : hash(key);
+      long digest = attempt.digest();
+      Refusals.Entry before = refusals.of(name);
       refusals.add(
-          new Refusals.Entry(name, attempt.digest(), nextMoment()), attempt.origin.shared());
+          new Refusals.Entry(
+              name,
+              before == null || before.digest() == digest ? digest : Refusals.SEVERAL,
+              nextMoment()),
+          attempt.origin.shared());
+      if (why != ErrorCode.FORBIDDEN && attempt.origin.shared()) {
+        long request = request(key, digest);
+        Refusals.Entry earlier = refusals.of(request);
+        long highest = Math.max(earlier == null ? 0 : earlier.digest(), attempt.origin.attempt());
+        refusals.add(new Refusals.Entry(request, highest, nextMoment()), true);
+      }
     }
   }
 
@@ -95,6 +114,22 @@ final class Tickets {
     requireNoRefusalSince(attempt, key == null ? null : refusals.of(hash(key)));
     if (key != null && !attempt.author.admin()) {
       requireNoRefusalSince(attempt, refusals.of(forbidden(hash(key))));
+    }
+    if (key != null && attempt.origin.attempt() != Origin.DIRECT) {
+      requireHigherAttempt(attempt, refusals.of(request(key, attempt.digest())));
+    }
+  }
+
+  private void requireHigherAttempt(Attempt attempt, Refusals.@Nullable Entry last) {
+    if (last != null && attempt.origin.attempt() <= last.digest()) {
+      refused(attempt, ErrorCode.CONFLICT);
+      throw new ConflictException(
+          "this request was refused before under its key, and may be a late copy: to send it anew, give it an attempt above " + last.digest(),
+          new ConflictException.Detail(
+              ConflictException.Reason.REFUSED_BEFORE,
+              List.of("attempt"),
+              attempt.origin.attempt(),
+              last.digest()));
     }
   }
 
@@ -120,6 +155,10 @@ final class Tickets {
 
   private static long hash(String key) {
     return Hashing.xxh3_64().hashCharsToLong(key);
+  }
+
+  private static long request(String key, long digest) {
+    return Hashing.xxh3_64().hashLongLongToLong(hash(key), digest);
   }
 
   /** A refusal for want of the admin role is kept apart, since its call may go on as an admin's. */

@@ -140,14 +140,15 @@ public final class Transactor implements AutoCloseable {
   private void serve() {
     Network network = host.network();
     network.serve(
-        TxProtocol.OFFER,
-        (caller, offer) ->
-            writing(offer.submit()).offer(offer, author(caller, offer.submit().onBehalfOf())));
+        TxProtocol.OFFER, (caller, offer) -> offer(caller, offer, Tickets.Origin.DIRECT, null));
+    network.serve(
+        TxProtocol.RELAYED,
+        (caller, asked) -> offer(caller, asked.offer(), asked.attempt(), asked.adminToken()));
     network.serve(
         TxProtocol.TRANSACT,
         (caller, submit) ->
             writing(submit).transact(submit.encoded(), author(caller, submit.onBehalfOf())));
-    network.serve(AdminProtocol.OFFER, this::offerAsAdmin);
+    network.serve(AdminProtocol.OFFER, (caller, asked) -> offer(caller, asked.offer(), Tickets.Origin.DIRECT, asked.token()));
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, author(caller, null)));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
@@ -205,19 +206,22 @@ public final class Transactor implements AutoCloseable {
   }
 
   /** The peer's word for a token is not taken, or any peer's credentials would be an admin's. */
-  private CompletableFuture<TxProtocol.Answer> offerAsAdmin(
-      Network.Caller caller, AdminProtocol.Offer asked) {
-    TxProtocol.Submit submit = asked.offer().submit();
+  private CompletableFuture<TxProtocol.Answer> offer(
+      Network.Caller caller, TxProtocol.Offer offer, long attempt, @Nullable String adminToken) {
+    TxProtocol.Submit submit = offer.submit();
     Author author = author(caller, submit.onBehalfOf());
+    if (adminToken == null) {
+      return writing(submit).offer(offer, attempt, author);
+    }
     return new TailClient(host, cluster)
         .peek(AccessList.REF)
         .thenCompose(ref -> {
-          if (!author.admin() && !AccessList.of(ref).isAdminToken(asked.token())) {
+          if (!author.admin() && !AccessList.of(ref).isAdminToken(adminToken)) {
             throw new VarveException(
                 ErrorCode.FORBIDDEN,
                 "the cluster has no such admin token. After an upgrade, run \"varve token sync\"");
           }
-          return writing(submit).offer(asked.offer(), new Author(author.name(), true));
+          return writing(submit).offer(offer, attempt, new Author(author.name(), true));
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.BuiltIns;
@@ -28,11 +29,7 @@ class FinalRefusalTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 300, 9000})
   void aCallThatWaitsAcrossTwoFailoversSavesNothing(int laterRefusals) {
-    assertThat(
-            IntStream.range(0, laterRefusals)
-                .mapToObj(i -> rig.a.offer("other-" + i, SWAP, Duration.ZERO))
-                .toList())
-        .allSatisfy(reply -> assertThat(rig.outcome(reply)).isEqualTo("cas"));
+    refuseOthers(laterRefusals);
     rig.a.commit("undo", UNDO);
     rig.a.host.kill();
     rig.failOver();
@@ -83,6 +80,44 @@ class FinalRefusalTest {
     assertThat(rig.outcome(rig.a.offer("index", UNDO, waited()))).isEqualTo("unavailable");
     assertThat(rig.outcome(rig.a.offer(rig.admin, "k", index, waited()))).isEqualTo("unavailable");
     assertThat(rig.outcome(rig.a.offer(rig.admin, "index", index, waited()))).isEqualTo("t=3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 8000})
+  void aLateCopyOfARefusedRequestSavesNothingThoughAHigherAttemptDoes(int laterRefusals) {
+    assertThat(rig.a.relay("k", SWAP, 5)).isEqualTo("cas");
+    assertThat(rig.a.relay("k", SWAP.replace("2]", "3]"), 0)).isEqualTo("cas");
+    refuseOthers(laterRefusals);
+    rig.a.commit("undo", UNDO);
+    assertThat(rig.a.relay("k", SWAP, 0)).isEqualTo("refused-before");
+    rig.a.host.kill();
+    rig.failOver();
+    for (long attempt : new long[] {0, 4, 5}) {
+      assertThat(rig.b.relay("k", SWAP, attempt)).isEqualTo("refused-before");
+    }
+    assertThat(rig.b.relay("k", SWAP, 6)).isEqualTo("t=4");
+    assertThat(rig.b.relay("k", SWAP, 0)).isEqualTo("t=4");
+  }
+
+  @Test
+  void aMendedRequestNeedsNoAttempt() {
+    assertThat(rig.a.relay("k", SWAP.replace("1 2]", "0 2]"), 0)).isEqualTo("t=3");
+  }
+
+  @Test
+  @ExpectedToFail("W18: a late copy commits once the writer has forgotten its refusal")
+  void aLateCopyIsKnownAfterAnyNumberOfRefusals() {
+    refuseOthers(8300);
+    rig.a.commit("undo", UNDO);
+    assertThat(rig.a.relay("k", SWAP, 0)).isEqualTo("refused-before");
+  }
+
+  private void refuseOthers(int count) {
+    assertThat(
+            IntStream.range(0, count)
+                .mapToObj(i -> rig.a.offer("other-" + i, SWAP, Duration.ZERO))
+                .toList())
+        .allSatisfy(reply -> assertThat(rig.outcome(reply)).isEqualTo("cas"));
   }
 
   private Duration waited() {

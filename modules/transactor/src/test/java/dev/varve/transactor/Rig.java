@@ -97,6 +97,23 @@ final class Rig {
           });
     }
 
+    /** Passes on a request that has just come over HTTP, and returns its outcome. */
+    String relay(String key, String operations, long attempt) {
+      TxProtocol.Submit submit =
+          new TxProtocol.Submit(TxRequest.of(Edn.parseAll(operations)).withKey(key), null);
+      Duration limit = Duration.ofSeconds(20);
+      TxProtocol.Ticket ticket =
+          world.await(peer.network().call(address, TxProtocol.TICKET, Unit.UNIT, limit));
+      TxProtocol.Relayed relayed =
+          new TxProtocol.Relayed(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
+      TxProtocol.Answer answer =
+          world.await(peer.network().call(address, TxProtocol.RELAYED, relayed, limit));
+      return outcome(
+          answer.refusal() == null
+              ? CompletableFuture.completedFuture(answer.result())
+              : CompletableFuture.failedFuture(answer.refusal().toException("")));
+    }
+
     TxResult commit(String key, String operations) {
       return world.await(send(key, operations));
     }

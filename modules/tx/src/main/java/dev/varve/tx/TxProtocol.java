@@ -53,6 +53,19 @@ public final class TxProtocol {
   }
 
   /**
+   * An offer whose request came by a way that may deliver it late or twice, as HTTP may.
+   *
+   * @param attempt its sender's count. Once a request has been refused, only a higher one commits
+   * @param adminToken as in {@link AdminProtocol.Offer}
+   */
+  public record Relayed(Offer offer, long attempt, @Nullable String adminToken) {
+    @Override
+    public String toString() {
+      return offer + " as attempt " + attempt;
+    }
+  }
+
+  /**
    * The reply to an {@link Offer}. With neither a result nor a refusal, the offer's ticket was too
    * old: nothing was done, and it may be made again with this one.
    *
@@ -141,6 +154,10 @@ public final class TxProtocol {
   /** Commits a transaction, or returns the first reply to its key. */
   public static final Rpc<Offer, Answer> OFFER =
       Rpc.restricted("tx.offer", Offer.class, Answer.class, Role.PEER);
+
+  /** As {@link #OFFER}. */
+  public static final Rpc<Relayed, Answer> RELAYED =
+      Rpc.restricted("tx.relayedOffer", Relayed.class, Answer.class, Role.PEER);
 
   /** Returns a ticket, once the transactor has made sure that it still writes. */
   public static final Rpc<Unit, Ticket> TICKET =
