@@ -42,6 +42,11 @@ class EffectiveDatesTest {
               .isEqualTo(amount.isEmpty() ? "[]" : "[[\"C-1\" " + amount + "M]]");
         }
       }
+      varve.transact("[[:db/add [:claim/number \"C-1\"] :claim/number \"C-2\"]]");
+      varve.transact(blocks.get(1).replace("C-1", "C-2").replace("1000M", "1200M"));
+      assertThat(Edn.print(varve.db().query(blocks.getLast(), "2024-03-31")))
+          .as("a correction after the claim has been renumbered")
+          .isEqualTo("[[\"C-2\" 1200M]]");
     }
   }
 }
