@@ -50,7 +50,7 @@ final class Parser {
     this.db = db;
     this.minded = minded;
     this.plan = plan;
-    this.reader = new ValueReader(db.schema(), plan);
+    this.reader = new ValueReader(db, plan);
   }
 
   static boolean callsFunctions(List<?> data) {

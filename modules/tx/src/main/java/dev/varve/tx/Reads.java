@@ -129,6 +129,11 @@ final class Reads {
     return holder;
   }
 
+  /** Tells whether the database is a writer's newest, and not one that a speculation was given. */
+  boolean isNewest() {
+    return present != null;
+  }
+
   boolean isBeingIndexed(int a) {
     return present != null && present.isBeingIndexed(a);
   }

@@ -117,7 +117,7 @@ final class Resolver {
                   || db.history(Scan.entity(e, Scan.ANY), -1).hasNext()));
     }
     return family < db.nextFamily()
-        && ((Ids.member(e) == 0 && family >= reads.ranges.firstFamily())
+        && ((Ids.member(e) == 0 && reads.isNewest() && family >= reads.ranges.firstFamily())
             || Ids.member(e) < reads.nextMember(family));
   }
 

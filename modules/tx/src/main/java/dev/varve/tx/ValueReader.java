@@ -1,5 +1,7 @@
 package dev.varve.tx;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Bytes;
@@ -20,14 +22,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the attributes, entities and values of a request, as the schema says they are typed. */
 final class ValueReader {
+  private final Db db;
   private final Schema schema;
   private final Plan plan;
 
   /** Refs by id, and by the attribute and value of a lookup ref. */
   private final Map<Object, Ref> known = new HashMap<>();
 
-  ValueReader(Schema schema, Plan plan) {
-    this.schema = schema;
+  ValueReader(Db db, Plan plan) {
+    this.db = db;
+    this.schema = db.schema();
     this.plan = plan;
   }
 
@@ -42,9 +46,28 @@ final class ValueReader {
   }
 
   @Nullable Attribute findAttribute(@Nullable Object given) {
-    return given instanceof Long id
-        ? schema.attribute(id)
-        : schema.attribute(new Keyword(name(given)));
+    if (given instanceof Long id) {
+      return schema.attribute(id);
+    }
+    Keyword name = new Keyword(name(given));
+    Attribute attribute = schema.attribute(name);
+    return attribute != null ? attribute : renamedLater(name);
+  }
+
+  /** A speculation on a past value takes today's names, as a query of it does. */
+  private @Nullable Attribute renamedLater(Keyword name) {
+    String text = name.text();
+    if (!text.contains("/") || text.startsWith("db/") || text.contains("/_") || schema.entity(name) != Ids.NONE) {
+      return null;
+    }
+    try {
+      return db.attribute(name);
+    } catch (VarveException e) {
+      if (e.code() == ErrorCode.INVALID) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   Attribute attribute(@Nullable Object given, Place place) {

@@ -1,5 +1,8 @@
 package dev.varve.tx;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.varve.model.Frame;
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.ErrorCode;
@@ -145,5 +148,17 @@ class BadInputTest {
         .contains("+1.0 claim/notes 1.1");
     assertThat(ledger.tx("{:note/body \"b\" :claim/_notes \"c\"} {:db/id \"c\" :claim/code 1}"))
         .contains("+2.0 claim/notes 2.1");
+  }
+
+  @Test
+  void aSpeculationOnThePastTakesLaterNamesButNotLaterEntities() {
+    ledger.tx("{:claim/number \"C-2\"} [:db/add :claim/amount :db/ident :claim/reserve]");
+    Function<String, Frame> speculate =
+        operations ->
+            new TxRules().speculate(ledger.db().asOf(2), Ledger.request(operations), "ann", 0, true);
+    assertThat(ledger.show(speculate.apply("{:db/id 1048576 :claim/reserve 1}").datoms()))
+        .contains("+1.0 claim/reserve 1");
+    assertThatThrownBy(() -> speculate.apply("[:db/add 2097152 :claim/amount 1]"))
+        .hasMessageContaining("has never existed");
   }
 }
