@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.runtime.Unit;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
@@ -52,6 +53,19 @@ final class Retries {
                     : unknown("transaction " + t + " could not be read: " + e.getMessage()));
           }
         });
+  }
+
+  /** Answers an attempt that waited behind another with its key, which has been saved. */
+  void repeat(Attempt attempt, Attempt earlier, TxResult saved) {
+    host.spawn(() -> {
+      if (attempt.digest() == earlier.digest()) {
+        repeated.increment();
+        attempt.reply.complete(saved);
+      } else {
+        repeat(attempt, saved.t());
+      }
+      return Unit.UNIT;
+    });
   }
 
   /** Refuses each attempt whose key is saved with another request. Blocks. */

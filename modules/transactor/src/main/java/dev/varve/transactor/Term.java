@@ -180,9 +180,14 @@ final class Term {
     Attempt earlier = attempt.earlier;
     long delayNs = verdict instanceof Admission.Admit admit ? admit.delayNs() : 0;
     if (earlier != null) {
-      earlier.reply.whenComplete((_, _) -> {
+      earlier.reply.whenComplete((saved, _) -> {
         attempt.earlier = null;
-        start(attempt, delayNs);
+        if (saved != null) {
+          // Or each of a queue of resends would wait for the log in turn.
+          retries.repeat(attempt, earlier, saved);
+        } else {
+          start(attempt, delayNs);
+        }
       });
     } else {
       start(attempt, delayNs);

@@ -43,6 +43,17 @@ class RetryTest {
   }
 
   @Test
+  void resendsThatQueuedBehindAKeyDoNotEachWaitForTheLog() {
+    rig.a.link.calls.hold();
+    List<CompletableFuture<TxResult>> replies =
+        IntStream.range(0, 200).mapToObj(_ -> rig.a.send("k", NEW_CLAIM)).toList();
+    rig.run(100);
+    rig.a.link.calls.release();
+    rig.run(100);
+    assertThat(replies).allMatch(reply -> reply.isDone() && reply.join().t() == 2);
+  }
+
+  @Test
   void anAcknowledgmentIsLostAndTheSuccessorRepeatsIt() {
     rig.a.link.answers.hold();
     CompletableFuture<TxResult> lost = rig.a.send("k", NEW_CLAIM);

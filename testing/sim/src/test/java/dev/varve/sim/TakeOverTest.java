@@ -1,5 +1,7 @@
 package dev.varve.sim;
 
+import dev.varve.simhost.SimNetwork;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
@@ -59,6 +61,21 @@ class TakeOverTest {
         stage.changeClaims(120);
       }
       pause(stage, writer, Duration.ofMillis(pauseMs));
+      assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
+    });
+  }
+
+  @Test
+  @ExpectedToFail("C24: a starved writer that answers its standby, but renews late, is replaced")
+  void aWriterThatAnswersButRenewsLateStays() {
+    Stage.play(stage -> {
+      String writer = stage.active(Role.TRANSACTOR);
+      double epoch = stage.rig.figure("s1", "log_epoch");
+      try (SimNetwork.Trap _ =
+          stage.network.hold(m -> m.from().equals(writer) && m.rpc().startsWith("log."))) {
+        stage.world.runFor(Duration.ofMillis(1500));
+      }
+      stage.world.runFor(Duration.ofMillis(500));
       assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
     });
   }
