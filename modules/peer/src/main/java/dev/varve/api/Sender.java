@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  *     twice. Once it has been refused under its key, only a higher attempt commits
  */
 public record Sender(
-    @Nullable String client, @Nullable String adminToken, @Nullable UUID database, Duration age, @Nullable Long attempt) {
+    @Nullable String client,
+    @Nullable String adminToken,
+    @Nullable UUID database,
+    Duration age,
+    @Nullable Long attempt) {
   /** This process itself. */
   public static final Sender SELF = new Sender(null, null, null, Duration.ZERO);
 

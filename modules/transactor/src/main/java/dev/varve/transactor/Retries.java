@@ -1,6 +1,5 @@
 package dev.varve.transactor;
 
-import dev.varve.runtime.Unit;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
@@ -10,6 +9,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;

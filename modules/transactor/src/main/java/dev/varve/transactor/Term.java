@@ -131,7 +131,10 @@ final class Term {
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
     Attempt attempt =
-        admit(offer.submit().encoded(), author, tickets.origin(offer.ticket(), offer.waitedNs(), number));
+        admit(
+            offer.submit().encoded(),
+            author,
+            tickets.origin(offer.ticket(), offer.waitedNs(), number));
     return attempt.released.handle((result, failure) ->
         failure == null
             ? new TxProtocol.Answer(tickets.issue(), result, null)

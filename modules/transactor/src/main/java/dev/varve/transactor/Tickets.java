@@ -124,7 +124,8 @@ final class Tickets {
     if (last != null && attempt.origin.attempt() <= last.digest()) {
       refused(attempt, ErrorCode.CONFLICT);
       throw new ConflictException(
-          "this request was refused before under its key, and may be a late copy: to send it anew, give it an attempt above " + last.digest(),
+          "this request was refused before under its key, and may be a late copy: to send it anew, give it an attempt above "
+              + last.digest(),
           new ConflictException.Detail(
               ConflictException.Reason.REFUSED_BEFORE,
               List.of("attempt"),

@@ -148,7 +148,9 @@ public final class Transactor implements AutoCloseable {
         TxProtocol.TRANSACT,
         (caller, submit) ->
             writing(submit).transact(submit.encoded(), author(caller, submit.onBehalfOf())));
-    network.serve(AdminProtocol.OFFER, (caller, asked) -> offer(caller, asked.offer(), Tickets.Origin.DIRECT, asked.token()));
+    network.serve(
+        AdminProtocol.OFFER,
+        (caller, asked) -> offer(caller, asked.offer(), Tickets.Origin.DIRECT, asked.token()));
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, author(caller, null)));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));

@@ -2,11 +2,6 @@ package dev.varve.transactor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.runtime.Address;
-import dev.varve.runtime.Cluster;
-import dev.varve.runtime.Host;
-import dev.varve.runtime.LocalNetwork;
-import dev.varve.runtime.Role;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.run.RunConfig;
@@ -14,6 +9,11 @@ import dev.varve.memstore.MemoryLog;
 import dev.varve.memstore.MemoryRefs;
 import dev.varve.memstore.MemorySegments;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.LocalNetwork;
+import dev.varve.runtime.Role;
 import dev.varve.storage.LogStore;
 import java.lang.reflect.Proxy;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package dev.varve.tx;
 
-import dev.varve.model.ErrorCode;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Bytes;
 import dev.varve.model.Coercion;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
@@ -57,7 +57,10 @@ final class ValueReader {
   /** A speculation on a past value takes today's names, as a query of it does. */
   private @Nullable Attribute renamedLater(Keyword name) {
     String text = name.text();
-    if (!text.contains("/") || text.startsWith("db/") || text.contains("/_") || schema.entity(name) != Ids.NONE) {
+    if (!text.contains("/")
+        || text.startsWith("db/")
+        || text.contains("/_")
+        || schema.entity(name) != Ids.NONE) {
       return null;
     }
     try {

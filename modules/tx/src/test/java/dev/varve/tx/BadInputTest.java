@@ -1,16 +1,16 @@
 package dev.varve.tx;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.varve.model.Frame;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -155,7 +155,8 @@ class BadInputTest {
     ledger.tx("{:claim/number \"C-2\"} [:db/add :claim/amount :db/ident :claim/reserve]");
     Function<String, Frame> speculate =
         operations ->
-            new TxRules().speculate(ledger.db().asOf(2), Ledger.request(operations), "ann", 0, true);
+            new TxRules()
+                .speculate(ledger.db().asOf(2), Ledger.request(operations), "ann", 0, true);
     assertThat(ledger.show(speculate.apply("{:db/id 1048576 :claim/reserve 1}").datoms()))
         .contains("+1.0 claim/reserve 1");
     assertThatThrownBy(() -> speculate.apply("[:db/add 2097152 :claim/amount 1]"))

@@ -1,18 +1,18 @@
 package dev.varve.sim;
 
-import dev.varve.simhost.SimNetwork;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.model.Instants;
 import dev.varve.runtime.Role;
+import dev.varve.simhost.SimNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a standby takes over, and when it must not. */
 class TakeOverTest {
