@@ -352,6 +352,7 @@ components:
       properties:
         data: { type: array, items: { type: [array, object] } }
         key: { type: string }
+        attempt: { type: integer, format: int64, minimum: 0, maximum: 9007199254740990, default: 0, description: Raise it to send anew a request that was refused under its key. }
         user: { type: string }
         reason: { type: string }
         timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }
@@ -665,7 +666,7 @@ components:
               enum: [invalid, unauthorized, forbidden, conflict, lost-history, too-large, not-ready,
                      unavailable, overloaded, unknown-outcome, timeout, corrupt, internal]
             message: { type: string }
-            reason: { enum: [cas, unique, key-reused, lookup, contradiction, changed, check] }
+            reason: { enum: [cas, unique, key-reused, lookup, contradiction, changed, check, refused-before] }
             path: { type: array, items: { type: [string, integer] } }
             expected: { $ref: "#/components/schemas/Value" }
             actual: { $ref: "#/components/schemas/Value" }

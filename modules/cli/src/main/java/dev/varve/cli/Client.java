@@ -1,5 +1,6 @@
 package dev.varve.cli;
 
+import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
@@ -86,9 +87,18 @@ final class Client {
 
     void throwIfError() {
       Object error = field("error");
+      String message = String.valueOf(Client.field(error, "message"));
+      for (ConflictException.Reason reason : ConflictException.Reason.values()) {
+        if (reason.label().equals(Client.field(error, "reason"))) {
+          throw new ConflictException(
+              message,
+              new ConflictException.Detail(
+                  reason, List.of(), Client.field(error, "expected"), Client.field(error, "actual")));
+        }
+      }
       for (ErrorCode code : ErrorCode.values()) {
         if (code.label().equals(Client.field(error, "code"))) {
-          throw new VarveException(code, String.valueOf(Client.field(error, "message")));
+          throw new VarveException(code, message);
         }
       }
     }

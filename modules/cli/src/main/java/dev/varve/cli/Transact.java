@@ -1,5 +1,6 @@
 package dev.varve.cli;
 
+import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.server.Format;
@@ -76,8 +77,7 @@ final class Transact implements Callable<Integer> {
           fields.put(
               "key", i == 0 ? firstKey(client, runKey, items.size()) : runKey + "/" + (i + 1));
         }
-        Duration limit = options.limit(fields);
-        byte[] reply = client.call("/v1/transact", fields, options.format(), limit).body();
+        byte[] reply = send(client, fields);
         saved = true;
         Console.print(options.format(), reply);
       } catch (VarveException e) {
@@ -94,6 +94,20 @@ final class Transact implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** Whoever runs this command again means a request that was refused to be sent anew. */
+  private byte[] send(Client client, Map<String, @Nullable Object> fields) {
+    Duration limit = options.limit(fields);
+    try {
+      return client.call("/v1/transact", fields, options.format(), limit).body();
+    } catch (ConflictException e) {
+      if (e.detail().reason() != ConflictException.Reason.REFUSED_BEFORE) {
+        throw e;
+      }
+      fields.put("attempt", Long.parseLong(String.valueOf(e.detail().actual())) + 1);
+      return client.call("/v1/transact", fields, options.format(), limit).body();
+    }
   }
 
   /**

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LateRequestTest {
   private static final String SWAP =
       "{'key': 'k', 'data': [['db/cas', ':x/y', 'db/doc', 'a', 'b']]}";
+  private static final String ANEW = SWAP.replace("{'key'", "{'attempt': 1, 'key'");
   private static final long MS = 1_000_000;
 
   @Test
@@ -38,7 +39,24 @@ class LateRequestTest {
 
       assertThat(send(held, http, SWAP)).contains(" 503 ", "may have begun before");
       assertThat(varve.db().t()).isEqualTo(t);
-      assertThat(send(held, http, SWAP)).contains(" 200 ");
+      assertThat(send(held, http, ANEW)).contains(" 200 ");
+    }
+  }
+
+  @Test
+  void aCopyThatComesOnANewConnectionSavesNothing(@TempDir Path dir) throws IOException {
+    try (Connection varve = Embedded.open(dir.resolve("db"));
+        TestServer http = new TestServer(dir, varve, ServerConfig.defaults())) {
+      varve.transact("[{:db/ident :x/y}]");
+      assertThat(http.post("transact", SWAP).outcome()).isEqualTo("409 conflict");
+      long t = varve.transact("[[:db/add :x/y :db/doc \"a\"]]").t();
+      try (Socket fresh = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
+        // On a machine that has just stood still, a new connection is dated before the refusal.
+        assertThat(send(fresh, http, SWAP)).containsAnyOf(" 409 ", " 503 ");
+        assertThat(send(fresh, http, SWAP)).contains(" 409 ", "refused-before");
+        assertThat(varve.db().t()).isEqualTo(t);
+        assertThat(send(fresh, http, ANEW)).contains(" 200 ");
+      }
     }
   }
 
