@@ -93,7 +93,10 @@ final class Client {
           throw new ConflictException(
               message,
               new ConflictException.Detail(
-                  reason, List.of(), Client.field(error, "expected"), Client.field(error, "actual")));
+                  reason,
+                  List.of(),
+                  Client.field(error, "expected"),
+                  Client.field(error, "actual")));
         }
       }
       for (ErrorCode code : ErrorCode.values()) {

@@ -290,6 +290,16 @@ class CommandsTest {
   }
 
   @Test
+  @Order(4)
+  void runningTransactAgainSendsARefusedRequestAnew() throws Exception {
+    Files.writeString(home.resolve("early.edn"), "[[:db/add :made/later :db/doc \"a\"]]");
+    Files.writeString(home.resolve("later.edn"), "[{:db/ident :made/later}]");
+    assertThat(varve.run("transact", "early.edn", "--key", "early").err()).contains("invalid");
+    varve.ok("transact", "later.edn");
+    varve.ok("transact", "early.edn", "--key", "early");
+  }
+
+  @Test
   @Order(5)
   void goesOnWithAFrozenPeerAndANewWriter() throws Exception {
     signal("STOP", "peer-1");

@@ -57,7 +57,7 @@ final class Api {
 
   List<Route> routes() {
     return List.of(
-        write("/v1/transact", this::transact, "data", "key", "user", "reason"),
+        write("/v1/transact", this::transact, "data", "key", "attempt", "user", "reason"),
         read("POST", "/v1/pull", this::pull, "entity", "pattern", "asOf", "with").inAHurry(),
         read("POST", "/v1/query", this::query, QueryCall.FIELDS).inAHurry(),
         read(
@@ -119,13 +119,16 @@ final class Api {
     String name = request.client().name();
     String secret = request.client().adminSecret();
     UUID database = request.database();
+    long attempt = request.number("attempt", 0, (1L << 53) - 2, 0);
     return connection
         .transactFor(
-            new Sender(name, null, database, request.age()), transaction, request.timeout())
+            new Sender(name, null, database, request.age(), attempt),
+            transaction,
+            request.timeout())
         .exceptionallyCompose(refusal ->
             secret != null && VarveException.from(refusal).code() == ErrorCode.FORBIDDEN
                 ? connection.transactFor(
-                    new Sender(name, secret, database, request.age()),
+                    new Sender(name, secret, database, request.age(), attempt),
                     transaction,
                     request.timeLeft())
                 : CompletableFuture.failedFuture(refusal));
