@@ -62,6 +62,7 @@ class CallsTest {
             "tx.hail",
             "tx.load",
             "tx.offer",
+            "tx.relayedOffer",
             "tx.savedKeys",
             "tx.sync",
             "tx.ticket",
