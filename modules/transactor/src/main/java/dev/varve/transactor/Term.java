@@ -125,8 +125,12 @@ final class Term {
     return admission.queuedBytes() > 0;
   }
 
-  /** Takes its {@link Tickets.Origin#attempt number} as an attempt. */
-  CompletableFuture<TxProtocol.Answer> offer(TxProtocol.Offer offer, long number, Author author) {
+  /**
+   * Takes its {@link Tickets.Origin#attempt number} as an attempt.
+   *
+   * @param cleared has to succeed before anything is done for it
+   */
+  CompletableFuture<TxProtocol.Answer> offer(TxProtocol.Offer offer, long number, Author author, CompletableFuture<?> cleared) {
     if (tickets.isExpired(offer.ticket())) {
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
@@ -134,7 +138,7 @@ final class Term {
         admit(
             offer.submit().encoded(),
             author,
-            tickets.origin(offer.ticket(), offer.waitedNs(), number));
+            tickets.origin(offer.ticket(), offer.waitedNs(), number), cleared);
     return attempt.released.handle((result, failure) ->
         failure == null
             ? new TxProtocol.Answer(tickets.issue(), result, null)
@@ -152,14 +156,14 @@ final class Term {
   }
 
   CompletableFuture<TxResult> transact(EncodedRequest request, Author author) {
-    return admit(request, author, Tickets.Origin.UNKNOWN).released;
+    return admit(request, author, Tickets.Origin.UNKNOWN, Unit.done()).released;
   }
 
   CompletableFuture<TxProtocol.Ticket> ticket() {
     return sync().thenApply(_ -> tickets.issue());
   }
 
-  private Attempt admit(EncodedRequest request, Author author, Tickets.Origin origin) {
+  private Attempt admit(EncodedRequest request, Author author, Tickets.Origin origin, CompletableFuture<?> cleared) {
     long arrivedNs = host.nowNs();
     String key = request.key();
     Admission.Verdict verdict =
@@ -189,11 +193,11 @@ final class Term {
           // Or each of a queue of resends would wait for the log in turn.
           retries.repeat(attempt, earlier, saved);
         } else {
-          start(attempt, delayNs);
+          startOnce(cleared, attempt, delayNs);
         }
       });
     } else {
-      start(attempt, delayNs);
+      startOnce(cleared, attempt, delayNs);
     }
     attempt.released =
         attempt.reply.whenComplete((_, _) -> {
@@ -340,6 +344,16 @@ final class Term {
       }
     }
     return Unit.all(awaited);
+  }
+
+  private void startOnce(CompletableFuture<?> cleared, Attempt attempt, long delayNs) {
+    cleared.whenComplete((_, failure) -> {
+      if (failure == null) {
+        start(attempt, delayNs);
+      } else {
+        attempt.reply.completeExceptionally(failure);
+      }
+    });
   }
 
   private void start(Attempt attempt, long delayNs) {

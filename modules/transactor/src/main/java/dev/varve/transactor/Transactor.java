@@ -213,18 +213,23 @@ public final class Transactor implements AutoCloseable {
     TxProtocol.Submit submit = offer.submit();
     Author author = author(caller, submit.onBehalfOf());
     if (adminToken == null) {
-      return writing(submit).offer(offer, attempt, author);
+      return writing(submit).offer(offer, attempt, author, Unit.done());
     }
-    return new TailClient(host, cluster)
-        .peek(AccessList.REF)
-        .thenCompose(ref -> {
-          if (!author.admin() && !AccessList.of(ref).isAdminToken(adminToken)) {
-            throw new VarveException(
-                ErrorCode.FORBIDDEN,
-                "the cluster has no such admin token. After an upgrade, run \"varve token sync\"");
-          }
-          return writing(submit).offer(offer, attempt, new Author(author.name(), true));
-        });
+    Term writing = writing(submit);
+    CompletableFuture<?> cleared =
+        new TailClient(host, cluster)
+            .peek(AccessList.REF)
+            .thenAccept(ref -> {
+              if (!author.admin() && !AccessList.of(ref).isAdminToken(adminToken)) {
+                throw new VarveException(
+                    ErrorCode.FORBIDDEN,
+                    "the cluster has no such admin token. After an upgrade, run \"varve token sync\"");
+              }
+            });
+    // It takes its place among the arrivals now, since the next may name its key.
+    CompletableFuture<TxProtocol.Answer> answer =
+        writing.offer(offer, attempt, new Author(author.name(), true), cleared);
+    return cleared.thenCompose(_ -> answer);
   }
 
   private static Author author(Network.Caller caller, @Nullable String client) {
