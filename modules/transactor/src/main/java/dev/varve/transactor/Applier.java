@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import java.util.Optional;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
@@ -195,9 +196,9 @@ final class Applier implements AutoCloseable {
       Work work = ready.poll();
       if (work instanceof Attempt attempt) {
         refuseIfAbandoned(attempt);
-        apply(attempt, group);
+        Optional<VarveException> refusal = apply(attempt, group);
         attempt.judgedNs = OptionalLong.of(host.nowNs());
-        attempt.judged.complete(Unit.UNIT);
+        attempt.judged.complete(refusal);
       } else if (work instanceof Load.Slice slice) {
         group = apply(slice, group);
         // That starts several tasks, and waking a thread for each is slow.
@@ -229,11 +230,12 @@ final class Applier implements AutoCloseable {
     }
   }
 
-  private void apply(Attempt attempt, Group group) {
+  /** Returns its refusal, if it has one. */
+  private Optional<VarveException> apply(Attempt attempt, Group group) {
     CompletableFuture<TxResult> reply = attempt.reply;
     if (attempt.saved != Ids.NONE) {
       group.onConfirm.add(_ -> retries.repeat(attempt, Ids.t(attempt.saved)));
-      return;
+      return Optional.empty();
     }
     TxRules.Outcome outcome;
     try {
@@ -241,17 +243,18 @@ final class Applier implements AutoCloseable {
     } catch (KeyIsSaved e) {
       // An import has saved it meanwhile.
       group.onConfirm.add(_ -> retries.repeat(attempt, e.t()));
-      return;
+      return Optional.empty();
     } catch (RuntimeException | StackOverflowError e) {
       VarveException refusal = refusal(attempt, e);
       group.onConfirm.add(
           _ -> once(binding(attempt, refusal), () -> reply.completeExceptionally(refusal), reply));
-      return;
+      return Optional.of(refusal);
     } finally {
       attempt.plan = null;
     }
     append(outcome, group);
     group.onCommit.add(() -> reply.complete(outcome.result()));
+    return Optional.empty();
   }
 
   private boolean isFull(Group group) {

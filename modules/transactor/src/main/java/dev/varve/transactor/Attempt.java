@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import java.util.Optional;
 import dev.varve.model.Ids;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -18,8 +19,10 @@ final class Attempt implements Applier.Work {
   enum Fate {
     /** Its error says it all. */
     PLAIN,
-    /** Its ticket was too old. */
+    /** Its ticket, or that of an attempt which it names, was too old. */
     HANDED_BACK,
+    /** An attempt that it names met a passing failure. */
+    FOLLOWING,
     /** Its key was refused after its caller had asked. */
     OVERTAKEN
   }
@@ -35,8 +38,14 @@ final class Attempt implements Applier.Work {
   /** Follows {@link #reply} once the attempt holds nothing, so that its key is free again. */
   CompletableFuture<TxResult> released = reply;
 
-  /** Completes once it has been applied or refused, which is before it commits. */
-  final CompletableFuture<Unit> judged = new CompletableFuture<>();
+  /** Completes once it has been applied or refused, which is before it commits, with any refusal. */
+  final CompletableFuture<Optional<VarveException>> judged = new CompletableFuture<>();
+
+  /** Follows {@link #judged} once {@link Returns} has heard of that. */
+  final CompletableFuture<Unit> noted = new CompletableFuture<>();
+
+  /** Set if it is sent back only because an attempt that it names was. */
+  Returns.@Nullable Return follows;
 
   /** The attempt with the same key that came before, until that is answered. */
   volatile @Nullable Attempt earlier;

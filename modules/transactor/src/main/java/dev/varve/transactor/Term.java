@@ -1,5 +1,7 @@
 package dev.varve.transactor;
 
+import dev.varve.model.Ids;
+import java.util.Optional;
 import dev.varve.db.LiveDb;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * finds out about its key stays true until it is applied.
  *
  * <p>Other attempts may overtake one another, except that one which names an earlier arrival by a
- * lookup ref on its key is applied after it. That lets a loader keep many in flight, in order.
+ * lookup ref on its key is applied after it, or is {@link Returns sent back} with it. That lets a loader keep many in flight, in order.
  */
 @SuppressWarnings("UndefinedEquals") // Replies are told apart by identity.
 final class Term {
@@ -68,6 +70,7 @@ final class Term {
   private final Applier applier;
   private final Tickets tickets;
   private final Admission admission;
+  private final Returns returns;
   private final LongConsumer replyNs;
   private final LongAdder notAdmitted;
   private final Turnstile planning;
@@ -108,6 +111,7 @@ final class Term {
     this.committer = committer;
     this.applier = applier;
     this.tickets = applier.tickets();
+    this.returns = new Returns(host::nowNs);
     this.admission = new Admission(config, host.nowNs());
     Metrics metrics = host.metrics();
     this.replyNs = metrics.timer("transactor_reply", "From a request's arrival to its answer");
@@ -132,6 +136,7 @@ final class Term {
    */
   CompletableFuture<TxProtocol.Answer> offer(TxProtocol.Offer offer, long number, Author author, CompletableFuture<?> cleared) {
     if (tickets.isExpired(offer.ticket())) {
+      returns.note(offer.submit().encoded().key(), returns.now(true));
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
     Attempt attempt =
@@ -184,6 +189,10 @@ final class Term {
               throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
         };
     enter(attempt);
+    attempt.judged.thenAccept(refusal -> {
+      returns.note(key, refusal.map(e -> returnOf(attempt, e)).orElse(null));
+      attempt.noted.complete(Unit.UNIT);
+    });
     Attempt earlier = attempt.earlier;
     long delayNs = verdict instanceof Admission.Admit admit ? admit.delayNs() : 0;
     if (earlier != null) {
@@ -200,14 +209,25 @@ final class Term {
       startOnce(cleared, attempt, delayNs);
     }
     attempt.released =
-        attempt.reply.whenComplete((_, _) -> {
-          attempt.judged.complete(Unit.UNIT);
+        attempt.reply.whenComplete((_, failure) -> {
+          attempt.judged.complete(Optional.ofNullable(failure).map(VarveException::from));
           leave(attempt, key);
           admission.release(verdict);
           replyNs.accept(host.nowNs() - arrivedNs);
           slow.answered(attempt, arrivedNs);
         });
     return attempt;
+  }
+
+  /** Returns null for a refusal that a peer passes on to its caller. */
+  private Returns.@Nullable Return returnOf(Attempt attempt, VarveException refusal) {
+    if (attempt.follows != null) {
+      return attempt.follows;
+    }
+    boolean isResent =
+        attempt.fate != Attempt.Fate.OVERTAKEN
+            && (refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.UNKNOWN_OUTCOME);
+    return isResent ? returns.now(attempt.fate == Attempt.Fate.HANDED_BACK) : null;
   }
 
   CompletableFuture<TxProtocol.Loaded> load(TxProtocol.Load call, Author author) {
@@ -340,7 +360,7 @@ final class Term {
         named = named.earlier;
       }
       if (named != null) {
-        awaited.add(named.judged);
+        awaited.add(named.noted);
       }
     }
     return Unit.all(awaited);
@@ -388,8 +408,18 @@ final class Term {
     if (named.isEmpty()) {
       applier.offer(attempt);
     } else {
-      judged(named, attempt.number).thenRun(() -> applier.offer(attempt));
+      judged(named, attempt.number).thenRun(() -> offerAfter(attempt, named));
     }
+  }
+
+  private void offerAfter(Attempt attempt, List<String> named) {
+    Returns.Return before = attempt.saved == Ids.NONE ? returns.among(named) : null;
+    if (before != null && attempt.refusal == null) {
+      attempt.follows = before;
+      attempt.fate = before.handedBack() ? Attempt.Fate.HANDED_BACK : Attempt.Fate.FOLLOWING;
+      attempt.refusal = unavailable("a transaction whose key it names is still to be sent again");
+    }
+    applier.offer(attempt);
   }
 
   /** Runs a step that may block, in its turn. An attempt that has waited too long is refused. */

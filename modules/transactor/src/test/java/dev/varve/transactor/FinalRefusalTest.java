@@ -1,5 +1,10 @@
 package dev.varve.transactor;
 
+import dev.varve.tx.TxProtocol;
+import dev.varve.model.TxResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.BuiltIns;
@@ -110,6 +115,25 @@ class FinalRefusalTest {
     refuseOthers(8300);
     rig.a.commit("undo", UNDO);
     assertThat(rig.a.relay("k", SWAP, 0)).isEqualTo("refused-before");
+  }
+
+  /** The first is handed back for its ticket's age, or for its key's refusal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aChainStaysInOrderWhenItsFirstIsHandedBack(boolean expired) {
+    TxProtocol.Ticket good = rig.world.await(rig.a.ask(TxProtocol.TICKET));
+    assertThat(rig.outcome(rig.a.offer("first", SWAP, Duration.ZERO))).isEqualTo("cas");
+    rig.run(50);
+    rig.world.network().delay(Duration.ZERO, Duration.ZERO);
+    List<CompletableFuture<TxResult>> chain = new ArrayList<>();
+    chain.add(rig.a.offer("first", UNDO, expired ? TxProtocol.Ticket.NONE : good));
+    String before = "first";
+    for (int i = 0; i < 20; i++) {
+      chain.add(rig.a.offer("c" + i, "{:db/id [:db/txKey \"" + before + "\"]}", good));
+      before = "c" + i;
+    }
+    assertThat(chain.stream().map(rig::outcome))
+        .containsExactlyElementsOf(IntStream.range(3, 24).mapToObj(t -> "t=" + t).toList());
   }
 
   private void refuseOthers(int count) {

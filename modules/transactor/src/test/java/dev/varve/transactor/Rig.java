@@ -81,6 +81,11 @@ final class Rig {
           peer.nowNs() - age.toNanos());
     }
 
+    CompletableFuture<TxResult> offer(String key, String operations, TxProtocol.Ticket first) {
+      TxRequest request = TxRequest.of(Edn.parseAll(operations)).withKey(key);
+      return offer(peer, new TxProtocol.Submit(request, null), first, peer.nowNs());
+    }
+
     private CompletableFuture<TxResult> offer(
         Host sender, TxProtocol.Submit submit, TxProtocol.Ticket ticket, long startNs) {
       TxProtocol.Offer offer = new TxProtocol.Offer(submit, ticket, peer.nowNs() - startNs);

@@ -1,0 +1,78 @@
+package dev.varve.transactor;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys whose last attempt was sent back with no verdict, and which their peers will send again.
+ * An attempt that names one is sent back too, or it would be refused for a key that is still to be
+ * saved. Thread-safe.
+ */
+final class Returns {
+  /**
+   * How an attempt was sent back.
+   *
+   * @param handedBack whether its peer sends it again at once, and not after a rest
+   * @param untilNs when the first of its chain is taken to have been given up
+   */
+  record Return(boolean handedBack, long untilNs) {}
+
+  /** A peer rests for a second at most. */
+  private static final long PATIENCE_NS = Duration.ofSeconds(3).toNanos();
+
+  private static final long MOST_CHARACTERS = 8 << 20;
+  private static final int OVERHEAD_CHARACTERS = 64;
+
+  private final LongSupplier clockNs;
+  private final LinkedHashMap<String, Return> keys = new LinkedHashMap<>();
+  private volatile long characters;
+
+  Returns(LongSupplier clockNs) {
+    this.clockNs = clockNs;
+  }
+
+  Return now(boolean handedBack) {
+    return new Return(handedBack, clockNs.getAsLong() + PATIENCE_NS);
+  }
+
+  /** Notes how a key's attempt was sent back, or with null that it was not. */
+  void note(@Nullable String key, @Nullable Return how) {
+    if (key != null && (how != null || characters > 0)) {
+      replace(key, how);
+    }
+  }
+
+  /** Returns how any of some keys was sent back. */
+  synchronized @Nullable Return among(List<String> named) {
+    for (String key : named) {
+      Return how = keys.get(key);
+      if (how != null && !isOver(how)) {
+        return how;
+      }
+    }
+    return null;
+  }
+
+  private synchronized void replace(String key, @Nullable Return how) {
+    long held = characters - (keys.remove(key) == null ? 0 : weight(key));
+    if (how != null) {
+      keys.put(key, how);
+      held += weight(key);
+    }
+    while (held > 0 && (held > MOST_CHARACTERS || isOver(keys.firstEntry().getValue()))) {
+      held -= weight(keys.pollFirstEntry().getKey());
+    }
+    characters = held;
+  }
+
+  private boolean isOver(Return how) {
+    return clockNs.getAsLong() - how.untilNs > 0;
+  }
+
+  private static int weight(String key) {
+    return key.length() + OVERHEAD_CHARACTERS;
+  }
+}
