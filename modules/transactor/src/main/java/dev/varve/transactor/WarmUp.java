@@ -60,7 +60,11 @@ final class WarmUp implements AutoCloseable {
   private static final int MOST_STRETCH_BYTES = 16 << 20;
 
   private static final int READ_BYTES = 1 << 20;
-  private static final int FETCHED_TOGETHER = 32;
+  private static final int MOST_FETCHED_TOGETHER = 32;
+
+  /** The most that one family takes while it is fetched: its blocks, and its history. */
+  private static final long FETCHED_FAMILY_BYTES = 16 << 20;
+
   private static final int HINTS_AT_ONCE = 1 << 12;
 
   /** The rest of the hints are left to the members of the families that are kept. */
@@ -75,6 +79,8 @@ final class WarmUp implements AutoCloseable {
   private final PresentStore files;
   private final Present present;
   private final Understudy understudy;
+  private final int lanes;
+  private final int fetchedTogether;
   private final Supplier<Position> committed;
   private volatile CompletableFuture<Unit> wake = new CompletableFuture<>();
   private volatile boolean closed;
@@ -98,6 +104,10 @@ final class WarmUp implements AutoCloseable {
     this.present = present;
     this.understudy = new Understudy(host, present, rules, this::isWarm);
     this.committed = committed;
+    // The memory for current values is all but empty while they are loaded.
+    long atOnce = Math.max(1, present.limitBytes() / FETCHED_FAMILY_BYTES);
+    this.lanes = Math.clamp(atOnce, 1, Math.max(1, host.cores() / 2));
+    this.fetchedTogether = Math.clamp(atOnce / lanes, 1, MOST_FETCHED_TOGETHER);
   }
 
   /** Returns the present, as the database that a standby's feed goes into. */
@@ -199,9 +209,9 @@ final class WarmUp implements AutoCloseable {
     long lastT = committed.get().t();
     play(frames(lastT - SAMPLED_TRANSACTIONS, lastT));
     AtomicLong taken = new AtomicLong();
-    List<CompletableFuture<Unit>> lanes = new ArrayList<>();
-    for (int lane = 0; lane < Math.max(1, host.cores() / 2); lane++) {
-      lanes.add(
+    List<CompletableFuture<Unit>> walking = new ArrayList<>();
+    for (int lane = 0; lane < lanes; lane++) {
+      walking.add(
           host.spawnHeavy(
               "warm-up",
               () -> {
@@ -209,7 +219,7 @@ final class WarmUp implements AutoCloseable {
                 return Unit.UNIT;
               }));
     }
-    return Unit.all(lanes);
+    return Unit.all(walking);
   }
 
   private void hintSmallAttributes() {
@@ -278,9 +288,9 @@ final class WarmUp implements AutoCloseable {
             .toArray();
     for (int at = 0;
         at < unknown.length && present.hasRoom() && mayGoOn();
-        at += FETCHED_TOGETHER) {
+        at += fetchedTogether) {
       List<Scan> scans =
-          Arrays.stream(unknown, at, Math.min(unknown.length, at + FETCHED_TOGETHER))
+          Arrays.stream(unknown, at, Math.min(unknown.length, at + fetchedTogether))
               .filter(e -> !present.knows(e, Scan.ANY))
               .mapToObj(e -> Scan.entity(e, Scan.ANY))
               .toList();

@@ -33,6 +33,20 @@ class WarmUpTest {
   }
 
   @Test
+  void withASmallHeapItFetchesFewFamiliesAtATime() {
+    Rig rig = written(false, TransactorConfig.forHeap(128 << 20));
+    for (int i = 0; i < 1100; i++) {
+      rig.a.commit("other " + i, "");
+    }
+    rig.run(5000);
+    rig.b.host.kill();
+    Rig.Node fresh = rig.restart("b");
+    awaitWarm(rig, fresh);
+    assertThat(fresh.figure("present_families")).isEqualTo(CLAIMS);
+    assertThat(fresh.figure("db_fetches")).isGreaterThanOrEqualTo(CLAIMS / 3);
+  }
+
+  @Test
   void itWaitsForAnImportToEnd() {
     Rig rig = written(true);
     Rig.Node fresh = rig.restart("b");

@@ -253,6 +253,10 @@ public final class Present implements LiveDb {
     return summary.families.bytes();
   }
 
+  public long limitBytes() {
+    return limitBytes;
+  }
+
   public int familyCount() {
     return summary.families.size();
   }
