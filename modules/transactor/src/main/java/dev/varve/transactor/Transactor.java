@@ -156,6 +156,7 @@ public final class Transactor implements AutoCloseable {
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(TxProtocol.HAIL, (_, hail) -> lookout.hailed(hail));
     network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
+    network.serve(TxProtocol.INDEXED, (_, _) -> CompletableFuture.completedFuture(measure(LiveDb::indexedT)));
     network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
     network.serve(TxProtocol.GO_LIVE, (_, _) -> writing().goLive());
     network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver());
@@ -311,7 +312,7 @@ public final class Transactor implements AutoCloseable {
   }
 
   /**
-   * A refused clock, a missing function, a stall or a bug would probably recur, unlike trouble with
+   * A refused clock, a missing function or root, a stall or a bug would probably recur, unlike trouble with
    * storage.
    */
   private static boolean wasAtFault(VarveException why) {
@@ -454,16 +455,13 @@ public final class Transactor implements AutoCloseable {
         "{} writes in epoch {}, after t = {}", host.name(), begun.epoch(), committed.get().t());
     answerTakeOver(request -> request.complete(begun.epoch()));
     try {
-      CompletableFuture<?> adopting = Unit.done();
+      Adopter adopter = new Adopter(host, cluster, stored, applier, measure(LiveDb::indexedT));
       while (!ended.isDone() && !closing.isDone()) {
-        if (adopting.isDone()) {
-          adopting = stored.newest().thenAccept(opened -> applier.adopt(opened.runs()));
-        }
         if (applier.isStalled()) {
           return new VarveException(
               ErrorCode.INTERNAL, "one transaction has run for more than " + config.stallLimit());
         }
-        Optional<String> better = lookout.betterWriter();
+        Optional<String> better = adopter.step().or(lookout::betterWriter);
         if (better.isPresent()) {
           host.await(atMost(DRAIN_LIMIT, CompletableFuture.anyOf(begun.drain(), ended)));
           return VarveException.invalid(better.get());

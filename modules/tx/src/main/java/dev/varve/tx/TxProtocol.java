@@ -143,6 +143,10 @@ public final class TxProtocol {
   public static final Rpc<Unit, Standing> STANDING =
       Rpc.restricted("tx.standing", Unit.class, Standing.class, Role.TRANSACTOR);
 
+  /** Returns at once where the runs that a transactor has opened end. */
+  public static final Rpc<Unit, Long> INDEXED =
+      Rpc.restricted("tx.indexed", Unit.class, Long.class, Role.TRANSACTOR);
+
   /** Returns a transactor's wall clock at once, whether it writes or stands by. */
   public static final Rpc<Hail, Long> HAIL =
       Rpc.restricted("tx.hail", Hail.class, Long.class, Role.PEER, Role.TRANSACTOR);

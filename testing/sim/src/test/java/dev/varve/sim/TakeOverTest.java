@@ -81,6 +81,24 @@ class TakeOverTest {
   }
 
   @Test
+  void aWriterThatAloneCannotReadSegmentsMakesWay() {
+    Stage.play(
+        1,
+        stage -> {
+          String next = stage.standby(Role.TRANSACTOR);
+          try (SimNetwork.Trap _ =
+              stage.network.drop(Stage.from(stage.active(Role.TRANSACTOR), "segments.read"))) {
+            for (long t = stage.indexedT(); stage.indexedT() == t; ) {
+              stage.send("p1", stage.setReserve(1));
+              stage.world.runFor(Duration.ofMillis(100));
+            }
+            stage.world.runFor(Duration.ofSeconds(20));
+            assertThat(stage.rig.active(Role.TRANSACTOR)).containsExactly(next);
+          }
+        });
+  }
+
+  @Test
   void aColdStandbyWaitsLongerForAWarmWriter() {
     Stage.play(stage -> {
       String writer = stage.active(Role.TRANSACTOR);
