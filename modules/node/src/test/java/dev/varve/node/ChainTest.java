@@ -1,15 +1,12 @@
 package dev.varve.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Connection;
-import dev.varve.model.ConflictException;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,20 +1,21 @@
 package dev.varve.transactor;
 
+import dev.varve.index.root.StoredDatabase;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
-import dev.varve.index.root.StoredDatabase;
-import java.util.concurrent.Future;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a writer to each new root, and finds out if it alone cannot open them. One that cannot will
- * stop writing once its novelty is full. But if no standby can either, it had best go on until then.
+ * stop writing once its novelty is full. But if no standby can either, it had best go on until
+ * then.
  */
 final class Adopter {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -46,11 +47,13 @@ final class Adopter {
   Optional<String> step() {
     if (adopting.isDone()) {
       adopting =
-          stored.newest().thenAccept(opened -> {
-            openedT = opened.runs().indexedT();
-            openedNs = host.nowNs();
-            applier.adopt(opened.runs());
-          });
+          stored
+              .newest()
+              .thenAccept(opened -> {
+                openedT = opened.runs().indexedT();
+                openedNs = host.nowNs();
+                applier.adopt(opened.runs());
+              });
     }
     Lead known = lead;
     if (known != null && known.indexedT > openedT) {
@@ -77,11 +80,12 @@ final class Adopter {
   private void askStandbys() {
     for (Cluster.Node node : cluster.nodes(Role.TRANSACTOR)) {
       if (!node.name().equals(host.name())) {
-        ask(node).thenAccept(t -> {
-          if (t > openedT) {
-            lead = new Lead(node.name(), t, host.nowNs());
-          }
-        });
+        ask(node)
+            .thenAccept(t -> {
+              if (t > openedT) {
+                lead = new Lead(node.name(), t, host.nowNs());
+              }
+            });
       }
     }
   }

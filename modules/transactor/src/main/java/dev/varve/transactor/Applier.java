@@ -1,6 +1,5 @@
 package dev.varve.transactor;
 
-import java.util.Optional;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
@@ -19,6 +18,7 @@ import dev.varve.tx.Plan;
 import dev.varve.tx.RecentChanges;
 import dev.varve.tx.Stamp;
 import dev.varve.tx.TxRules;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

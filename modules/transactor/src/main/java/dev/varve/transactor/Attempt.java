@@ -1,6 +1,5 @@
 package dev.varve.transactor;
 
-import java.util.Optional;
 import dev.varve.model.Ids;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -9,6 +8,7 @@ import dev.varve.tx.Author;
 import dev.varve.tx.Draft;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.Plan;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,9 @@ final class Attempt implements Applier.Work {
   /** Follows {@link #reply} once the attempt holds nothing, so that its key is free again. */
   CompletableFuture<TxResult> released = reply;
 
-  /** Completes once it has been applied or refused, which is before it commits, with any refusal. */
+  /**
+   * Completes once it has been applied or refused, which is before it commits, with any refusal.
+   */
   final CompletableFuture<Optional<VarveException>> judged = new CompletableFuture<>();
 
   /** Follows {@link #judged} once {@link Returns} has heard of that. */

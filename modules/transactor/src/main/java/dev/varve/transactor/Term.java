@@ -1,9 +1,8 @@
 package dev.varve.transactor;
 
-import dev.varve.model.Ids;
-import java.util.Optional;
 import dev.varve.db.LiveDb;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
@@ -24,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * finds out about its key stays true until it is applied.
  *
  * <p>Other attempts may overtake one another, except that one which names an earlier arrival by a
- * lookup ref on its key is applied after it, or is {@link Returns sent back} with it. That lets a loader keep many in flight, in order.
+ * lookup ref on its key is applied after it, or is {@link Returns sent back} with it. That lets a
+ * loader keep many in flight, in order.
  */
 @SuppressWarnings("UndefinedEquals") // Replies are told apart by identity.
 final class Term {
@@ -134,7 +135,8 @@ final class Term {
    *
    * @param cleared has to succeed before anything is done for it
    */
-  CompletableFuture<TxProtocol.Answer> offer(TxProtocol.Offer offer, long number, Author author, CompletableFuture<?> cleared) {
+  CompletableFuture<TxProtocol.Answer> offer(
+      TxProtocol.Offer offer, long number, Author author, CompletableFuture<?> cleared) {
     if (tickets.isExpired(offer.ticket())) {
       returns.note(offer.submit().encoded().key(), returns.now(true));
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
@@ -143,7 +145,8 @@ final class Term {
         admit(
             offer.submit().encoded(),
             author,
-            tickets.origin(offer.ticket(), offer.waitedNs(), number), cleared);
+            tickets.origin(offer.ticket(), offer.waitedNs(), number),
+            cleared);
     return attempt.released.handle((result, failure) ->
         failure == null
             ? new TxProtocol.Answer(tickets.issue(), result, null)
@@ -168,7 +171,8 @@ final class Term {
     return sync().thenApply(_ -> tickets.issue());
   }
 
-  private Attempt admit(EncodedRequest request, Author author, Tickets.Origin origin, CompletableFuture<?> cleared) {
+  private Attempt admit(
+      EncodedRequest request, Author author, Tickets.Origin origin, CompletableFuture<?> cleared) {
     long arrivedNs = host.nowNs();
     String key = request.key();
     Admission.Verdict verdict =
@@ -226,7 +230,8 @@ final class Term {
     }
     boolean isResent =
         attempt.fate != Attempt.Fate.OVERTAKEN
-            && (refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.UNKNOWN_OUTCOME);
+            && (refusal.code() == ErrorCode.UNAVAILABLE
+                || refusal.code() == ErrorCode.UNKNOWN_OUTCOME);
     return isResent ? returns.now(attempt.fate == Attempt.Fate.HANDED_BACK) : null;
   }
 

@@ -156,7 +156,8 @@ public final class Transactor implements AutoCloseable {
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
     network.serve(TxProtocol.HAIL, (_, hail) -> lookout.hailed(hail));
     network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
-    network.serve(TxProtocol.INDEXED, (_, _) -> CompletableFuture.completedFuture(measure(LiveDb::indexedT)));
+    network.serve(
+        TxProtocol.INDEXED, (_, _) -> CompletableFuture.completedFuture(measure(LiveDb::indexedT)));
     network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
     network.serve(TxProtocol.GO_LIVE, (_, _) -> writing().goLive());
     network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver());
@@ -312,8 +313,8 @@ public final class Transactor implements AutoCloseable {
   }
 
   /**
-   * A refused clock, a missing function or root, a stall or a bug would probably recur, unlike trouble with
-   * storage.
+   * A refused clock, a missing function or root, a stall or a bug would probably recur, unlike
+   * trouble with storage.
    */
   private static boolean wasAtFault(VarveException why) {
     return why.code() == ErrorCode.INVALID || why.code() == ErrorCode.INTERNAL;

@@ -286,9 +286,7 @@ final class WarmUp implements AutoCloseable {
             .filter(e -> !present.knows(e, Scan.ANY))
             .sorted()
             .toArray();
-    for (int at = 0;
-        at < unknown.length && present.hasRoom() && mayGoOn();
-        at += fetchedTogether) {
+    for (int at = 0; at < unknown.length && present.hasRoom() && mayGoOn(); at += fetchedTogether) {
       List<Scan> scans =
           Arrays.stream(unknown, at, Math.min(unknown.length, at + fetchedTogether))
               .filter(e -> !present.knows(e, Scan.ANY))

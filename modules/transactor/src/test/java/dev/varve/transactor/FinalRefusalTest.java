@@ -1,14 +1,14 @@
 package dev.varve.transactor;
 
-import dev.varve.tx.TxProtocol;
-import dev.varve.model.TxResult;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.BuiltIns;
+import dev.varve.model.TxResult;
+import dev.varve.tx.TxProtocol;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
