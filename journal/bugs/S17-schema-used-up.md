@@ -14,7 +14,11 @@ Any writer may create idents, and admins were bound by the same lifelong totals.
 
 ## Fix
 
-Without the admin role, each of the five totals stops at 15/16 of its limit.
+Without the admin role, each of the five totals stops at 15/16 of its limit, and is `forbidden` beyond.
+
+## Tried and failed
+
+Refusing as `too-large` shut out admins over HTTP too. Their token goes to the writer only after a `forbidden`.
 
 ## Cost
 

@@ -70,10 +70,12 @@ final class SchemaRights {
   }
 
   private static void checkShare(String what, long before, long after, long limit) {
-    Limits.check(
-        "without the admin role, the number of " + what + " in the history of the schema",
-        after,
-        Math.max(before, limit - limit / 16));
+    long share = limit - limit / 16;
+    if (after > Math.max(before, share)) {
+      throw new VarveException(
+          ErrorCode.FORBIDDEN,
+          "going past " + share + " " + what + " in the history of the schema needs the admin role");
+    }
   }
 
   private static VarveException forbidden(Change change, String what, Author author) {

@@ -138,12 +138,12 @@ class SchemaTest {
     ledger.author = new Author("app", false);
     ledger.commit(longIdents(0));
     assertThat(ledger.failure(longIdents(4000)))
-        .hasMessageStartingWith("without the admin role")
-        .hasMessageEndingWith("the limit is 31457280");
+        .hasMessageStartingWith("going past 31457280 bytes of names")
+        .hasMessageEndingWith("needs the admin role");
     ledger.author = new Author("chief", true);
     ledger.commit(longIdents(4000));
     ledger.author = new Author("app", false);
-    assertThat(ledger.refusal("{:db/ident :one/more}")).startsWith("too-large");
+    assertThat(ledger.refusal("{:db/ident :one/more}")).startsWith("forbidden");
     assertThat(ledger.tx("{:note/body \"a\"}")).hasSize(1);
   }
 
