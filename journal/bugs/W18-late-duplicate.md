@@ -19,6 +19,10 @@ An HTTP request has an `attempt`, 0 unless given. Beside each refusal of a key, 
 
 Left: the writer remembers 8,192 refusals, which is a number and not a time. A copy that is held up for longer than those take, and that is dated after them, still commits. So does a held request that differs from the one that was refused under its key. Keeping refusals for a stated time at any rate needs a store that grows, such as a chain of refs.
 
+## Tried and failed
+
+At first a stored list took along refusals that the log had not confirmed yet, as it always had. One that rested on transactions which never committed then made a successor refuse a sound request. `FailoverTest` showed it through the call of release 0.2.0. Only confirmed refusals are stored now: `FinalRefusalTest.aRefusalThatRestsOnWhatNeverCommitsBindsNoSuccessor`.
+
 ## Cost
 
 An HTTP client that sends a refused request anew under its key must raise `attempt`. Peers use a new call, `tx.relayedOffer`, so transactors are upgraded first. The refs of refusals keep their format and are twice as large, up to 400 KB. Speed was not measured.

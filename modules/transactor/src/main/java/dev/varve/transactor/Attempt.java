@@ -66,6 +66,9 @@ final class Attempt implements Applier.Work {
 
   Fate fate = Fate.PLAIN;
 
+  /** The moment by which its refusal, if any, was recorded. */
+  long refusedMoment = Long.MIN_VALUE;
+
   /** When it was first worked on, was ready for the serial stage, and left that stage. */
   OptionalLong startedNs = OptionalLong.empty();
 

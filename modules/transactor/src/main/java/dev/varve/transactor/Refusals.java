@@ -8,7 +8,9 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +42,8 @@ final class Refusals {
     }
   }
 
+  private record Unconfirmed(Entry entry, boolean lasting) {}
+
   private record Stored(int format, long epoch, long moment, long forgotten, List<Entry> entries) {}
 
   private static final String NEWEST = Refs.WRITERS + "refusals";
@@ -68,6 +72,8 @@ final class Refusals {
   // Guarded by this.
   private final LinkedHashMap<Long, Entry> entries = new LinkedHashMap<>();
   private final List<Entry> newest = new ArrayList<>();
+  private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
+  private final Map<Long, Entry> lastUnconfirmed = new HashMap<>();
   private long lastMoment;
   private boolean changed;
   private CompletableFuture<Unit> writing = Unit.done();
@@ -114,19 +120,32 @@ final class Refusals {
   }
 
   synchronized @Nullable Entry of(long key) {
-    return entries.get(key);
+    return lastUnconfirmed.getOrDefault(key, entries.get(key));
   }
 
   /** Takes whether the refusal must outlast this writer. Moments rise. */
   synchronized void add(Entry entry, boolean lasting) {
-    Entry kept = keep(entry);
+    unconfirmed.add(new Unconfirmed(entry, lasting));
+    lastUnconfirmed.put(entry.key, entry);
     lastMoment = entry.moment;
-    if (lasting) {
-      // Past their bound they are all written from the entries.
-      if (newest.size() <= MOST_NEWEST) {
-        newest.add(kept);
+  }
+
+  /**
+   * Lets the refusals up to a moment be stored, since the log has the state that they rest on. A
+   * later one may rest on transactions that never commit, and must not bind a successor.
+   */
+  synchronized void confirm(long moment) {
+    while (!unconfirmed.isEmpty() && unconfirmed.getFirst().entry.moment <= moment) {
+      Unconfirmed next = unconfirmed.removeFirst();
+      lastUnconfirmed.remove(next.entry.key, next.entry);
+      Entry kept = keep(next.entry);
+      if (next.lasting) {
+        // Past their bound they are all written from the entries.
+        if (newest.size() <= MOST_NEWEST) {
+          newest.add(kept);
+        }
+        changed = true;
       }
-      changed = true;
     }
   }
 
@@ -140,7 +159,9 @@ final class Refusals {
     return kept;
   }
 
-  /** Completes once every lasting refusal so far is stored. Those who wait share a write. */
+  /**
+   * Completes once every lasting refusal that is confirmed is stored. Those who wait share a write.
+   */
   synchronized CompletableFuture<Unit> stored() {
     if (next != null) {
       return next;

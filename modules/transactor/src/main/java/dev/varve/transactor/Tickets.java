@@ -100,11 +100,16 @@ final class Tickets {
         long highest = Math.max(earlier == null ? 0 : earlier.digest(), attempt.origin.attempt());
         refusals.add(new Refusals.Entry(request, highest, nextMoment()), true);
       }
+      attempt.refusedMoment = nextMoment();
     }
   }
 
-  /** Completes once an attempt's refusal binds later writers, so that its caller may hear of it. */
+  /**
+   * Call it once the log has confirmed the state. Completes once an attempt's refusal binds later
+   * writers, so that its caller may hear of it.
+   */
   CompletableFuture<Unit> binding(Attempt attempt) {
+    refusals.confirm(attempt.refusedMoment);
     return attempt.origin.shared() ? refusals.stored() : Unit.done();
   }
 

@@ -105,6 +105,24 @@ class FinalRefusalTest {
   }
 
   @Test
+  void aRefusalThatRestsOnWhatNeverCommitsBindsNoSuccessor() {
+    String sound = SWAP.replace("1 2]", "0 2]");
+    rig.a.link.answers.hold();
+    CompletableFuture<TxResult> confirmed = rig.a.send("other", SWAP);
+    rig.run(5);
+    rig.a.link.calls.hold();
+    rig.a.send("lost", UNDO);
+    rig.run(5);
+    rig.a.send("sound", sound);
+    rig.run(5);
+    rig.a.link.answers.release();
+    assertThat(rig.outcome(confirmed)).isEqualTo("cas");
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(rig.b.relay("sound", sound, 0)).isEqualTo("t=3");
+  }
+
+  @Test
   void aMendedRequestNeedsNoAttempt() {
     assertThat(rig.a.relay("k", SWAP.replace("1 2]", "0 2]"), 0)).isEqualTo("t=3");
   }

@@ -74,7 +74,11 @@ final class SchemaRights {
     if (after > Math.max(before, share)) {
       throw new VarveException(
           ErrorCode.FORBIDDEN,
-          "going past " + share + " " + what + " in the history of the schema needs the admin role");
+          "going past "
+              + share
+              + " "
+              + what
+              + " in the history of the schema needs the admin role");
     }
   }
 
