@@ -13,7 +13,6 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Bytes;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
-import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Index;
 import dev.varve.model.Keyword;
@@ -97,7 +96,6 @@ final class Api {
             .withKey(request.text("key"))
             .withUser(request.text("user"))
             .withReason(request.text("reason"));
-    checkIdentity(request.database(), connection.info());
     TxResult saved;
     try {
       saved = commit(connection, transaction, request).join();
@@ -346,16 +344,6 @@ final class Api {
 
   private Reply reply(long t) {
     return new Reply().with("t", t).with("db", peer.get().info().id());
-  }
-
-  /** A write may hold entity ids, which mean nothing in another database, a parent included. */
-  private static void checkIdentity(@Nullable UUID given, DatabaseInfo info) {
-    if (given != null && !given.equals(info.id())) {
-      boolean parent = info.forkFrom(given) != null;
-      throw new VarveException(
-          parent ? ErrorCode.LOST_HISTORY : ErrorCode.INVALID,
-          "db: this is database " + info.id() + (parent ? ", restored from " : ", not ") + given);
-    }
   }
 
   private static Iterable<Object> changes(Request request, Database db, List<Change> changes) {
