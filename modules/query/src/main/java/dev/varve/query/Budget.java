@@ -81,6 +81,7 @@ final class Budget implements AutoCloseable {
   private long steps;
   private long checkAt = STEPS_PER_CHECK;
   private boolean inLane;
+  private boolean closed;
 
   /** The time spent waiting for a lane or for storage, in which this query caused no pause. */
   private long waitedNs;
@@ -238,6 +239,7 @@ final class Budget implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     spentNs = elapsedNs();
     leaveLane();
     if (steps >= STEPS_PER_TURN) {
@@ -269,6 +271,11 @@ final class Budget implements AutoCloseable {
   }
 
   private void check() {
+    // The rows of a team's member are handed over after it has closed, and nobody would give back
+    // a lane that it took then.
+    if (closed) {
+      return;
+    }
     if (files != null) {
       files.checkOpen();
     }
