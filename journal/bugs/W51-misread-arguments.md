@@ -1,5 +1,4 @@
 # W51: `{}` as an argument was refused
-Status: open
 
 ## Found by
 
@@ -15,9 +14,13 @@ Any map with no key but `asOf`, `since` or `history` was taken for a database, w
 
 ## Fix
 
-The query's `:in` decides: a map is a database only where a source belongs. Two things are left, each as its page of the manual or `--help` states it.
-A pair that starts with a unique attribute is a lookup ref, even where two refs could be meant. And `varve query` types an argument by its looks, so
-`90210` is a number unless it is quoted.
+The query's `:in` decides: a map is a database only where a source belongs.
+
+Two other readings were listed with it, and are unchanged, since the input itself has two meanings and no rule can serve both:
+
+- Under a many-valued ref, `[:db/ident :claim/zip]` is a lookup ref, and could also be two refs. Reading it as two, or refusing it, would break ordinary use that the
+  manual allows. Two refs can be written as two maps with `db/id`.
+- On a command line, `90210` could be a number or a text. It is read as JSON, as `--help` says, and quotes make it a text.
 
 ## Cost
 
@@ -25,4 +28,4 @@ A query with such an argument is read once more. Not measured.
 
 ## Tests
 
-`QueryCallTest.aMapIsADatabaseOnlyWhereASourceBelongs`.
+`QueryCallTest.aMapIsADatabaseOnlyWhereASourceBelongs`, and `EmptyAnswersTest.twoRefsThatLookLikeALookupRefCanBeWrittenAsMaps`.

@@ -26,7 +26,9 @@ public interface Database {
   /** Returns the last transaction that this value includes. */
   long t();
 
-  /** Returns {@link #t} in the form to keep, or to hand to another process. */
+  /**
+   * Returns {@link #t} in the form to keep, or to hand to another process. A speculation has none.
+   */
   Bookmark bookmark();
 
   /** Returns the attributes and idents as of {@link #t}. */

@@ -55,7 +55,7 @@ final class Histories {
     return new HistoryRequest.Page(
         db.t(),
         changes(db, page.datoms()),
-        next == null ? null : numbering.cursor(db.t() + "-" + next.t() + "-" + next.skipped()));
+        next == null ? null : numbering.cursor(Cursor.bare(db, next.t() + "-" + next.skipped())));
   }
 
   /** A lookup ref whose value has passed to another entity leads from the one to the other. */

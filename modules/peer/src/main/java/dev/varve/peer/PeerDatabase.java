@@ -137,6 +137,14 @@ final class PeerDatabase implements Database {
 
   @Override
   public Bookmark bookmark() {
+    if (!imagined(db()).isEmpty()) {
+      throw VarveException.invalid(
+          "a transaction that was not saved has no bookmark: its number would name a real one");
+    }
+    return number();
+  }
+
+  private Bookmark number() {
     return numbering().bookmark(t());
   }
 
@@ -280,7 +288,7 @@ final class PeerDatabase implements Database {
   public List<Change> diff(Object entity, Database earlier) {
     return time.read(() -> {
       numbering().checkEntities(entity, shared.numbersFrom());
-      long fromT = numbering().checked(earlier.bookmark());
+      long fromT = numbering().checked(((PeerDatabase) earlier).number());
       if (fromT > t()) {
         throw VarveException.invalid(
             "a diff goes forward in time, not from t = " + fromT + " to " + t());
@@ -348,7 +356,11 @@ final class PeerDatabase implements Database {
         Basis.NEWEST
             .atLeast(numbering().bookmark(t))
             .within(Duration.ofNanos(Math.max(0, shared.host().timeLeftNs())));
-    return cutAt((t <= db.t() ? db : of(shared, shared.bases().reach(reaching)).db()).asOf(t));
+    Db basis =
+        (t <= db.t() || cursor.unsaved() ? db : of(shared, shared.bases().reach(reaching)).db())
+            .asOf(t);
+    cursor.checkIsOf(basis);
+    return cutAt(basis);
   }
 
   Numbering numbering() {
@@ -379,7 +391,7 @@ final class PeerDatabase implements Database {
   }
 
   private Lineage lineage() {
-    return new Lineage(bookmark(), imagined(db()), sinceT);
+    return new Lineage(number(), imagined(db()), sinceT);
   }
 
   private static List<Frame> imagined(Db db) {
@@ -395,7 +407,7 @@ final class PeerDatabase implements Database {
     return "database as of " + t();
   }
 
-  private Db db() {
+  Db db() {
     return cut.isKnown()
         ? cut.db(shared.host(), List.of())
         : time.read(() -> cut.db(shared.host(), List.of()));

@@ -36,7 +36,9 @@ final class Queries {
     return new Result(
         main.t(),
         answer,
-        answer.hasMore() ? main.numbering().cursor(main.t() + "-" + (skip + answer.size())) : null);
+        answer.hasMore()
+            ? main.numbering().cursor(Cursor.bare(main.db(), Long.toString(skip + answer.size())))
+            : null);
   }
 
   static QueryResult stream(Datalog datalog, PeerDatabase db, Query query) {
