@@ -16,8 +16,6 @@ import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,10 +100,11 @@ public final class Backup {
         backup.findings.problems());
   }
 
-  /** Throws if a directory that is about to get a new database holds a backup. */
-  public static void checkNotIn(Path directory) {
-    if (Files.isRegularFile(directory.resolve(BackupManifest.FILE))
-        && Files.isDirectory(directory.resolve(BackupManifest.PIECES))) {
+  /**
+   * Throws if a directory that is about to get a new database has the names of a backup's files.
+   */
+  public static void checkNotIn(String directory, Predicate<String> has) {
+    if (has.test(BackupManifest.FILE) && has.test(BackupManifest.PIECES)) {
       throw VarveException.invalid(
           directory + " holds a backup, which must be restored into another directory");
     }

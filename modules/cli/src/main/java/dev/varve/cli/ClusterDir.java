@@ -206,7 +206,7 @@ record ClusterDir(Path root) {
     if (exists()) {
       return;
     }
-    Backup.checkNotIn(root);
+    Backup.checkNotIn(root.toString(), name -> Files.exists(root.resolve(name)));
     Stream<Path> keys =
         Files.exists(unfinishedClusterFile())
             ? Stream.of()

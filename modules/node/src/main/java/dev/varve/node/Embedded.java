@@ -136,7 +136,7 @@ public final class Embedded {
           directory + " holds a cluster: start it with varve up, and use Varve.connect");
     }
     if (!Files.exists(directory.resolve(CLUSTER_FILE))) {
-      Backup.checkNotIn(directory);
+      Backup.checkNotIn(directory.toString(), name -> Files.exists(directory.resolve(name)));
     }
     Host storage = host(node(Role.STORAGE), directory);
     Cluster cluster = cluster(directory.resolve(CLUSTER_FILE));
