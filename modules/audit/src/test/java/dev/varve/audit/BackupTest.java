@@ -316,6 +316,7 @@ class BackupTest {
   @Test
   void foldersThatMayLackAnAcknowledgedTransactionAreNotBackedUp() throws IOException {
     long t = rig.write(3).t();
+    world.runFor(Duration.ofSeconds(2)); // Every member records that it is committed.
     rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
     List<String> names = rig.cluster.nodes(Role.STORAGE).stream().map(Cluster.Node::name).toList();
     Disk empty = world.host("empty", Role.ADMIN).disk();
