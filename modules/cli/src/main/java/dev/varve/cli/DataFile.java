@@ -17,11 +17,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A JSON or EDN file of requests. The name {@code -} stands for standard input. */
 record DataFile(String name) {
   private static final Set<String> REQUEST_FIELDS = Set.of("data", "key", "user", "reason");
+
+  /** What JSON has outside its strings, or a comment that comes before any value. */
+  private static final Pattern JSON_TOKEN =
+      Pattern.compile("[\\s\\[\\]{},:]|-?[0-9][0-9.eE+-]*|true|false|null|;.*");
 
   /** Tells whether an argument names such a file. */
   static boolean isNamedBy(String argument) {
@@ -66,7 +72,36 @@ record DataFile(String name) {
   /** Reads text in the format that this file's name says. */
   List<Object> parse(byte[] bytes) {
     Format format = format();
-    return format == null ? readEither(bytes) : format.read(bytes);
+    if (format != null) {
+      return format.read(bytes);
+    }
+    if (isJsonUpToAComment(Format.decode(bytes))) {
+      throw VarveException.invalid(
+          "this starts as JSON, which allows no \";\" or \"#_\". If it is EDN, put it in a file whose name ends with .edn");
+    }
+    return readEither(bytes);
+  }
+
+  /** Read as EDN, such a text would lose what follows the sign. */
+  private static boolean isJsonUpToAComment(String text) {
+    Matcher token = JSON_TOKEN.matcher(text);
+    boolean begun = false;
+    for (int at = 0; at < text.length(); at++) {
+      char c = text.charAt(at);
+      if (begun && (c == ';' || text.startsWith("#_", at))) {
+        return true;
+      } else if (c == '"') {
+        for (at++; at < text.length() && text.charAt(at) != '"'; at++) {
+          at += text.charAt(at) == '\\' ? 1 : 0;
+        }
+      } else if (token.region(at, text.length()).lookingAt()) {
+        at = token.end() - 1;
+      } else {
+        return false;
+      }
+      begun |= c == '"' || c == ']';
+    }
+    return false;
   }
 
   /** Returns null if the name does not say. */

@@ -58,12 +58,22 @@ class TransactionFileTest {
           a.json | UTF-8      | [~[[]],~#_[[]]]         | line 3 has "#_"
           a      | UTF-8      | [{"a": 1}];[{"a": 2}]   | line 1 has ";"
           a.edn  | UTF-8      | []~#_[{:a 1}~[{:a 2}]   | after the #_ on line 2
+          a      | UTF-8      | [["a", 1]; ["a", 2]~]   | starts as JSON
           a.edn  | UTF-8      | [] #_                   | after the #_ on line 1
           a.edn  | UTF-8      | ^:meta [{:a 1}]         | not one transaction
           a.json | UTF-8      | {"a/b": 1}              | a transaction is a list of operations
           """)
   void namesWhatIsWrong(String name, Charset charset, String text, String message) {
     assertThatThrownBy(() -> read(name, charset, text)).hasMessageContaining(message);
+  }
+
+  @Test
+  void aWholeFileOfJsonLosesNothingAfterASemicolonEither() throws IOException {
+    Path path = Files.writeString(dir.resolve("a.txt"), "; Two\n[[\"a;\", 1]]; [[\"a\", 2]]");
+    DataFile file = new DataFile(path.toString());
+    assertThatThrownBy(file::transactions).hasMessageContaining("starts as JSON");
+    Files.writeString(path, "[[\"a\\\";\", 1]] [[:a 2]] ; Two");
+    assertThat(file.transactions()).hasSize(2);
   }
 
   @Test
