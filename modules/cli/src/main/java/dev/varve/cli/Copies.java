@@ -24,6 +24,11 @@ record Copies(ClusterDir dir) {
     dir.set(MADE_AS, madeAs());
   }
 
+  /** Drops the mark, so that a copy that is put back over this directory does not inherit it. */
+  void markUsed() throws IOException {
+    Files.deleteIfExists(original());
+  }
+
   /** Only the original knows whether the identity has been given to a database. */
   boolean isOriginal() throws IOException {
     String made = dir.setting(MADE_AS);

@@ -48,6 +48,7 @@ final class Deploy {
       AccessSync.merge(dir, host);
     }
     dir.set(ClusterDir.CREATE_IMPORTING, null);
+    new Copies(dir).markUsed();
   }
 
   @Command(

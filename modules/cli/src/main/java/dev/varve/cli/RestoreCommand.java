@@ -114,6 +114,7 @@ final class RestoreCommand implements Callable<Integer> {
       AccessSync.merge(dir, admin);
       dir.set(ClusterDir.CREATE_IMPORTING, null);
       dir.set(ClusterDir.RESTORING, null);
+      new Copies(dir).markUsed();
       return database;
     } finally {
       local.stop(own);

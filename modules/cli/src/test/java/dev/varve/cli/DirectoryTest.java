@@ -135,6 +135,12 @@ class DirectoryTest {
       original.ok("start", "storage-1");
       assertThat(copy.run("create").err()).contains("is a copy");
       original.ok("create");
+      for (String file : List.of("settings.properties", "original")) {
+        Files.write(
+            place.resolve("db").resolve(file),
+            Files.readAllBytes(place.resolve("safe/db").resolve(file)));
+      }
+      assertThat(new Copies(new ClusterDir(place.resolve("db"))).isOriginal()).isFalse();
     } finally {
       original.run("down");
     }
