@@ -13,9 +13,12 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.TxProtocol;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -77,7 +80,8 @@ final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Map<String, DataFile> imports = imports();
     if (!imports.isEmpty()) {
-      try (Host host = dirOption.get().admin()) {
+      try (Host host = dirOption.get().admin();
+          Closeable _ = turn()) {
         Cluster cluster = dirOption.get().cluster();
         ImportMarks marks = new ImportMarks(host, cluster);
         Numbering numbering = marks.numbering();
@@ -100,6 +104,24 @@ final class ImportCommand implements Callable<Integer> {
       Console.print("The database is live, at t = " + goLive(dirOption.get()).t());
     }
     return 0;
+  }
+
+  /**
+   * Without a key, a file is compared with what is saved, so no other may be saving a copy of it.
+   */
+  private Closeable turn() throws IOException {
+    if (key != null) {
+      return () -> {};
+    }
+    Path run = Files.createDirectories(dirOption.get().root().resolve("run"));
+    FileChannel lock =
+        FileChannel.open(
+            run.resolve("import.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lock.tryLock() == null) {
+      Console.note("Waiting for another import that has no --key");
+      lock.lock();
+    }
+    return lock;
   }
 
   /** Finds what is wrong with any argument before anything is saved. */

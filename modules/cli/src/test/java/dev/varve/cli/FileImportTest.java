@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -41,6 +42,14 @@ class FileImportTest {
       assertThat(varve.run("import", file("bad", "gh\"i")).err()).contains("1 to 2 are saved");
       assertThat(varve.run("import", file("bad", "ghe")).err()).contains("imported as april.jsonl");
       assertThat(varve.ok("import", file("bad", "ghi")).out()).contains("imported 1 ", "t = 15");
+
+      List<Process> together = new ArrayList<>();
+      for (String name : List.of("one", "other")) {
+        together.add(varve.builder("import", file(name, "w".repeat(3000))).start());
+      }
+      assertThat(together.get(0).waitFor() + together.get(1).waitFor())
+          .as("one is refused")
+          .isOne();
     } finally {
       varve.run("down");
     }
