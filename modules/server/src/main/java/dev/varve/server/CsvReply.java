@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Spreadsheets} would run or alter is text with a leading apostrophe.
  */
 final class CsvReply implements StreamedReply {
+  static final String MEDIA_TYPE = "text/csv; charset=utf-8; header=present";
+
   /** Tells a spreadsheet that the text is UTF-8. */
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
@@ -44,7 +46,7 @@ final class CsvReply implements StreamedReply {
 
   @Override
   public String mediaType(Format format) {
-    return "text/csv; charset=utf-8; header=present";
+    return MEDIA_TYPE;
   }
 
   @Override

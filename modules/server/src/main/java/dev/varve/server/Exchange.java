@@ -1,5 +1,6 @@
 package dev.varve.server;
 
+import io.netty.channel.ChannelOption;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -76,7 +77,12 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> watchdog;
   private boolean sending;
   private boolean streaming;
+  private boolean streamingCsv;
   private boolean advancing;
+
+  /** Set while a plain end of the connection would pass for the end of the reply. */
+  private boolean resetOnClose;
+
   private Format replyFormat = Format.JSON;
   private HttpVersion version = HttpVersion.HTTP_1_1;
   private boolean keepAlive;
@@ -110,7 +116,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     if (STOP.equals(event)) {
       keepAlive = false;
       if (running == null && !sending && !moreToCome) {
-        context.close();
+        close(context);
       }
     }
     if (event instanceof ChannelInputShutdownEvent) {
@@ -120,7 +126,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     }
     // The first event comes even while a long reply is making progress.
     if (event instanceof IdleStateEvent idle && !idle.isFirst() && (moreToCome || sending)) {
-      context.close();
+      close(context);
     }
   }
 
@@ -131,7 +137,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
             "Closing the connection from {}: {}",
             context.channel().remoteAddress(),
             cause.toString());
-    context.close();
+    close(context);
   }
 
   @Override
@@ -162,7 +168,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     if (!inputEnded) {
       context.channel().config().setAutoRead(backlog.isEmpty());
     } else if (running == null && !sending) {
-      context.close();
+      close(context);
     }
   }
 
@@ -199,7 +205,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       keepAlive = false;
       moreToCome = false;
       if (!(part instanceof HttpRequest) && receiving == null) {
-        context.close();
+        close(context);
         return;
       }
       throw new VarveException(
@@ -218,7 +224,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
           run(context, call);
         }
       } else if (!moreToCome && !keepAlive) {
-        context.close();
+        close(context);
       }
     }
   }
@@ -373,6 +379,8 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       message = new DefaultHttpContent(content);
       keepAlive = false;
     }
+    // A line with an error says that a stream has failed, but in CSV it would be one more row.
+    boolean tellsItsEnd = !streamingCsv || response.status().equals(HttpResponseStatus.OK);
     streaming = false;
     sending = true;
     quietSinceNs = System.nanoTime();
@@ -380,11 +388,14 @@ final class Exchange extends ChannelInboundHandlerAdapter {
         .writeAndFlush(message)
         .addListener(sent -> {
           response.body().close();
+          if (resetOnClose && sent.isSuccess() && tellsItsEnd) {
+            resetOnClose(context, false);
+          }
           if (sent.isSuccess() && (keepAlive || moreToCome)) {
             sending = false;
             advance(context);
           } else {
-            context.close();
+            close(context);
           }
         });
   }
@@ -396,6 +407,10 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       // HTTP/1.0 has no chunks, so there the connection's end is the body's.
       boolean chunked = version.isKeepAliveDefault();
       keepAlive &= chunked;
+      streamingCsv = part.contentType().equals(CsvReply.MEDIA_TYPE);
+      if (!chunked) {
+        resetOnClose(context, true);
+      }
       HttpResponse head =
           new DefaultHttpResponse(HttpVersion.HTTP_1_1, part.status(), headers(part, null));
       HttpUtil.setTransferEncodingChunked(head, chunked);
@@ -408,6 +423,20 @@ final class Exchange extends ChannelInboundHandlerAdapter {
           part.body().close();
           sending = false;
         });
+  }
+
+  /** The system then resets the connection even if this process is killed. */
+  private void resetOnClose(ChannelHandlerContext context, boolean reset) {
+    resetOnClose = reset;
+    if (context.channel().isActive()) {
+      context.channel().config().setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
+    }
+  }
+
+  private void close(ChannelHandlerContext context) {
+    // Closing from the first handler passes over TLS, which would announce a clean end.
+    (resetOnClose && context.channel().isActive() ? context.pipeline().firstContext() : context)
+        .close();
   }
 
   private HttpHeaders headers(Response response, @Nullable String allow) {

@@ -1,0 +1,55 @@
+package dev.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Connection;
+import dev.varve.node.Embedded;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Over HTTP/1.0 only the way in which the connection ends can say whether CSV is whole. */
+class CutShortTest {
+  private static final String QUERY =
+      "{'csv': true, 'timeoutMs': 60000, 'query':"
+          + " '[:find ?k (pull ?c [:note/body %s]) :where [?c :claim/count ?k] :order-by [?k]]'}";
+
+  @TempDir Path dir;
+
+  @Test
+  void aRowThatFailsResetsTheConnection() throws IOException {
+    try (Connection connection = Embedded.open(dir.resolve("db"));
+        TestServer http = new TestServer(dir, connection, ServerConfig.defaults())) {
+      http.ok("transact", TestServer.SCHEMA);
+      String claims =
+          IntStream.range(0, 3000)
+              .mapToObj(i -> "{'claim/count': %d, 'note/body': '%s'}".formatted(i, "x".repeat(200)))
+              .collect(Collectors.joining(","));
+      String tooDeep =
+          IntStream.range(0, 250)
+              .mapToObj(i -> "{'db/id': 'n%d', 'claim/notes': ['n%d']}".formatted(i, i + 1))
+              .collect(Collectors.joining(","));
+      String ends = "{'db/id': 'n0', 'claim/count': 3000}, {'db/id': 'n250', 'note/body': 'last'}";
+      http.ok("transact", "{'timeoutMs': 60000, 'data': [%s, %s, %s]}".formatted(claims, tooDeep, ends));
+
+      assertThat(csv(http, "")).startsWith("HTTP/1.1 200").contains("\r\n3000,");
+      assertThatThrownBy(() -> csv(http, "{:claim/notes ...}")).isInstanceOf(SocketException.class);
+    }
+  }
+
+  private static String csv(TestServer http, String more) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
+      String request = http.request("query", QUERY.formatted(more)).replace("HTTP/1.1", "HTTP/1.0");
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}
