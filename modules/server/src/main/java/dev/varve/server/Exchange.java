@@ -1,5 +1,7 @@
 package dev.varve.server;
 
+import java.util.Objects;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.channel.ChannelOption;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
@@ -71,7 +73,12 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private final Map<String, Route> routes;
   private final Gate.Visitor gate;
   private final Calls calls;
-  private final Queue<HttpObject> backlog = new ArrayDeque<>();
+  private final Backlog backlog = new Backlog();
+  private final RequestDecoder decoder = new RequestDecoder();
+  private final Lobby lobby;
+  private Lobby.@Nullable Seat seat;
+  private int unsentBytes;
+  private boolean headOnly;
   private @Nullable Call receiving;
   private @Nullable Running running;
   private @Nullable Future<?> watchdog;
@@ -95,7 +102,8 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   /** That time for each request in the backlog. */
   private final Queue<Long> sentAfterNs = new ArrayDeque<>();
 
-  Exchange(Map<String, Route> routes, Gate gate, Calls calls, long connectedAfterNs) {
+  Exchange(Map<String, Route> routes, Gate gate, Calls calls, Lobby lobby, long connectedAfterNs) {
+    this.lobby = lobby;
     this.quietSinceNs = connectedAfterNs;
     this.routes = routes;
     this.gate = gate.visitor();
@@ -103,7 +111,47 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    HttpResponseEncoder encoder =
+        new HttpResponseEncoder() {
+          @Override
+          protected boolean isContentAlwaysEmpty(HttpResponse response) {
+            return headOnly || super.isContentAlwaysEmpty(response);
+          }
+        };
+    context.pipeline().addBefore(context.name(), null, decoder);
+    context.pipeline().addBefore(context.name(), null, encoder);
+    seat =
+        lobby.enter(() -> {
+          backlog.clear();
+          decoder.forget();
+          closeAtOnce(context);
+        });
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    weigh();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    weigh();
+  }
+
+  /** The replies to those who have a token are counted by their calls. */
+  private void weigh() {
+    boolean known = gate.hasShownToken();
+    Objects.requireNonNull(seat)
+        .hold(decoder.heldBytes() + backlog.bytes() + (known ? 0 : unsentBytes), known);
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!context.channel().isActive()) {
+      ReferenceCountUtil.release(message);
+      return;
+    }
     if (message instanceof HttpRequest) {
       sentAfterNs.add(quietSinceNs);
     }
@@ -125,7 +173,9 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       probeLater(context);
     }
     // The first event comes even while a long reply is making progress.
-    if (event instanceof IdleStateEvent idle && !idle.isFirst() && (moreToCome || sending)) {
+    if (event instanceof IdleStateEvent idle
+        && !idle.isFirst()
+        && (moreToCome || sending || (running == null && decoder.isWithinHead()))) {
       close(context);
     }
   }
@@ -142,7 +192,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    backlog.forEach(ReferenceCountUtil::release);
+    Objects.requireNonNull(seat).leave();
     backlog.clear();
     dropBody();
     abandon();
@@ -202,6 +252,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private void take(ChannelHandlerContext context, HttpObject part) {
     Throwable malformed = part.decoderResult().cause();
     if (malformed != null) {
+      headOnly = false;
       keepAlive = false;
       moreToCome = false;
       if (!(part instanceof HttpRequest) && receiving == null) {
@@ -232,6 +283,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private void begin(ChannelHandlerContext context, HttpRequest head) {
     HttpHeaders headers = head.headers();
     long afterNs = sentAfterNs.remove();
+    headOnly = head.method().equals(HttpMethod.HEAD);
     boolean waiting = HttpUtil.is100ContinueExpected(head);
     replyFormat = Format.named(headers.get(HttpHeaderNames.ACCEPT));
     version = head.protocolVersion();
@@ -284,7 +336,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       send(context, Response.error(HttpResponseStatus.NOT_FOUND, replyFormat, e), null);
       return null;
     }
-    if (!route.method().equals(method.equals(HttpMethod.HEAD) ? "GET" : method.name())) {
+    if (!route.method().equals(headOnly ? "GET" : method.name())) {
       VarveException e =
           VarveException.invalid(path + " takes " + route.method() + ", not " + method);
       send(
@@ -383,11 +435,13 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     boolean tellsItsEnd = !streamingCsv || response.status().equals(HttpResponseStatus.OK);
     streaming = false;
     sending = true;
+    unsentBytes = content.readableBytes();
     quietSinceNs = System.nanoTime();
     context
         .writeAndFlush(message)
         .addListener(sent -> {
           response.body().close();
+          unsentBytes = 0;
           if (resetOnClose && sent.isSuccess() && tellsItsEnd) {
             resetOnClose(context, false);
           }
@@ -398,6 +452,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
             close(context);
           }
         });
+    weigh();
   }
 
   private ChannelFuture sendPart(ChannelHandlerContext context, Response part) {
@@ -434,9 +489,18 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   }
 
   private void close(ChannelHandlerContext context) {
-    // Closing from the first handler passes over TLS, which would announce a clean end.
-    (resetOnClose && context.channel().isActive() ? context.pipeline().firstContext() : context)
-        .close();
+    if (resetOnClose) {
+      closeAtOnce(context);
+    } else {
+      context.close();
+    }
+  }
+
+  /** Passes over TLS, which would announce a clean end, and wait to do so. */
+  private static void closeAtOnce(ChannelHandlerContext context) {
+    if (context.channel().isOpen()) {
+      context.pipeline().firstContext().close();
+    }
   }
 
   private HttpHeaders headers(Response response, @Nullable String allow) {

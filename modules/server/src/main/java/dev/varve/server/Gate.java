@@ -29,6 +29,10 @@ final class Gate {
   final class Visitor {
     private @Nullable Known known;
 
+    boolean hasShownToken() {
+      return known != null;
+    }
+
     /** Returns the caller, or throws unauthorized or forbidden. */
     @SuppressWarnings("ReferenceEquality")
     Client admit(@Nullable String authorization, Access needed) {

@@ -1,5 +1,8 @@
 package dev.varve.server;
 
+import io.netty.util.concurrent.EventExecutor;
+import java.util.HashMap;
+import java.util.Objects;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.model.ErrorCode;
@@ -38,8 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's HTTP port: health and metrics and, on a peer, the calls of the database. */
 public final class Server implements AutoCloseable {
-  private static final int MAX_HEAD_BYTES = 16 << 10;
-  private static final int CHUNK_BYTES = 64 << 10;
   private static final int MAX_THREADS = 8;
 
   /**
@@ -67,6 +68,7 @@ public final class Server implements AutoCloseable {
   private final Map<String, Route> routes = new LinkedHashMap<>();
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final EventLoopGroup threads;
+  private final Map<EventExecutor, Lobby> lobbies = new HashMap<>();
   private final Channel listener;
   private final Startup startup;
   private final Wakefulness awake = new Wakefulness(System::nanoTime);
@@ -121,11 +123,14 @@ public final class Server implements AutoCloseable {
     Gate gate = new Gate(tokens);
     SslContext ssl = loopback ? null : tls.get();
     int cores = node.role() == Role.PEER ? Runtime.getRuntime().availableProcessors() : 1;
+    int threadCount = Math.min(cores, MAX_THREADS);
     this.threads =
         new MultiThreadIoEventLoopGroup(
-            Math.min(cores, MAX_THREADS),
+            threadCount,
             new DefaultThreadFactory("http", true),
             NioIoHandler.newFactory());
+    threads.forEach(
+        thread -> lobbies.put(thread, new Lobby(Lobby.SERVER_BYTES / threadCount, !loopback)));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
@@ -187,6 +192,7 @@ public final class Server implements AutoCloseable {
 
   private void prepare(Channel channel, @Nullable SslContext ssl, Gate gate) {
     connections.add(channel);
+    Lobby lobby = Objects.requireNonNull(lobbies.get(channel.eventLoop()));
     if (ssl != null) {
       channel.pipeline().addLast(ssl.newHandler(channel.alloc()));
     }
@@ -195,13 +201,6 @@ public final class Server implements AutoCloseable {
         .addLast(
             new IdleStateHandler(
                 true, 0, 0, calls.config.stall().toMillis() / 2, TimeUnit.MILLISECONDS),
-            new HttpServerCodec(
-                new HttpDecoderConfig()
-                    .setMaxInitialLineLength(MAX_HEAD_BYTES)
-                    .setMaxHeaderSize(MAX_HEAD_BYTES)
-                    .setMaxChunkSize(CHUNK_BYTES),
-                // The exchange stops reading while requests wait, which bounds them by their bytes.
-                Integer.MAX_VALUE),
-            new Exchange(routes, gate, calls, awake.connectedAfterNs()));
+            new Exchange(routes, gate, calls, lobby, awake.connectedAfterNs()));
   }
 }
