@@ -117,9 +117,9 @@ final class CsvReply implements StreamedReply {
 
   private void exact(BigDecimal number) {
     if (Spreadsheets.wouldRound(number)) {
-      quote(number.toPlainString(), true);
+      quote(JsonWriter.plain(number), true);
     } else {
-      text.append(number.toPlainString());
+      text.append(JsonWriter.plain(number));
     }
   }
 

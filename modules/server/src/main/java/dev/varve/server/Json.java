@@ -24,6 +24,8 @@ import tools.jackson.core.util.JsonRecyclerPools;
 final class Json {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
+          // The factory would keep every name that it has seen, however long.
+          .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(ValueCodec.MAX_DEPTH)

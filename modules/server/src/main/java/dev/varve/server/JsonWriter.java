@@ -1,5 +1,6 @@
 package dev.varve.server;
 
+import dev.varve.model.Coercion;
 import dev.varve.model.Bytes;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
@@ -81,8 +82,7 @@ final class JsonWriter implements BiConsumer<Object, @Nullable Object> {
       case Keyword keyword -> quoted(keyword.text());
       case Instant instant -> quoted(Instants.format(instant));
       // A negative scale survives only in exponent form.
-      case BigDecimal number ->
-          quoted(number.scale() < 0 ? number.toString() : number.toPlainString());
+      case BigDecimal number -> quoted(number.scale() < 0 ? number.toString() : plain(number));
       case Map<?, ?> map -> {
         open('{');
         map.forEach(this);
@@ -100,6 +100,13 @@ final class JsonWriter implements BiConsumer<Object, @Nullable Object> {
       case TempId id -> quoted(Edn.print(id));
       default -> throw new IllegalArgumentException("JSON has no form for " + data.getClass());
     }
+  }
+
+  /** Leaves an exponent only where no stored value has one as large, as in 1e-999999999. */
+  static String plain(BigDecimal number) {
+    return Math.abs((long) number.scale()) > 2 * Coercion.MAX_DIGITS
+        ? number.toString()
+        : number.toPlainString();
   }
 
   private void open(char bracket) {

@@ -101,12 +101,12 @@ public final class ReadLog implements AutoCloseable {
       try {
         reply = route.handler().apply(request);
       } catch (RuntimeException e) {
-        add(describe(route, request).with("error", VarveException.from(e).code().label()));
+        add(describe(route, request).with("error", VarveException.from(e).code().label()), request);
         throw e;
       }
       add(
           describe(route, request)
-              .withOptional("t", reply instanceof Map<?, ?> map ? map.get(T) : null));
+              .withOptional("t", reply instanceof Map<?, ?> map ? map.get(T) : null), request);
       return reply;
     });
   }
@@ -149,18 +149,14 @@ public final class ReadLog implements AutoCloseable {
     return new Reply()
         .with("peer", peer)
         .with("client", request.client().name())
-        .with("call", route.path())
-        .with("request", request.fields());
+        .with("call", route.path());
   }
 
-  private void add(Reply entry) {
-    add(entry, MAX_UNWRITTEN_BYTES);
+  private void add(Reply row, Request request) {
+    add(ReadRow.encode(row, request.fields()), MAX_UNWRITTEN_BYTES);
   }
 
-  private void add(Reply entry, int maxUnwrittenBytes) {
-    ByteArrayOutputStream encoded = new ByteArrayOutputStream(256);
-    Format.JSON.write(entry.build(), encoded);
-    byte[] rest = encoded.toByteArray();
+  private void add(byte[] rest, int maxUnwrittenBytes) {
     synchronized (this) {
       if (unwritten.size() > maxUnwrittenBytes) {
         lost.increment();
@@ -179,7 +175,9 @@ public final class ReadLog implements AutoCloseable {
     synchronized (disk) {
       long missing = lost.sum() - lostBefore;
       if (missing > 0) {
-        add(new Reply().with("peer", peer).with("lost", missing), Integer.MAX_VALUE);
+        ByteArrayOutputStream gap = new ByteArrayOutputStream();
+        Format.JSON.write(new Reply().with("peer", peer).with("lost", missing).build(), gap);
+        add(gap.toByteArray(), Integer.MAX_VALUE);
       }
       ByteArrayOutputStream batch;
       int lines;

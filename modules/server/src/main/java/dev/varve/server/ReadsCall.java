@@ -96,7 +96,8 @@ public record ReadsCall(ReadLog log, Others others) {
       // A line that reports a gap is always shown.
       return from < 0
           || (line.lastIndexOf(byClient, from) >= 0
-              && (mentions.isEmpty() || mentions.stream().anyMatch(word -> has(line, from, word))));
+              // A request that was cut short may have mentioned anything.
+              && (mentions.isEmpty() || line.endsWith(ReadRow.CUT) || mentions.stream().anyMatch(word -> has(line, from, word))));
     };
   }
 

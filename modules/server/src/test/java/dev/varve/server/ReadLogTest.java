@@ -1,5 +1,7 @@
 package dev.varve.server;
 
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
@@ -115,6 +117,26 @@ class ReadLogTest {
     assertThat(http.ok("reads", "{'client': 'tester'}", admin).column("lost"))
         .singleElement()
         .isIn(2L, 3L);
+  }
+
+  @Test
+  void aRequestThatWouldMakeAHugeRowIsCutShortAndFoundByEverySearch() {
+    http.post("pull", "{'entity': 1e-999999999, 'pattern': ['*']}");
+    assertThat(http.ok("reads", "{'client': 'tester'}", admin).at("result", 0, "request", "entity"))
+        .isEqualTo("1E-999999999");
+    http.post("pull", "{'entity': [" + "1e-1000,".repeat(10_000) + "'C-1'], 'pattern': ['*']}");
+    Answer found = http.ok("reads", "{'client': 'tester', 'mentions': ['C-1']}", admin);
+    assertThat(found.column("cut")).containsExactly(true);
+    assertThat(found.text()).hasSizeLessThan(10_000);
+  }
+
+  @Test
+  void theNamesInARequestAreNotKept() {
+    String name = "x".repeat(40_000);
+    byte[] body = ("{\"" + name + "\": 1}").getBytes(StandardCharsets.UTF_8);
+    Supplier<Object> key =
+        () -> ((Map<?, ?>) Format.JSON.read(body).getFirst()).keySet().iterator().next();
+    assertThat(key.get()).isEqualTo(name).isNotSameAs(key.get());
   }
 
   private void serve() {
