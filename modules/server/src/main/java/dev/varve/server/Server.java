@@ -44,6 +44,12 @@ public final class Server implements AutoCloseable {
   private static final int MAX_THREADS = 8;
 
   /**
+   * A reader's progress shows only once a third of this buffer is free. Left to itself it grows to
+   * megabytes, and a slow reader then looks like one that has stopped.
+   */
+  private static final int SEND_BUFFER_BYTES = 128 << 10;
+
+  /**
    * The node that a server speaks for.
    *
    * @param survey asks after the cluster's nodes, and may block
@@ -137,6 +143,7 @@ public final class Server implements AutoCloseable {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<Channel>() {

@@ -151,6 +151,21 @@ class StreamTest {
     }
   }
 
+  @Test
+  void aSlowReaderThatNeverPausesIsNotCutOff() throws Exception {
+    ServerConfig config =
+        new ServerConfig(
+            1000, 3500, 1 << 20, 1 << 20, 9, 1, Duration.ofMinutes(1), Duration.ofSeconds(5));
+    try (TestServer http = scanning(150_000, _ -> {}, config);
+        Socket slow = ask(http, "1.0")) {
+      for (int i = 0; i < 80; i++) {
+        assertThat(slow.getInputStream().readNBytes(12_000)).hasSize(12_000);
+        Thread.sleep(100);
+      }
+      assertThat(readAll(slow).endsWith("{'end':true,'rows':150000}\n")).isTrue();
+    }
+  }
+
   private static void claims(TestServer http, int count) {
     http.ok("transact", TestServer.SCHEMA);
     http.ok(
