@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalNodes implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(50);
-  private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration STOP_PATIENCE = RunNode.STOP_PATIENCE;
   private static final Duration REAP_PATIENCE = Duration.ofMillis(200);
   private static final int LOG_LINES = 12;
   private static final List<Set<Role>> STOP_ORDER =

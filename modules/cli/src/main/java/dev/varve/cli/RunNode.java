@@ -48,7 +48,9 @@ import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground, until SIGTERM or SIGINT stops it gracefully. */
 class RunNode implements Callable<Integer> {
-  private static final Duration STOP_PATIENCE = Duration.ofSeconds(20);
+  /** A node ends within this time of a signal. */
+  static final Duration STOP_PATIENCE = Server.PATIENCE.plusSeconds(5);
+
   private static final Duration CONNECT_REPORT = Duration.ofSeconds(10);
 
   @Command(name = "storage", description = "Run a storage node in the foreground.")

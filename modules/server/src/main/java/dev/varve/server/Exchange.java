@@ -60,8 +60,12 @@ import org.slf4j.event.Level;
  * <p>A client that closes its sending side still gets a reply to every whole request that it sent.
  */
 final class Exchange extends ChannelInboundHandlerAdapter {
-  /** The event that asks a connection to close once its current request is answered. */
-  static final Unit STOP = Unit.UNIT;
+  /** The events that ask a connection to close. */
+  enum Stop {
+    WHEN_ANSWERED,
+    /** Its call, if it has one, fails. */
+    NOW
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
@@ -161,10 +165,12 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (STOP.equals(event)) {
+    if (event instanceof Stop when) {
       keepAlive = false;
       if (running == null && !sending && !moreToCome) {
         close(context);
+      } else if (when == Stop.NOW && running != null) {
+        fail(context, stopped(running.call()));
       }
     }
     if (event instanceof ChannelInputShutdownEvent) {
@@ -371,8 +377,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
           } else if (!last) {
             watch(context, call, request.timeLeftWith(calls.config.grace()), true);
           } else {
-            abandon();
-            send(context, Response.error(replyFormat, late(call, request)), null);
+            fail(context, late(call, request));
           }
         };
     watchdog = context.executor().schedule(check, delay.toNanos(), TimeUnit.NANOSECONDS);
@@ -385,6 +390,19 @@ final class Exchange extends ChannelInboundHandlerAdapter {
             ErrorCode.UNKNOWN_OUTCOME,
             "no acknowledgment came within " + limit + ": send the transaction again with its key")
         : new VarveException(ErrorCode.TIMEOUT, "the read did not finish within " + limit);
+  }
+
+  private static VarveException stopped(Call call) {
+    return call.route.kind() == Route.Kind.WRITE
+        ? new VarveException(
+            ErrorCode.UNKNOWN_OUTCOME,
+            "this peer is stopping: send the transaction again with its key")
+        : new VarveException(ErrorCode.UNAVAILABLE, "this peer is stopping: ask another");
+  }
+
+  private void fail(ChannelHandlerContext context, VarveException e) {
+    abandon();
+    send(context, Response.error(replyFormat, e), null);
   }
 
   /** Gives up on the running call. A write goes on, since it may already be saved. */

@@ -1,5 +1,6 @@
 package dev.varve.server;
 
+import java.time.Duration;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.Objects;
@@ -41,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's HTTP port: health and metrics and, on a peer, the calls of the database. */
 public final class Server implements AutoCloseable {
+  /** How long the calls in progress may go on once the server is closed. */
+  public static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  private static final Duration LAST_WORD = Duration.ofSeconds(1);
   private static final int MAX_THREADS = 8;
 
   /**
@@ -175,18 +180,25 @@ public final class Server implements AutoCloseable {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
-  /** Stops listening, lets the calls in progress finish for a few seconds, and hangs up. */
+  /** Stops listening, and lets calls finish for {@link #PATIENCE}. The rest get an error. */
   @Override
   public void close() {
+    close(PATIENCE);
+  }
+
+  void close(Duration patience) {
     if (threads.isShuttingDown()) {
       return;
     }
     listener.close().awaitUninterruptibly();
-    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Exchange.STOP));
-    connections
-        .newCloseFuture()
-        .awaitUninterruptibly(Basis.DEFAULT_TIMEOUT.plus(calls.config.grace()).toMillis());
+    stop(Exchange.Stop.WHEN_ANSWERED, patience);
+    stop(Exchange.Stop.NOW, LAST_WORD);
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void stop(Exchange.Stop when, Duration patience) {
+    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(when));
+    connections.newCloseFuture().awaitUninterruptibly(patience.toMillis());
   }
 
   Collection<Route> routes() {

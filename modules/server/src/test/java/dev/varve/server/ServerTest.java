@@ -112,6 +112,20 @@ class ServerTest {
   }
 
   @Test
+  void stoppingAnswersACallThatDoesNotFinish() throws InterruptedException {
+    try (TestServer http = serving(this::blocked)) {
+      var call =
+          CompletableFuture.supplyAsync(
+              () -> http.post("transact", "{'data': [], 'timeoutMs': 600000}"),
+              Thread::startVirtualThread);
+      entered.await();
+      http.server.close(Duration.ZERO);
+      assertThat(call.join().outcome()).isEqualTo("504 unknown-outcome");
+      release.countDown();
+    }
+  }
+
+  @Test
   void refusalsGiveBackTheirMemory() {
     AtomicInteger size = new AtomicInteger();
     try (TestServer http = serving(() -> Map.of(new Keyword("a"), "x".repeat(size.get())))) {
