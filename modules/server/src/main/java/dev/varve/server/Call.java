@@ -79,6 +79,13 @@ final class Call {
     charged = 0;
   }
 
+  /** Throws if the call's token has been revoked since the call was admitted. */
+  void checkToken() {
+    if (client != null) {
+      client.standing().run();
+    }
+  }
+
   boolean isWorthHurrying() {
     return route.hurried() && bodyBytes <= MAX_HURRIED_BODY_BYTES;
   }

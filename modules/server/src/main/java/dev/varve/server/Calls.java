@@ -100,6 +100,7 @@ final class Calls {
   private Response run(Call call, long startNs, @Nullable Outlet outlet) {
     boolean read = call.route.kind() == Route.Kind.READ;
     try {
+      call.checkToken();
       Object data = call.route.handler().apply(call.parse(startNs));
       if (data instanceof LongReply reply) {
         return stream(call, reply, Objects.requireNonNull(outlet));

@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
  * Whoever showed a valid token.
  *
  * @param adminSecret the token itself, if it has the admin role, for other nodes to check
+ * @param standing throws if the token would be refused now
  */
-record Client(String name, @Nullable String adminSecret) {
+record Client(String name, @Nullable String adminSecret, Runnable standing) {
   @Override
   public String toString() {
     return name;

@@ -364,23 +364,42 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     Thread thread = calls.start(call, new Delivery(context, call));
     receiving = null;
     running = new Running(call, thread);
-    watch(context, call, calls.config.grace(), false);
+    watch(context, call, calls.config.grace());
   }
 
   /** The time limit is known only once the body is read, and few calls outlast the grace. */
-  private void watch(ChannelHandlerContext context, Call call, Duration delay, boolean last) {
+  private void watch(ChannelHandlerContext context, Call call, Duration delay) {
     Runnable check =
         () -> {
           Request request = call.request();
-          if (request == null) {
-            watch(context, call, delay, false);
-          } else if (!last) {
-            watch(context, call, request.timeLeftWith(calls.config.grace()), true);
+          if (!mayGoOn(context, call)) {
+            return;
+          }
+          Duration grace = calls.config.grace();
+          Duration left = request == null ? grace : request.timeLeftWith(grace);
+          if (request == null || left.isPositive()) {
+            watch(context, call, left.compareTo(grace) < 0 ? left : grace);
           } else {
             fail(context, late(call, request));
           }
         };
     watchdog = context.executor().schedule(check, delay.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /**
+   * Fails the running call if its token has been revoked, unless it is a write, which may have been
+   * saved.
+   */
+  private boolean mayGoOn(ChannelHandlerContext context, Call call) {
+    try {
+      if (call.route.kind() != Route.Kind.WRITE) {
+        call.checkToken();
+      }
+      return true;
+    } catch (VarveException e) {
+      fail(context, e);
+      return false;
+    }
   }
 
   private static VarveException late(Call call, Request request) {
@@ -583,7 +602,9 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       try {
         context
             .executor()
-            .execute(() -> (running != null && running.call() == call ? send : drop).run());
+            .execute(() ->
+                (running != null && running.call() == call && mayGoOn(context, call) ? send : drop)
+                    .run());
       } catch (RejectedExecutionException stopped) {
         drop.run();
       }

@@ -44,7 +44,15 @@ final class Gate {
           || !MessageDigest.isEqual(given, known.header())) {
         String secret = secret(authorization);
         TokenFile.Token token = find(secret, tokens);
-        Client client = new Client(token.name(), token.access() == Access.ADMIN ? secret : null);
+        Runnable standing =
+            () -> {
+              List<TokenFile.Token> now = accepted.get();
+              if (now != tokens) {
+                var _ = find(secret, now);
+              }
+            };
+        Client client =
+            new Client(token.name(), token.access() == Access.ADMIN ? secret : null, standing);
         known = new Known(given, tokens, token, client);
       }
       check(known.token(), needed);

@@ -38,6 +38,7 @@ final class Startup {
     return route.withHandler(request -> {
       if (connection == null) {
         await(request);
+        request.client().standing().run();
       }
       return route.handler().apply(request);
     });

@@ -126,6 +126,34 @@ class ServerTest {
   }
 
   @Test
+  void aReadInProgressEndsWhenItsTokenIsRevoked() throws InterruptedException {
+    try (TestServer http = serving(this::blocked)) {
+      var call =
+          CompletableFuture.supplyAsync(
+              () -> http.post("pull", PULL.formatted(20_000)), Thread::startVirtualThread);
+      entered.await();
+      http.tokens = List.of();
+      assertThat(call.join().outcome()).isEqualTo("401 unauthorized");
+    }
+  }
+
+  @Test
+  void aWriteWhoseBodyComesAfterARevocationIsNotRun() throws IOException {
+    try (TestServer http = serving(this::blocked);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
+      String[] parts = http.request("transact", "{'data': [], 'timeoutMs': 10}").split("\r\n\r\n", 2);
+      String head = parts[0] + "\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      http.tokens = List.of();
+      socket.getOutputStream().write(parts[1].getBytes(StandardCharsets.UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .contains("HTTP/1.1 401");
+      assertThat(entered.getCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void refusalsGiveBackTheirMemory() {
     AtomicInteger size = new AtomicInteger();
     try (TestServer http = serving(() -> Map.of(new Keyword("a"), "x".repeat(size.get())))) {

@@ -166,6 +166,16 @@ class StreamTest {
     }
   }
 
+  @Test
+  void aStreamEndsWhenItsTokenIsRevoked() throws IOException {
+    try (TestServer http = scanning(150_000, _ -> {}, ServerConfig.defaults());
+        Socket socket = ask(http, "1.0")) {
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      http.tokens = List.of();
+      assertThat(readAll(socket).lines().toList().getLast()).contains("'code':'unauthorized'");
+    }
+  }
+
   private static void claims(TestServer http, int count) {
     http.ok("transact", TestServer.SCHEMA);
     http.ok(
