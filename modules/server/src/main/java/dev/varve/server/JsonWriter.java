@@ -1,7 +1,7 @@
 package dev.varve.server;
 
-import dev.varve.model.Coercion;
 import dev.varve.model.Bytes;
+import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;

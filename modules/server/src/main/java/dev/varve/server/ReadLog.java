@@ -106,7 +106,8 @@ public final class ReadLog implements AutoCloseable {
       }
       add(
           describe(route, request)
-              .withOptional("t", reply instanceof Map<?, ?> map ? map.get(T) : null), request);
+              .withOptional("t", reply instanceof Map<?, ?> map ? map.get(T) : null),
+          request);
       return reply;
     });
   }

@@ -97,7 +97,9 @@ public record ReadsCall(ReadLog log, Others others) {
       return from < 0
           || (line.lastIndexOf(byClient, from) >= 0
               // A request that was cut short may have mentioned anything.
-              && (mentions.isEmpty() || line.endsWith(ReadRow.CUT) || mentions.stream().anyMatch(word -> has(line, from, word))));
+              && (mentions.isEmpty()
+                  || line.endsWith(ReadRow.CUT)
+                  || mentions.stream().anyMatch(word -> has(line, from, word))));
     };
   }
 

@@ -1,10 +1,5 @@
 package dev.varve.server;
 
-import java.time.Duration;
-import io.netty.util.concurrent.EventExecutor;
-import java.util.HashMap;
-import java.util.Objects;
-import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -23,18 +18,20 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -137,9 +134,7 @@ public final class Server implements AutoCloseable {
     int threadCount = Math.min(cores, MAX_THREADS);
     this.threads =
         new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("http", true),
-            NioIoHandler.newFactory());
+            threadCount, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
     threads.forEach(
         thread -> lobbies.put(thread, new Lobby(Lobby.SERVER_BYTES / threadCount, !loopback)));
     ChannelFuture bound =

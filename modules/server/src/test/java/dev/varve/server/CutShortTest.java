@@ -18,10 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Over HTTP/1.0 only the way in which the connection ends can say whether CSV is whole. */
 class CutShortTest {
-  private static final String QUERY =
-      "{'csv': true, 'timeoutMs': 60000, 'query':"
-          + " '[:find ?k (pull ?c [:note/body %s]) :where [?c :claim/count ?k] :order-by [?k]]'}";
-
   @TempDir Path dir;
 
   @Test
@@ -38,7 +34,9 @@ class CutShortTest {
               .mapToObj(i -> "{'db/id': 'n%d', 'claim/notes': ['n%d']}".formatted(i, i + 1))
               .collect(Collectors.joining(","));
       String ends = "{'db/id': 'n0', 'claim/count': 3000}, {'db/id': 'n250', 'note/body': 'last'}";
-      http.ok("transact", "{'timeoutMs': 60000, 'data': [%s, %s, %s]}".formatted(claims, tooDeep, ends));
+      http.ok(
+          "transact",
+          "{'timeoutMs': 60000, 'data': [%s, %s, %s]}".formatted(claims, tooDeep, ends));
 
       assertThat(csv(http, "")).startsWith("HTTP/1.1 200").contains("\r\n3000,");
       assertThatThrownBy(() -> csv(http, "{:claim/notes ...}")).isInstanceOf(SocketException.class);
@@ -47,7 +45,11 @@ class CutShortTest {
 
   private static String csv(TestServer http, String more) throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
-      String request = http.request("query", QUERY.formatted(more)).replace("HTTP/1.1", "HTTP/1.0");
+      String body =
+          "{'csv': true, 'timeoutMs': 60000, 'query': '[:find ?k (pull ?c [:note/body "
+              + more
+              + "]) :where [?c :claim/count ?k] :order-by [?k]]'}";
+      String request = http.request("query", body).replace("HTTP/1.1", "HTTP/1.0");
       socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
       return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }

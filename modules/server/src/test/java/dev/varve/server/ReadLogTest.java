@@ -1,7 +1,5 @@
 package dev.varve.server;
 
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
@@ -10,6 +8,7 @@ import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
 import dev.varve.server.TestServer.Answer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

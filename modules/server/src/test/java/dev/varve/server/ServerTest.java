@@ -141,7 +141,8 @@ class ServerTest {
   void aWriteWhoseBodyComesAfterARevocationIsNotRun() throws IOException {
     try (TestServer http = serving(this::blocked);
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
-      String[] parts = http.request("transact", "{'data': [], 'timeoutMs': 10}").split("\r\n\r\n", 2);
+      String[] parts =
+          http.request("transact", "{'data': [], 'timeoutMs': 10}").split("\r\n\r\n", 2);
       String head = parts[0] + "\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n";
       socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
       assertThat(socket.getInputStream().read()).isEqualTo('H');
