@@ -1,5 +1,6 @@
 package dev.varve.cli;
 
+import java.time.temporal.ChronoUnit;
 import dev.varve.api.Connection;
 import dev.varve.audit.Notary;
 import dev.varve.model.ErrorCode;
@@ -51,6 +52,7 @@ class RunNode implements Callable<Integer> {
   /** A node ends within this time of a signal. */
   static final Duration STOP_PATIENCE = Server.PATIENCE.plusSeconds(5);
 
+  private static final int SHORTEST_LEASE_SECONDS = 10;
   private static final Duration CONNECT_REPORT = Duration.ofSeconds(10);
 
   @Command(name = "storage", description = "Run a storage node in the foreground.")
@@ -111,8 +113,23 @@ class RunNode implements Callable<Integer> {
 
   @Command(name = "peer", description = "Run a peer that serves HTTP, in the foreground.")
   static final class PeerNode extends RunNode {
+    @Option(
+        names = "--token-lease",
+        paramLabel = "SECONDS",
+        description =
+            "How long to go on accepting tokens while the log group is out of reach. Default: 300.")
+    private int tokenLease = (int) AcceptedTokens.LEASE.toSeconds();
+
     PeerNode() {
       super(Role.PEER);
+    }
+
+    @Override
+    Duration tokenLease() {
+      if (tokenLease < SHORTEST_LEASE_SECONDS) {
+        throw VarveException.invalid("--token-lease must be at least " + SHORTEST_LEASE_SECONDS);
+      }
+      return Duration.ofSeconds(tokenLease);
     }
   }
 
@@ -217,6 +234,11 @@ class RunNode implements Callable<Integer> {
     return config;
   }
 
+  /** Other nodes take a token only for their metrics, which matter most during an outage. */
+  Duration tokenLease() {
+    return role == Role.PEER ? AcceptedTokens.LEASE : ChronoUnit.FOREVER.getDuration();
+  }
+
   /** Starts the node's parts. For a peer, it waits until it can read. */
   void start() {
     Path file = clusterFile != null ? clusterFile : dir("--cluster").clusterFile();
@@ -250,6 +272,9 @@ class RunNode implements Callable<Integer> {
     Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials, revoked));
     Cluster current = beside.withoutLeavers(cluster);
     AccessWatch access = AccessWatch.start(host, current, revoked);
+    if (role == Role.TRANSACTOR || role == Role.RELAY) {
+      access.share();
+    }
     if (role != Role.PEER) {
       NodeConfig config =
           configure(
@@ -292,7 +317,7 @@ class RunNode implements Callable<Integer> {
                     RevocationList.served(host, cluster)),
                 httpAddress,
                 () -> tls(credentials),
-                new AcceptedTokens(access, tokenFile, beside.revokedTokens()),
+                new AcceptedTokens(access, tokenLease(), tokenFile, beside.revokedTokens()),
                 reads,
                 ServerConfig.defaults()));
     if (role == Role.PEER) {

@@ -1,5 +1,6 @@
 package dev.varve.cli;
 
+import dev.varve.server.AcceptedTokens;
 import dev.varve.model.VarveException;
 import dev.varve.server.Access;
 import dev.varve.server.TokenFile.Token;
@@ -69,6 +70,9 @@ final class Tokens {
     files.revokeToken(name);
     cluster.enforce(null);
     Console.print("Revoked " + name);
+    Console.note(
+        "A peer that is cut off from the cluster may answer reads with it for %d s more, or for its --token-lease."
+            .formatted(AcceptedTokens.LEASE.toSeconds()));
   }
 
   @Command(description = "Send the cluster any tokens and revocations that only the directory has.")

@@ -19,16 +19,22 @@ public final class AcceptedTokens implements Supplier<List<TokenFile.Token>> {
   /** A node acts on a change to its files within this time. */
   public static final Duration RELOAD = Duration.ofMillis(250);
 
+  /** A peer's lease, unless it is given another. */
+  public static final Duration LEASE = Duration.ofMinutes(5);
+
   private static final Logger LOG = LoggerFactory.getLogger(AcceptedTokens.class);
 
   private record Copy(long readNs, @Nullable AccessList shared, List<TokenFile.Token> tokens) {}
 
   private final AccessWatch cluster;
+  private final Duration lease;
   private final TokenFile initial;
   private final TokenFile revoked;
   private volatile Copy copy;
 
-  public AcceptedTokens(AccessWatch cluster, TokenFile initial, TokenFile revoked) {
+  /** Accepts no token once the log group has been out of reach for the lease. */
+  public AcceptedTokens(AccessWatch cluster, Duration lease, TokenFile initial, TokenFile revoked) {
+    this.lease = lease;
     this.cluster = cluster;
     this.initial = initial;
     this.revoked = revoked;
@@ -42,6 +48,12 @@ public final class AcceptedTokens implements Supplier<List<TokenFile.Token>> {
       throw new VarveException(
           ErrorCode.NOT_READY,
           "this node is starting, and has not yet read the tokens from storage");
+    }
+    if (cluster.age().compareTo(lease) > 0) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "this peer has not reached a majority of the log group for over %d s, so it cannot tell which tokens have been revoked"
+              .formatted(lease.toSeconds()));
     }
     Copy current = copy;
     AccessList shared = cluster.list();
@@ -63,6 +75,6 @@ public final class AcceptedTokens implements Supplier<List<TokenFile.Token>> {
     AccessList own =
         new AccessList(shared == null ? initial.read() : List.of(), revoked.read(), List.of());
     return (shared == null ? AccessList.EMPTY : shared)
-        .merge(own).tokens().stream().map(TokenFile.Token::parse).toList();
+        .merge(own).merge(cluster.revocations()).tokens().stream().map(TokenFile.Token::parse).toList();
   }
 }

@@ -1,5 +1,10 @@
 package dev.varve.storage.access;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.ArrayList;
+import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Role;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -23,16 +28,28 @@ public final class AccessWatch {
   private static final Logger LOG = LoggerFactory.getLogger(AccessWatch.class);
   private static final Duration FIRST_PACE = Duration.ofMillis(50);
 
+  /** After this long without the log group, a node asks those that bring it news as well. */
+  private static final Duration SILENCE = PACE.multipliedBy(2);
+
+  private static final int RELAYS_PER_ROUND = 2;
+  private static final Rpc<Unit, AccessList> REVOKED =
+      Rpc.open("access.revoked", Unit.class, AccessList.class);
+
   private final Host host;
+  private final Cluster cluster;
   private final TailClient tail;
   private final Revocations revoked;
   private final CompletableFuture<Unit> answered = new CompletableFuture<>();
   private volatile @Nullable AccessList list;
   private volatile long version;
   private volatile long recoveries;
+  private volatile long currentNs;
+  private final AtomicReference<AccessList> revocations = new AtomicReference<>(AccessList.EMPTY);
 
   private AccessWatch(Host host, Cluster cluster, Revocations revoked) {
     this.host = host;
+    this.cluster = cluster;
+    this.currentNs = host.nowNs();
     this.tail = new TailClient(host, cluster);
     this.revoked = revoked;
   }
@@ -46,7 +63,23 @@ public final class AccessWatch {
             "The version of the tokens and revocations that this node has",
             () -> (double) watch.version);
     watch.ask();
+    watch.askOthers(0);
     return watch;
+  }
+
+  /** Tells what is revoked to any node that reaches this one, and perhaps not the log group. */
+  public void share() {
+    host.network().serve(REVOKED, (_, _) -> CompletableFuture.completedFuture(revocations()));
+  }
+
+  /** Returns all that this node has heard to be revoked, from anybody. It holds no tokens. */
+  public AccessList revocations() {
+    return Objects.requireNonNull(revocations.get());
+  }
+
+  /** Returns how long ago the list was last known to be the log group's. */
+  public Duration age() {
+    return Duration.ofNanos(host.nowNs() - currentNs);
   }
 
   /** Completes once the log group has given a list that can be relied on. */
@@ -60,8 +93,9 @@ public final class AccessWatch {
   }
 
   private void ask() {
+    long askedNs = host.nowNs();
     tail.glance(AccessList.REF, version)
-        .thenAccept(this::hear)
+        .thenAccept(answers -> hear(answers, askedNs))
         .whenComplete((_, failure) -> {
           if (failure != null) {
             LOG.debug("Cannot read the access list: {}", VarveException.from(failure).getMessage());
@@ -70,7 +104,29 @@ public final class AccessWatch {
         });
   }
 
-  private void hear(List<Glanced> answers) {
+  /** Writes and new facts pass only through these nodes, so revocations can come the same way. */
+  private void askOthers(long round) {
+    if (age().compareTo(SILENCE) > 0) {
+      List<Cluster.Node> asked = new ArrayList<>(cluster.nodes(Role.TRANSACTOR));
+      List<Cluster.Node> relays = cluster.nodes(Role.RELAY);
+      for (int i = 0; i < Math.min(RELAYS_PER_ROUND, relays.size()); i++) {
+        asked.add(relays.get(Math.floorMod(round * RELAYS_PER_ROUND + i, relays.size())));
+      }
+      for (Cluster.Node node : asked) {
+        host.network().call(node.address(), REVOKED, Unit.UNIT, SILENCE).thenAccept(this::revoke);
+      }
+    }
+    host.schedule(PACE, () -> askOthers(round + 1));
+  }
+
+  private void revoke(AccessList heard) {
+    revoked.addAll(heard.revokedCertificates());
+    revocations.accumulateAndGet(
+        new AccessList(List.of(), heard.revokedTokens(), heard.revokedCertificates()),
+        AccessList::merge);
+  }
+
+  private void hear(List<Glanced> answers, long askedNs) {
     long now = answers.stream().mapToLong(answer -> answer.group().recoveries()).max().orElse(0);
     if (now > recoveries) {
       // The ref may have gone back, and its versions will be given again.
@@ -85,7 +141,7 @@ public final class AccessWatch {
       RefReader.Ref newer = answer.newer();
       if (newer != null && newer.version() > version) {
         AccessList heard = AccessList.of(newer);
-        revoked.addAll(heard.revokedCertificates());
+        revoke(heard);
         AccessList last = list;
         list =
             last == null
@@ -95,6 +151,7 @@ public final class AccessWatch {
       }
     }
     if (isReliable(answers)) {
+      currentNs = askedNs;
       revoked.complete();
       answered.complete(Unit.UNIT);
     }
