@@ -1,5 +1,7 @@
 package dev.varve.server;
 
+import dev.varve.model.ConflictException;
+import java.util.HashMap;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
@@ -33,51 +35,55 @@ import org.slf4j.LoggerFactory;
 /**
  * One peer's record of who read what over HTTP. Thread-safe.
  *
- * <p>It is a folder of files with a line of JSON for each read, in order of time. A file's name is
- * a number of microseconds since 1970 that is no later than its first line. Lines are written in
- * batches, so that a read waits for no disk. When the folder is full its oldest file goes.
+ * <p>It keeps a line of JSON for each read in {@link ReadFiles}. Lines are written in batches, so
+ * that a read waits for no disk.
  */
 public final class ReadLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadLog.class);
   private static final Duration PACE = Duration.ofMillis(100);
-  private static final int LARGEST_FILE_BYTES = 8 << 20;
   private static final int MAX_UNWRITTEN_BYTES = 32 << 20;
-  private static final String SUFFIX = ".jsonl";
+
+  /** What each client may have unwritten, however much the others have. */
+  private static final int OWN_UNWRITTEN_BYTES = 256 << 10;
+
+  private static final int EARLY_FLUSH_BYTES = 4 << 20;
+  private static final String NO_CLIENT = "";
   private static final String START = "{\"at\":\"";
   private static final Keyword T = new Keyword("t");
 
-  /**
-   * Some lines, newest first.
-   *
-   * @param next what to look before for more, or null if the log has none
-   */
-  record Page(List<String> lines, @Nullable Instant next) {}
+  /** One client's unwritten lines. */
+  private static final class Batch {
+    final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    final long firstMicros;
+    int lines;
+
+    Batch(long firstMicros) {
+      this.firstMicros = firstMicros;
+    }
+  }
 
   private final Path folder;
   private final String peer;
-  private final long maxBytes;
+  private final ReadFiles files;
   private final LongAdder lost;
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("read-log").factory());
 
-  /** Guards the files, and the three fields after it. It is taken before this object's lock. */
+  /** Guards appends to the files, and the field after it. It is taken before this object's lock. */
   private final Object disk = new Object();
 
-  private @Nullable Path file;
-  private long fileBytes;
   private long lostBefore;
 
-  private ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
-  private int unwrittenLines;
-  private long firstUnwrittenMicros;
+  private Map<String, Batch> unwritten = new HashMap<>();
+  private long unwrittenBytes;
   private long lastMicros;
 
   /** Opens a folder that only its owner can enter, and keeps about so many bytes in it. */
   public ReadLog(Path folder, String peer, long maxBytes, Metrics metrics) {
     this.folder = folder;
     this.peer = peer;
-    this.maxBytes = maxBytes;
+    this.files = new ReadFiles(folder, maxBytes);
     this.lost = metrics.counter("read_log_lost", "Reads that could not be written to the read log");
     try {
       Files.createDirectories(
@@ -91,10 +97,10 @@ public final class ReadLog implements AutoCloseable {
     writer.scheduleWithFixedDelay(this::flush, 0, PACE.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** Returns a route that also logs each call, answered or refused, if it is a read. */
+  /** Returns a route that also logs each call, answered or refused, if it shows data. */
   Route watch(Route route) {
     if (route.kind() != Route.Kind.READ) {
-      return route;
+      return watchConflicts(route);
     }
     return route.withHandler(request -> {
       Object reply;
@@ -112,32 +118,54 @@ public final class ReadLog implements AutoCloseable {
     });
   }
 
-  /**
-   * Finds the newest lines before an instant that pass a test. It looks through at least one file,
-   * and through more while there is time.
-   */
-  Page search(Instant before, Predicate<String> wanted, int limit, BooleanSupplier inTime) {
-    flush();
-    List<String> found = new ArrayList<>();
-    try {
-      List<Path> files = files().stream().filter(one -> start(one).isBefore(before)).toList();
-      for (Path one : files) {
-        for (String line : lines(one).reversed()) {
-          if (wanted.test(line) && instant(line).isBefore(before)) {
-            if (found.size() == limit) {
-              return new Page(found, instant(found.getLast()));
-            }
-            found.add(line);
-          }
+  /** A write that fails may show a value, and leaves no trace of that in the database. */
+  private Route watchConflicts(Route route) {
+    return route.withHandler(request -> {
+      try {
+        return route.handler().apply(request);
+      } catch (RuntimeException e) {
+        if (VarveException.from(e) instanceof ConflictException conflict
+            && conflict.detail().actual() != null) {
+          add(describe(route, request).with("error", conflict.code().label()), request);
         }
-        if (!inTime.getAsBoolean() && !one.equals(files.getLast())) {
-          return new Page(found, start(one));
+        throw e;
+      }
+    });
+  }
+
+  /**
+   * Finds the newest lines before an instant that pass a test. It looks through at least one file
+   * of each client, and through more while there is time.
+   */
+  ReadPage search(Instant before, Predicate<String> wanted, int limit, BooleanSupplier inTime) {
+    flush();
+    ReadPage page = new ReadPage(limit);
+    Predicate<String> reader =
+        line -> {
+          Instant at = wanted.test(line) ? instant(line) : before;
+          if (at.isBefore(before)) {
+            page.offer(at, line);
+          }
+          return !at.isBefore(before) || page.reachesBefore(at);
+        };
+    try {
+      for (List<ReadFiles.Part> series : files.series()) {
+        for (ReadFiles.Part file : series) {
+          if (file.start().isBefore(before)) {
+            file.read(reader);
+            if (!inTime.getAsBoolean() && !file.equals(series.getLast())) {
+              page.endAt(file.start());
+            }
+            if (!page.reachesBefore(file.start())) {
+              break;
+            }
+          }
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Page(found, null);
+    return page;
   }
 
   @Override
@@ -154,20 +182,26 @@ public final class ReadLog implements AutoCloseable {
   }
 
   private void add(Reply row, Request request) {
-    add(ReadRow.encode(row, request.fields()), MAX_UNWRITTEN_BYTES);
+    add(request.client().name(), ReadRow.encode(row, request.fields()));
   }
 
-  private void add(byte[] rest, int maxUnwrittenBytes) {
-    synchronized (this) {
-      if (unwritten.size() > maxUnwrittenBytes) {
-        lost.increment();
-        return;
-      }
-      lastMicros = Math.max(lastMicros + 1, Instants.toMicros(Instant.now()));
-      firstUnwrittenMicros = unwrittenLines++ == 0 ? lastMicros : firstUnwrittenMicros;
-      String start = START + Instants.format(Instants.ofMicros(lastMicros)) + "\",";
-      unwritten.writeBytes(start.getBytes(StandardCharsets.UTF_8));
-      unwritten.write(rest, 1, rest.length - 1);
+  private synchronized void add(String client, byte[] row) {
+    Batch batch = unwritten.get(client);
+    int ownBytes = row.length + (batch == null ? 0 : batch.bytes.size());
+    if (unwrittenBytes > MAX_UNWRITTEN_BYTES && ownBytes > OWN_UNWRITTEN_BYTES) {
+      lost.increment();
+      return;
+    }
+    lastMicros = Math.max(lastMicros + 1, Instants.toMicros(Instant.now()));
+    batch = unwritten.computeIfAbsent(client, _ -> new Batch(lastMicros));
+    String start = START + Instants.format(Instants.ofMicros(lastMicros)) + "\",";
+    batch.bytes.writeBytes(start.getBytes(StandardCharsets.UTF_8));
+    batch.bytes.write(row, 1, row.length - 1);
+    batch.lines++;
+    boolean wasSmall = unwrittenBytes < EARLY_FLUSH_BYTES;
+    unwrittenBytes += row.length;
+    if (wasSmall && unwrittenBytes >= EARLY_FLUSH_BYTES && !writer.isShutdown()) {
+      writer.execute(this::flush);
     }
   }
 
@@ -178,72 +212,27 @@ public final class ReadLog implements AutoCloseable {
       if (missing > 0) {
         ByteArrayOutputStream gap = new ByteArrayOutputStream();
         Format.JSON.write(new Reply().with("peer", peer).with("lost", missing).build(), gap);
-        add(gap.toByteArray(), Integer.MAX_VALUE);
+        add(NO_CLIENT, gap.toByteArray());
       }
-      ByteArrayOutputStream batch;
-      int lines;
-      long firstMicros;
+      Map<String, Batch> batches;
       synchronized (this) {
-        if (unwrittenLines == 0) {
-          return;
-        }
-        batch = unwritten;
-        lines = unwrittenLines;
-        firstMicros = firstUnwrittenMicros;
-        unwritten = new ByteArrayOutputStream();
-        unwrittenLines = 0;
+        batches = unwritten;
+        unwritten = new HashMap<>();
+        unwrittenBytes = 0;
       }
-      try {
-        append(batch.toByteArray(), firstMicros);
-        lostBefore += missing;
-      } catch (IOException e) {
-        if (missing == 0) {
-          LOG.error("Reads are not being logged in {}: {}", folder, e.toString());
+      batches.forEach((client, batch) -> {
+        boolean isGap = client.equals(NO_CLIENT);
+        try {
+          files.append(client, batch.bytes.toByteArray(), batch.firstMicros);
+          lostBefore += isGap ? missing : 0;
+        } catch (IOException e) {
+          if (missing == 0) {
+            LOG.error("Reads are not being logged in {}: {}", folder, e.toString());
+          }
+          lost.add(isGap ? 0 : batch.lines);
         }
-        lost.add(missing > 0 ? lines - 1 : lines);
-        file = null;
-      }
+      });
     }
-  }
-
-  private void append(byte[] batch, long firstMicros) throws IOException {
-    if (file == null || fileBytes >= Math.min(LARGEST_FILE_BYTES, maxBytes / 8)) {
-      long kept = 0;
-      for (Path one : files()) {
-        long size = Files.size(one);
-        kept += size;
-        if (kept > maxBytes || size == 0) {
-          Files.delete(one);
-        }
-      }
-      file = folder.resolve(firstMicros + SUFFIX);
-      fileBytes = 0;
-    }
-    Files.write(file, batch, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-    fileBytes += batch.length;
-  }
-
-  /** Lists the files, newest first. */
-  private List<Path> files() throws IOException {
-    try (Stream<Path> all = Files.list(folder)) {
-      return all.filter(one -> one.getFileName().toString().matches("\\d{1,18}\\" + SUFFIX))
-          .sorted(Comparator.comparing(ReadLog::start).reversed())
-          .toList();
-    }
-  }
-
-  private static List<String> lines(Path file) throws IOException {
-    try {
-      // A crash, or a write in progress, may have cut the last line short.
-      String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-      return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
-    } catch (NoSuchFileException justDeleted) {
-      return List.of();
-    }
-  }
-
-  private static Instant start(Path file) {
-    return Instants.ofMicros(Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")));
   }
 
   private static Instant instant(String line) {

@@ -56,9 +56,9 @@ public record ReadsCall(ReadLog log, Others others) {
       body.put("timeoutMs", half.toMillis());
       asked = others.ask(body, Objects.requireNonNull(request.client().adminSecret()), half);
     }
-    ReadLog.Page own =
+    ReadPage own =
         log.search(before, wanted, limit, () -> request.timeLeft().compareTo(half) > 0);
-    List<Map<?, ?>> rows = new ArrayList<>(own.lines().stream().map(ReadsCall::parse).toList());
+    List<Map<?, ?>> rows = new ArrayList<>(own.lines().stream().map(ReadRow::parse).toList());
     Instant next = own.next();
     List<Object> missing = new ArrayList<>();
     for (Map.Entry<String, CompletableFuture<Map<?, ?>>> other : asked.entrySet()) {
@@ -92,7 +92,7 @@ public record ReadsCall(ReadLog log, Others others) {
     List<String> mentions = given.stream().map(ReadsCall::inJson).toList();
     String byClient = client == null ? "" : "\"client\":\"" + inJson(client) + "\",\"call\":";
     return line -> {
-      int from = line.indexOf("\"request\":");
+      int from = ReadRow.sentAt(line);
       // A line that reports a gap is always shown.
       return from < 0
           || (line.lastIndexOf(byClient, from) >= 0
@@ -107,7 +107,7 @@ public record ReadsCall(ReadLog log, Others others) {
   private static boolean has(String text, int from, String word) {
     for (int at = text.indexOf(word, from); at >= 0; at = text.indexOf(word, at + 1)) {
       int end = at + word.length();
-      if (!Character.isLetterOrDigit(text.charAt(at - 1))
+      if ((!Character.isLetterOrDigit(text.charAt(at - 1)) || followsEscape(text, at))
           && (end == text.length() || !Character.isLetterOrDigit(text.charAt(end)))) {
         return true;
       }
@@ -115,15 +115,16 @@ public record ReadsCall(ReadLog log, Others others) {
     return false;
   }
 
+  /** Tells whether the letter or digit before a place is part of an escape, as for a new line. */
+  private static boolean followsEscape(String text, int at) {
+    return text.startsWith("\\", at - 2) || text.startsWith("\\u", at - 6);
+  }
+
   private static String inJson(Object value) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     Format.JSON.write(String.valueOf(value), out);
     String quoted = out.toString(StandardCharsets.UTF_8).strip();
     return quoted.substring(1, quoted.length() - 1);
-  }
-
-  private static Map<?, ?> parse(String line) {
-    return (Map<?, ?>) Format.JSON.read(line.getBytes(StandardCharsets.UTF_8)).getFirst();
   }
 
   private static Instant at(Map<?, ?> row) {

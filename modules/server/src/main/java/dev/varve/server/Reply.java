@@ -29,6 +29,11 @@ final class Reply {
     return value == null ? this : with(name, value);
   }
 
+  Reply without(String name) {
+    fields.remove(new Keyword(name));
+    return this;
+  }
+
   Reply with(Provenance provenance) {
     return with("instant", provenance.instant())
         .with("author", provenance.author())

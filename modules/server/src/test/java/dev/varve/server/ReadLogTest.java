@@ -1,5 +1,6 @@
 package dev.varve.server;
 
+import java.io.ByteArrayOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
@@ -137,6 +138,58 @@ class ReadLogTest {
     Supplier<Object> key =
         () -> ((Map<?, ?>) Format.JSON.read(body).getFirst()).keySet().iterator().next();
     assertThat(key.get()).isEqualTo(name).isNotSameAs(key.get());
+  }
+
+  @Test
+  void noSpellingOfAQueryHidesWhatItMentions() {
+    for (String spelling : List.of("\n4242", "4242N", "42.42e2M", "\"\\u0043-7\"", "\"x\\tC-7\"")) {
+      String query = "[:find ?c :where [?c :claim/number " + spelling + "]]";
+      String client = "reader" + http.tokens.size();
+      String[] reader = {"Authorization", "Bearer " + http.addToken(client, Access.READ)};
+      ByteArrayOutputStream body = new ByteArrayOutputStream();
+      Format.JSON.write(Map.of("query", query), body);
+      http.send("POST", "/v1/query", body.toByteArray(), reader);
+      Answer found = http.ok("reads", "{'client': '" + client + "', 'mentions': ['C-7', 4242]}", admin);
+      assertThat(found.column("client")).as(spelling).containsExactly(client);
+    }
+  }
+
+  @Test
+  void noRequestBreaksASearch() {
+    for (String odd : List.of("{:a 1 'a' 2}", "[".repeat(197) + "]".repeat(197), "{nil 1}")) {
+      http.post("pull", "{:pattern [*] :entity ['C-1' " + odd + "]}", "Content-Type", "application/edn");
+    }
+    assertThat(http.ok("reads", "{'mentions': ['C-1']}", admin).column("client"))
+        .containsExactly("tester", "tester", "tester");
+  }
+
+  @Test
+  void aPageIsBoundedInBytes() {
+    for (int i = 0; i < 12; i++) {
+      http.post("pull", "{'pattern': ['*'], 'entity': [" + "1,".repeat(10_000) + i + "]}");
+    }
+    Answer first = http.ok("reads", "{'client': 'tester'}", admin);
+    Answer second = http.ok("reads", "{'client': 'tester', 'before': '" + first.at("next") + "'}", admin);
+    assertThat(first.column("at")).hasSize(6);
+    assertThat(second.column("at")).hasSize(6).doesNotContainAnyElementsOf(first.column("at"));
+  }
+
+  @Test
+  void oneClientCannotCrowdOutAnother() {
+    pull("C-1", "Authorization", "Bearer " + http.addToken("auditor", Access.READ));
+    for (int i = 0; i < 15; i++) {
+      http.post("pull", "{'entity': '" + "x".repeat(140_000) + "', 'pattern': ['*']}");
+      assertThat(http.ok("reads", "{'client': 'auditor'}", admin).column("call")).hasSize(1);
+    }
+  }
+
+  @Test
+  void aConflictThatShowsAValueIsLogged() {
+    http.ok("transact", "{'data': [{'claim/number': 'C-1', 'claim/count': 7}]}");
+    String swap = "{'data': [['db/cas', ['claim/number', 'C-1'], 'claim/count', 0, 0]]}";
+    assertThat(http.post("transact", swap).at("error", "actual")).isEqualTo(7L);
+    assertThat(http.ok("reads", "{'mentions': ['C-1']}", admin).column("error"))
+        .containsExactly("conflict");
   }
 
   private void serve() {

@@ -1,0 +1,56 @@
+package dev.varve.server;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the newest rows of the {@link ReadLog} that it is offered, as many as fit on a page. */
+final class ReadPage {
+  private static final int MAX_HEAP_BYTES = 4 << 20;
+
+  private record Row(Instant at, String line, long heapBytes) {}
+
+  private final PriorityQueue<Row> rows = new PriorityQueue<>(Comparator.comparing(Row::at));
+  private final int limit;
+  private long heapBytes;
+  private @Nullable Instant next;
+
+  ReadPage(int limit) {
+    this.limit = limit;
+  }
+
+  /** Tells whether rows from before an instant could still get onto the page. */
+  boolean reachesBefore(Instant instant) {
+    return next == null || next.isBefore(instant);
+  }
+
+  void offer(Instant at, String line) {
+    Row row = new Row(at, line, ReadRow.heapBytes(line));
+    rows.add(row);
+    heapBytes += row.heapBytes();
+    while (rows.size() > limit || (rows.size() > 1 && heapBytes > MAX_HEAP_BYTES)) {
+      heapBytes -= rows.remove().heapBytes();
+      endAt(rows.element().at());
+    }
+  }
+
+  /** Leaves all that is older than an instant to the next page. */
+  void endAt(Instant instant) {
+    next = reachesBefore(instant) ? instant : next;
+  }
+
+  List<String> lines() {
+    Instant end = next;
+    return rows.stream()
+        .filter(row -> end == null || !row.at().isBefore(end))
+        .map(Row::line)
+        .toList();
+  }
+
+  /** Returns what to look before for more, or null if the log has none. */
+  @Nullable Instant next() {
+    return next;
+  }
+}
