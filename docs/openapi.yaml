@@ -274,7 +274,9 @@ paths:
                         peer: { type: string }
                         client: { type: string }
                         call: { type: string }
-                        request: { type: object }
+                        request: { type: object, description: Its fields. One that is large or odd has only text. }
+                        spelled: { type: string, description: The plain form of values with escapes or exponents. }
+                        cut: { type: boolean, description: Only the start of the request was kept. }
                         t: { $ref: "#/components/schemas/T" }
                         error: { type: string }
                         lost: { type: integer, description: How many reads could not be logged. }

@@ -1,5 +1,11 @@
 package dev.varve.quorum;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.util.ArrayList;
+import java.time.Duration;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.runtime.Host;
@@ -116,6 +122,46 @@ class AccessWatchTest {
     rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, later.encode()));
     rig.run(3000);
     assertThat(watch.list()).isEqualTo(later.merge(REVOKED));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TRANSACTOR", "RELAY"})
+  void aPeerThatIsCutOffFromStorageHearsOfRevocationsWhereItHearsOfFacts(Role role) {
+    AccessWatch peer = watchThrough(role);
+    rig.world.network().partition(List.of("peer"), List.of("s1", "s2", "s3"));
+    revoke();
+    rig.run(4000);
+    assertThat(peer.revocations()).isEqualTo(REVOKED);
+    assertThat(peer.age()).isGreaterThan(Duration.ofSeconds(4));
+
+    rig.world.network().heal();
+    rig.run(7000);
+    assertThat(peer.age()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  @ExpectedToFail("S3: for some seconds, a peer that nobody waits for still takes a revoked token")
+  void aPeerThatIsCutOffKnowsOfARevocationOnceTheListedNodesDo() {
+    AccessWatch peer = watchThrough(Role.TRANSACTOR);
+    rig.world.network().partition(List.of("peer"), List.of("s1", "s2", "s3"));
+    revoke();
+    assertThat(peer.revocations()).isEqualTo(REVOKED);
+  }
+
+  /** Returns the watch of a peer whose cluster has one more node, which shares what it knows. */
+  private AccessWatch watchThrough(Role role) {
+    Address address = new Address("between", 1);
+    Cluster.Node between = new Cluster.Node("between", role, address, address, false, false);
+    watch(rig.world.host(between)).share();
+    List<Cluster.Node> nodes = new ArrayList<>(rig.cluster.nodes());
+    nodes.add(between);
+    AccessWatch peer =
+        AccessWatch.start(
+            rig.world.host("peer", Role.PEER),
+            new Cluster(rig.cluster.database(), nodes),
+            Revocations.beside(dir.resolve("cluster.json")));
+    rig.await(peer.answered());
+    return peer;
   }
 
   private void revoke() {
