@@ -265,8 +265,8 @@ final class Api {
     Moments moments = new Moments(peer.get(), request);
     Database db = moments.at(request.moment("to"));
     long next = Math.max(1, moments.firstT(from));
-    UUID numbersFrom = from instanceof Long ? request.database() : peer.get().info().id();
-    Iterator<Transaction> log = peer.get().log(numbersFrom, next, Long.MAX_VALUE).iterator();
+    // The caller's numbers were checked as the value was taken, and its t is this database's own.
+    Iterator<Transaction> log = peer.get().log(peer.get().info().id(), next, db.t()).iterator();
     List<Transaction> page = new ArrayList<>();
     long bytes = 0;
     while (next <= db.t() && page.size() < limit && bytes < LOG_PAGE_BYTES) {
