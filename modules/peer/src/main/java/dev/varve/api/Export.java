@@ -1,5 +1,6 @@
 package dev.varve.api;
 
+import java.io.OutputStream;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
@@ -73,6 +74,11 @@ public record Export(
 
   public byte[] toJson() {
     return ExportJson.write(this);
+  }
+
+  /** Writes the same bytes as {@link #toJson} without holding them, and leaves the stream open. */
+  public void writeJson(OutputStream out) {
+    ExportJson.write(this, out);
   }
 
   /**

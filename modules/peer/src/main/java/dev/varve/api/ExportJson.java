@@ -1,5 +1,7 @@
 package dev.varve.api;
 
+import tools.jackson.core.StreamWriteFeature;
+import java.io.OutputStream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -61,6 +63,14 @@ final class ExportJson {
   private ExportJson() {}
 
   static byte[] write(Export export) {
+    return JSON.writeValueAsBytes(file(export));
+  }
+
+  static void write(Export export, OutputStream out) {
+    JSON.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(out, file(export));
+  }
+
+  private static File file(Export export) {
     Checkpoint checkpoint = export.checkpoint();
     Export.Consistency growth = export.consistency();
     List<@Nullable Leaf> leaves = new ArrayList<>();
@@ -72,8 +82,7 @@ final class ExportJson {
     if (attested != null) {
       attested.excerpts().forEach(frame -> excerpts.add(new Excerpt(frame.t(), frame.bytes())));
     }
-    return JSON.writeValueAsBytes(
-        new File(
+    return new File(
             attested == null ? UNATTESTED_FORMAT : FORMAT,
             UUID.fromString(checkpoint.origin().substring(checkpoint.origin().indexOf('/') + 1)),
             checkpoint.size(),
@@ -83,7 +92,7 @@ final class ExportJson {
             growth == null ? null : new Growth(growth.since(), spell(growth.proof())),
             attested == null ? null : excerpts,
             attested == null ? null : new TreeMap<>(attested.attributes()),
-            attested == null ? null : attested.signature()));
+            attested == null ? null : attested.signature());
   }
 
   static Export read(byte[] json) {

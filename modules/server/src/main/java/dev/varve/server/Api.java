@@ -48,6 +48,7 @@ final class Api {
   private static final long FACT_BYTES = 80;
 
   private final Supplier<Connection> peer;
+  private final ExportReplies exports = new ExportReplies();
 
   /** The supplier throws not-ready while the peer is starting. */
   Api(Supplier<Connection> peer) {
@@ -330,12 +331,8 @@ final class Api {
     if (entity == null && transactions.isEmpty() && since < 0) {
       throw VarveException.invalid("an export needs an entity, transactions or since");
     }
-    Export export =
-        peer.get()
-            .export(
-                request.basis(request.moment("asOf")),
-                new ExportRequest(entity, transactions, since < 0 ? null : since));
-    return new Route.Document(Format.JSON.mediaType(), export.toJson());
+    ExportRequest wanted = new ExportRequest(entity, transactions, since < 0 ? null : since);
+    return exports.reply(() -> peer.get().export(request.basis(request.moment("asOf")), wanted));
   }
 
   private Database db(Request request, @Nullable Object moment) {

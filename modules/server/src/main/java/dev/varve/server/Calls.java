@@ -103,7 +103,9 @@ final class Calls {
       call.checkToken();
       Object data = call.route.handler().apply(call.parse(startNs));
       if (data instanceof LongReply reply) {
-        return stream(call, reply, Objects.requireNonNull(outlet));
+        try (reply) {
+          return stream(call, reply, Objects.requireNonNull(outlet));
+        }
       }
       if (data instanceof StreamedReply rows) {
         try (rows) {

@@ -1,5 +1,7 @@
 package dev.varve.server;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.OutputStream;
 import java.util.function.Consumer;
@@ -8,15 +10,29 @@ import java.util.function.Supplier;
 /**
  * One value that may be too large to hold encoded, and that cannot be cut into pages. The client
  * gets the same text as for any other reply, but in chunks, as fast as it reads them.
+ *
+ * @param only the one format that it has, or null if the client chooses
+ * @param release frees what it holds, whether or not all was sent
  */
-record LongReply(Object data) {
+record LongReply(BiConsumer<Format, OutputStream> writer, @Nullable Format only, Runnable release)
+    implements AutoCloseable {
   private static final int PART_BYTES = 60 << 10;
 
+  LongReply(Object data) {
+    this((format, out) -> format.write(data, out), null, () -> {});
+  }
+
+  @Override
+  public void close() {
+    release.run();
+  }
+
   /** Sends all parts but the last, which it returns. */
-  Response send(Format format, Supplier<ReplyBuffer> buffers, Consumer<Response> outlet) {
+  Response send(Format wanted, Supplier<ReplyBuffer> buffers, Consumer<Response> outlet) {
+    Format format = only == null ? wanted : only;
     Parts parts = new Parts(format, buffers, outlet);
     try {
-      format.write(data, parts);
+      writer.accept(format, parts);
       return parts.current();
     } catch (RuntimeException | Error e) {
       parts.body.close();
