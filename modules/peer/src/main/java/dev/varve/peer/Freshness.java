@@ -25,7 +25,7 @@ final class Freshness implements AutoCloseable {
   private static final Duration PACE = Duration.ofSeconds(1);
   private static final int MAX_GOALS = 3600;
 
-  private record Goal(long askedNs, long committedT) {}
+  private record Goal(long askedNs, long reachedT) {}
 
   private final Host host;
   private final TailClient tail;
@@ -56,7 +56,7 @@ final class Freshness implements AutoCloseable {
   /** During an import, peers trail the log on purpose, so being in touch with it is enough. */
   synchronized Duration age() {
     Position held = position.get();
-    while (!goals.isEmpty() && (goals.getFirst().committedT() <= held.t() || !held.live())) {
+    while (!goals.isEmpty() && (goals.getFirst().reachedT() <= held.t() || !held.live())) {
       currentNs = goals.removeFirst().askedNs();
     }
     return Duration.ofNanos(host.nowNs() - currentNs);
@@ -66,7 +66,7 @@ final class Freshness implements AutoCloseable {
     if (age().compareTo(PeerStatus.MAX_BASIS_AGE) <= 0) {
       return null;
     }
-    return goals.isEmpty() ? trouble : "The log has reached t = " + goals.getLast().committedT();
+    return goals.isEmpty() ? trouble : "The log has reached t = " + goals.getLast().reachedT();
   }
 
   @Override
@@ -92,11 +92,13 @@ final class Freshness implements AutoCloseable {
     }
     trouble = "It reaches no member of the log group that is in touch with a majority";
     if (answers.stream().anyMatch(Glanced::suffices)) {
-      if (goals.size() == MAX_GOALS) {
+      long reachedT = answers.stream().mapToLong(Glanced::reachedT).max().orElseThrow();
+      // An earlier goal may lie in a tail that was never committed.
+      while (goals.size() == MAX_GOALS
+          || (!goals.isEmpty() && goals.getLast().reachedT() >= reachedT)) {
         goals.removeLast();
       }
-      goals.add(
-          new Goal(askedNs, answers.stream().mapToLong(Glanced::committedT).max().orElseThrow()));
+      goals.add(new Goal(askedNs, reachedT));
       var _ = age();
     }
   }

@@ -291,7 +291,7 @@ final class Acceptor {
     Value chosen = store.refs().value(store.refs().get(asked.name()).chosenId());
     return new TailProtocol.Glanced(
         store.group(),
-        store.chain().committed().t(),
+        gossip.furthest().t(),
         chosen.version() > asked.knownVersion() ? chosen.toRef() : null,
         standing.isVoting()
             && gossip.isCurrent(asked.name())

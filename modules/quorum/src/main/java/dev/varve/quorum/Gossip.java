@@ -114,6 +114,18 @@ final class Gossip {
             .noneMatch(last -> mine.lacks(last.report.refs().getOrDefault(ref, mine)));
   }
 
+  /**
+   * Returns the end of the furthest log that has lately been heard of. Members copy it and commit
+   * it, unless a later writer replaces it. After a restart it is past what they know is committed.
+   */
+  Mark furthest() {
+    Mark furthest = store.chain().mark();
+    for (Heard last : heard.values()) {
+      furthest = last.report.mark().isAfter(furthest) ? last.report.mark() : furthest;
+    }
+    return furthest;
+  }
+
   /** Tells whether a quorum of voters has lately answered. Any other may be on an old disk. */
   boolean hearsVoters() {
     forgetSilent();

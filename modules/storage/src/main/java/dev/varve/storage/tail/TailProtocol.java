@@ -53,14 +53,15 @@ public final class TailProtocol {
   }
 
   /**
-   * What a member knows to be committed.
+   * What a member knows of the log and of a ref.
    *
+   * @param reachedT covers all that is acknowledged. A later writer may still replace the last few
    * @param newer null if the member has no later version of the ref
    * @param suffices whether the member votes, is in touch with a quorum and knows of nothing newer.
    *     If the ref is wanted, that quorum must vote too
    */
   public record Glanced(
-      Group group, long committedT, RefReader.@Nullable Ref newer, boolean suffices)
+      Group group, long reachedT, RefReader.@Nullable Ref newer, boolean suffices)
       implements Answer {}
 
   /** See {@link RefReader#peek}. */
