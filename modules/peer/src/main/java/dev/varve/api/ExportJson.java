@@ -1,5 +1,6 @@
 package dev.varve.api;
 
+import tools.jackson.databind.SerializationFeature;
 import tools.jackson.core.StreamWriteFeature;
 import java.io.OutputStream;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -67,7 +68,7 @@ final class ExportJson {
   }
 
   static void write(Export export, OutputStream out) {
-    JSON.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(out, file(export));
+    JSON.writer().without(SerializationFeature.WRAP_EXCEPTIONS).without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(out, file(export));
   }
 
   private static File file(Export export) {

@@ -1,5 +1,7 @@
 package dev.varve.server;
 
+import java.nio.charset.StandardCharsets;
+import dev.varve.api.Export;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
@@ -21,6 +23,21 @@ class LongReplyTest {
       new ServerConfig(1 << 20, 8 << 20, 1 << 20, 1 << 20, 8, 1, MINUTE, MINUTE);
 
   @TempDir Path dir;
+
+  @Test
+  void aLargeExportIsNeverHeldEncoded() {
+    try (Connection connection = Embedded.open(dir.resolve("db"));
+        TestServer http = new TestServer(dir, connection, ONE_MIB_REPLIES)) {
+      http.ok("transact", TestServer.SCHEMA);
+      List<?> note = List.of(Map.of("note/body", "x".repeat(2 << 20)));
+      connection.transactAsync(TxRequest.of(note), null, MINUTE).join();
+      for (int i = 0; i < 3; i++) {
+        String file =
+            http.ok("export", "{'transactions': [2], 'timeoutMs': 60000}", "Accept", "application/edn").text();
+        assertThat(Export.fromJson(file.getBytes(StandardCharsets.UTF_8)).transactions()).hasSize(1);
+      }
+    }
+  }
 
   @Test
   void theLogGivesATransactionThatIsLargerThanAnyReply() {
