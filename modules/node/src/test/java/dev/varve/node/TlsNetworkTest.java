@@ -141,19 +141,24 @@ class TlsNetworkTest {
   }
 
   @Test
-  void aNodeServesOnlyStorageUntilItKnowsWhoIsRevoked(@TempDir Path directory) {
+  void aNodeOnlyHelpsTheGroupToFormUntilItKnowsWhoIsRevoked(@TempDir Path directory) {
     Revocations revoked = Revocations.awaitingCluster(directory.resolve("cluster.json"));
     server.close();
     server = serve(authority.issue("server", Role.STORAGE, List.of()), revoked);
     Credentials leaked = authority.issue("client", Role.ADMIN, List.of());
     Host thief = track(SystemHost.start("thief", cluster, null, null, leaked));
     assertFails(() -> call(thief, WHO, ""), ErrorCode.UNAVAILABLE, "has not yet heard");
-    assertThat(call(client(Role.STORAGE), WHO, "")).isEqualTo(" client STORAGE");
+    Host storage = client(Role.STORAGE);
+    assertFails(() -> call(storage, WHO, ""), ErrorCode.UNAVAILABLE, "has not yet heard");
+    Rpc<String, String> probe = Rpc.open("log.probe", String.class, String.class);
+    server.network().serve(probe, (caller, _) -> CompletableFuture.completedFuture(caller.name()));
+    assertThat(call(storage, probe, "")).isEqualTo("client");
+    assertFails(() -> call(thief, probe, ""), ErrorCode.UNAVAILABLE, "has not yet heard");
     Credentials fresh = authority.issue(Revocations.RECOVERY, Role.ADMIN, List.of());
     assertThat(call(track(SystemHost.start("operator", cluster, null, null, fresh)), WHO, ""))
         .isEqualTo(" (recovery) ADMIN");
 
-    revoked.addAll(List.of(Revocations.entry(leaked)));
+    server.network().refuse(List.of(Revocations.entry(leaked)));
     revoked.complete();
     assertThat(catchThrowable(() -> call(thief, WHO, ""))).isNotNull();
     assertThat(call(client(Role.PEER), WHO, "")).isEqualTo(" client PEER");

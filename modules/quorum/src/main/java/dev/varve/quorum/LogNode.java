@@ -1,5 +1,6 @@
 package dev.varve.quorum;
 
+import dev.varve.storage.RefReader;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
@@ -185,9 +186,17 @@ public final class LogNode implements AutoCloseable {
     if (seat != null && !seat.isKeptBy(disk)) {
       seat = null;
     }
-    acceptor = new Acceptor(host, loop, config, view, new Store(disk, journal, config), seat);
+    Store store = new Store(disk, journal, config);
+    refuseRevoked(store.refs());
+    acceptor = new Acceptor(host, loop, config, view, store, seat);
     journal.durable().thenRun(() -> diskTrouble = null);
     tick();
+  }
+
+  /** The group gives the whole list only once it has formed, and forming takes calls. */
+  private void refuseRevoked(Registers refs) {
+    RefReader.Ref own = refs.value(refs.get(AccessList.REF).chosenId()).toRef();
+    host.network().refuse(AccessList.of(own).revokedCertificates());
   }
 
   private void reopenLater(String cause) {

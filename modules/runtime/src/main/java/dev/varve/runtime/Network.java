@@ -1,5 +1,6 @@
 package dev.varve.runtime;
 
+import java.util.List;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -55,6 +56,9 @@ public interface Network {
 
   /** Starts answering a kind of call, at this node's address. */
   <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler);
+
+  /** Stops dealing with the holders of some certificates, given as in {@link Revocations}. */
+  default void refuse(List<String> revokedCertificates) {}
 
   /** Tells whether an address is on this machine. It may wait a moment for a name look-up. */
   default boolean isLocal(Address address) {

@@ -41,6 +41,10 @@ public final class Revocations {
   /** Refuses nobody. */
   public static final Revocations NONE = new Revocations(null);
 
+  /** The calls by which log members find each other and catch up. */
+  private static final Set<String> FORMING =
+      Set.of("log.probe", "log.poll", "log.copy", "log.glance", "ref.copy", "ref.peek");
+
   private static final String HEADER = "varve-revoked 1";
   private static final Pattern ENTRY = Pattern.compile("[0-9a-f]{1,40} .+");
 
@@ -59,7 +63,7 @@ public final class Revocations {
     return revocations;
   }
 
-  /** As {@link #beside}, for a node that serves nobody but storage until {@link #complete}. */
+  /** As {@link #beside}, for a node that only helps the log group to form until {@link #complete}. */
   public static Revocations awaitingCluster(Path clusterFile) {
     Revocations revocations = beside(clusterFile);
     revocations.awaited = true;
@@ -91,10 +95,11 @@ public final class Revocations {
     awaited = false;
   }
 
-  /** Storage and a recovery are let through, since the log group must run to give the list. */
-  <Q, R> Network.Handler<Q, R> guard(Network.Handler<Q, R> handler) {
+  /** The log group must form to give the list, so that and a recovery are let through. */
+  <Q, R> Network.Handler<Q, R> guard(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
+    boolean forming = FORMING.contains(rpc.name());
     return (caller, request) -> {
-      if (awaited && caller.role() != Role.STORAGE && !caller.name().equals(RECOVERY)) {
+      if (awaited && !(forming && caller.role() == Role.STORAGE) && !caller.name().equals(RECOVERY)) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE,
             "it has just started, and has not yet heard from the log group who has been revoked");

@@ -203,7 +203,12 @@ final class TlsNetwork implements SystemHost.Link {
 
   @Override
   public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
-    dispatcher.serve(rpc, revoked.guard(handler));
+    dispatcher.serve(rpc, revoked.guard(rpc, handler));
+  }
+
+  @Override
+  public void refuse(List<String> revokedCertificates) {
+    revoked.addAll(revokedCertificates);
   }
 
   @Override
