@@ -1,6 +1,5 @@
 package dev.varve.cli;
 
-import java.time.temporal.ChronoUnit;
 import dev.varve.api.Connection;
 import dev.varve.audit.Notary;
 import dev.varve.model.ErrorCode;
@@ -33,6 +32,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.Callable;

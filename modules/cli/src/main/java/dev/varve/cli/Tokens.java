@@ -1,7 +1,7 @@
 package dev.varve.cli;
 
-import dev.varve.server.AcceptedTokens;
 import dev.varve.model.VarveException;
+import dev.varve.server.AcceptedTokens;
 import dev.varve.server.Access;
 import dev.varve.server.TokenFile.Token;
 import dev.varve.storage.access.AccessList;

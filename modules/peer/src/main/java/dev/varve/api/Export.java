@@ -1,6 +1,5 @@
 package dev.varve.api;
 
-import java.io.OutputStream;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
@@ -11,6 +10,7 @@ import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
 import dev.varve.model.merkle.Proofs;
 import dev.varve.model.merkle.PublicKey;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;

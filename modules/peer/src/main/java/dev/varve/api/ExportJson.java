@@ -1,14 +1,12 @@
 package dev.varve.api;
 
-import tools.jackson.databind.SerializationFeature;
-import tools.jackson.core.StreamWriteFeature;
-import java.io.OutputStream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -19,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DatabindException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -68,7 +68,10 @@ final class ExportJson {
   }
 
   static void write(Export export, OutputStream out) {
-    JSON.writer().without(SerializationFeature.WRAP_EXCEPTIONS).without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(out, file(export));
+    JSON.writer()
+        .without(SerializationFeature.WRAP_EXCEPTIONS)
+        .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+        .writeValue(out, file(export));
   }
 
   private static File file(Export export) {
@@ -84,16 +87,16 @@ final class ExportJson {
       attested.excerpts().forEach(frame -> excerpts.add(new Excerpt(frame.t(), frame.bytes())));
     }
     return new File(
-            attested == null ? UNATTESTED_FORMAT : FORMAT,
-            UUID.fromString(checkpoint.origin().substring(checkpoint.origin().indexOf('/') + 1)),
-            checkpoint.size(),
-            checkpoint.toString(),
-            export.entity(),
-            leaves,
-            growth == null ? null : new Growth(growth.since(), spell(growth.proof())),
-            attested == null ? null : excerpts,
-            attested == null ? null : new TreeMap<>(attested.attributes()),
-            attested == null ? null : attested.signature());
+        attested == null ? UNATTESTED_FORMAT : FORMAT,
+        UUID.fromString(checkpoint.origin().substring(checkpoint.origin().indexOf('/') + 1)),
+        checkpoint.size(),
+        checkpoint.toString(),
+        export.entity(),
+        leaves,
+        growth == null ? null : new Growth(growth.since(), spell(growth.proof())),
+        attested == null ? null : excerpts,
+        attested == null ? null : new TreeMap<>(attested.attributes()),
+        attested == null ? null : attested.signature());
   }
 
   static Export read(byte[] json) {

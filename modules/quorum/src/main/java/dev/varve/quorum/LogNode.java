@@ -1,6 +1,5 @@
 package dev.varve.quorum;
 
-import dev.varve.storage.RefReader;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
@@ -9,6 +8,7 @@ import dev.varve.runtime.Loop;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.GroupView;

@@ -1,24 +1,24 @@
 package dev.varve.quorum;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.ArrayList;
-import java.time.Duration;
-import dev.varve.runtime.Cluster;
-import dev.varve.runtime.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.runtime.Address;
+import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whose word a node that has just started takes for what has been revoked. */
 class AccessWatchTest {

@@ -63,7 +63,9 @@ public final class Revocations {
     return revocations;
   }
 
-  /** As {@link #beside}, for a node that only helps the log group to form until {@link #complete}. */
+  /**
+   * As {@link #beside}, for a node that only helps the log group to form until {@link #complete}.
+   */
   public static Revocations awaitingCluster(Path clusterFile) {
     Revocations revocations = beside(clusterFile);
     revocations.awaited = true;
@@ -99,7 +101,9 @@ public final class Revocations {
   <Q, R> Network.Handler<Q, R> guard(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
     boolean forming = FORMING.contains(rpc.name());
     return (caller, request) -> {
-      if (awaited && !(forming && caller.role() == Role.STORAGE) && !caller.name().equals(RECOVERY)) {
+      if (awaited
+          && !(forming && caller.role() == Role.STORAGE)
+          && !caller.name().equals(RECOVERY)) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE,
             "it has just started, and has not yet heard from the log group who has been revoked");

@@ -75,6 +75,8 @@ public final class AcceptedTokens implements Supplier<List<TokenFile.Token>> {
     AccessList own =
         new AccessList(shared == null ? initial.read() : List.of(), revoked.read(), List.of());
     return (shared == null ? AccessList.EMPTY : shared)
-        .merge(own).merge(cluster.revocations()).tokens().stream().map(TokenFile.Token::parse).toList();
+        .merge(own).merge(cluster.revocations()).tokens().stream()
+            .map(TokenFile.Token::parse)
+            .toList();
   }
 }

@@ -3,7 +3,6 @@ package dev.varve.server;
 import dev.varve.api.Change;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
-import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;

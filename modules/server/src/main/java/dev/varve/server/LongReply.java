@@ -1,11 +1,11 @@
 package dev.varve.server;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.OutputStream;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One value that may be too large to hold encoded, and that cannot be cut into pages. The client

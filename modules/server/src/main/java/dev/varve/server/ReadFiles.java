@@ -86,7 +86,9 @@ final class ReadFiles {
   void append(String client, byte[] lines, long firstMicros) throws IOException {
     Open file = open.remove(client);
     if (file == null || file.bytes() >= fileBytes) {
-      file = new Open(folder.resolve(firstMicros + (client.isEmpty() ? "" : "-") + client + SUFFIX), 0);
+      file =
+          new Open(
+              folder.resolve(firstMicros + (client.isEmpty() ? "" : "-") + client + SUFFIX), 0);
     }
     if (bytesSinceTrim >= fileBytes) {
       trim();

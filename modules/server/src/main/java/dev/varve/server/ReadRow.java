@@ -1,16 +1,16 @@
 package dev.varve.server;
 
-import java.math.BigDecimal;
-import java.util.regex.Pattern;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Collection;
-import dev.varve.model.text.Edn;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
 import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads the rows of the {@link ReadLog}, in bounded memory whatever a request holds. */
@@ -82,7 +82,8 @@ final class ReadRow {
       // It has a key twice, or is nested too deeply for a reply.
     }
     Map<Object, Object> row = new HashMap<>(fields(line.substring(0, request) + "}"));
-    row.put("request", Map.of("text", line.substring(request + REQUEST.length(), line.length() - 1)));
+    row.put(
+        "request", Map.of("text", line.substring(request + REQUEST.length(), line.length() - 1)));
     return row;
   }
 

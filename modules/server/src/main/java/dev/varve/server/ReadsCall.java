@@ -56,8 +56,7 @@ public record ReadsCall(ReadLog log, Others others) {
       body.put("timeoutMs", half.toMillis());
       asked = others.ask(body, Objects.requireNonNull(request.client().adminSecret()), half);
     }
-    ReadPage own =
-        log.search(before, wanted, limit, () -> request.timeLeft().compareTo(half) > 0);
+    ReadPage own = log.search(before, wanted, limit, () -> request.timeLeft().compareTo(half) > 0);
     List<Map<?, ?>> rows = new ArrayList<>(own.lines().stream().map(ReadRow::parse).toList());
     Instant next = own.next();
     List<Object> missing = new ArrayList<>();

@@ -1,13 +1,13 @@
 package dev.varve.server;
 
-import java.nio.charset.StandardCharsets;
-import dev.varve.api.Export;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
+import dev.varve.api.Export;
 import dev.varve.api.Fact;
 import dev.varve.model.TxRequest;
 import dev.varve.node.Embedded;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,8 +33,14 @@ class LongReplyTest {
       connection.transactAsync(TxRequest.of(note), null, MINUTE).join();
       for (int i = 0; i < 3; i++) {
         String file =
-            http.ok("export", "{'transactions': [2], 'timeoutMs': 60000}", "Accept", "application/edn").text();
-        assertThat(Export.fromJson(file.getBytes(StandardCharsets.UTF_8)).transactions()).hasSize(1);
+            http.ok(
+                    "export",
+                    "{'transactions': [2], 'timeoutMs': 60000}",
+                    "Accept",
+                    "application/edn")
+                .text();
+        assertThat(Export.fromJson(file.getBytes(StandardCharsets.UTF_8)).transactions())
+            .hasSize(1);
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.varve.server;
 
-import java.io.ByteArrayOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
@@ -8,6 +7,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
 import dev.varve.server.TestServer.Answer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -149,7 +149,8 @@ class ReadLogTest {
       ByteArrayOutputStream body = new ByteArrayOutputStream();
       Format.JSON.write(Map.of("query", query), body);
       http.send("POST", "/v1/query", body.toByteArray(), reader);
-      Answer found = http.ok("reads", "{'client': '" + client + "', 'mentions': ['C-7', 4242]}", admin);
+      Answer found =
+          http.ok("reads", "{'client': '" + client + "', 'mentions': ['C-7', 4242]}", admin);
       assertThat(found.column("client")).as(spelling).containsExactly(client);
     }
   }
@@ -157,7 +158,8 @@ class ReadLogTest {
   @Test
   void noRequestBreaksASearch() {
     for (String odd : List.of("{:a 1 'a' 2}", "[".repeat(197) + "]".repeat(197), "{nil 1}")) {
-      http.post("pull", "{:pattern [*] :entity ['C-1' " + odd + "]}", "Content-Type", "application/edn");
+      http.post(
+          "pull", "{:pattern [*] :entity ['C-1' " + odd + "]}", "Content-Type", "application/edn");
     }
     assertThat(http.ok("reads", "{'mentions': ['C-1']}", admin).column("client"))
         .containsExactly("tester", "tester", "tester");
@@ -169,7 +171,8 @@ class ReadLogTest {
       http.post("pull", "{'pattern': ['*'], 'entity': [" + "1,".repeat(10_000) + i + "]}");
     }
     Answer first = http.ok("reads", "{'client': 'tester'}", admin);
-    Answer second = http.ok("reads", "{'client': 'tester', 'before': '" + first.at("next") + "'}", admin);
+    Answer second =
+        http.ok("reads", "{'client': 'tester', 'before': '" + first.at("next") + "'}", admin);
     assertThat(first.column("at")).hasSize(6);
     assertThat(second.column("at")).hasSize(6).doesNotContainAnyElementsOf(first.column("at"));
   }

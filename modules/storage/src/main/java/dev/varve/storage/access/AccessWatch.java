@@ -1,21 +1,21 @@
 package dev.varve.storage.access;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.ArrayList;
-import dev.varve.runtime.Rpc;
-import dev.varve.runtime.Role;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
+import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol.Glanced;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -60,8 +60,7 @@ public final class TailProtocol {
    * @param suffices whether the member votes, is in touch with a quorum and knows of nothing newer.
    *     If the ref is wanted, that quorum must vote too
    */
-  public record Glanced(
-      Group group, long reachedT, RefReader.@Nullable Ref newer, boolean suffices)
+  public record Glanced(Group group, long reachedT, RefReader.@Nullable Ref newer, boolean suffices)
       implements Answer {}
 
   /** See {@link RefReader#peek}. */
