@@ -83,6 +83,7 @@ final class CsvReply implements StreamedReply {
   }
 
   private void row(Collection<?> cells) {
+    int start = text.length();
     int column = 0;
     for (Object cell : cells) {
       if (dates.get(column++) && cell instanceof String date) {
@@ -93,7 +94,8 @@ final class CsvReply implements StreamedReply {
       text.append(',');
     }
     text.setLength(text.length() - 1);
-    text.append("\r\n");
+    // Most readers of CSV skip a blank line.
+    text.append(text.length() == start ? "\"\"\r\n" : "\r\n");
   }
 
   private void cell(@Nullable Object value) {

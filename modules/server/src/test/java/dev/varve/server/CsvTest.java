@@ -54,6 +54,12 @@ class CsvTest {
   }
 
   @Test
+  void aRowOfOneNilIsNoBlankLine() {
+    assertThat(csv("[:find ?none :where [(ground [true nil]) [_ ?none]]]", ""))
+        .containsExactly("\"none\"", "\"\"");
+  }
+
+  @Test
   void aDateIsBareAndTextThatLooksLikeOneIsNot() {
     assertThat(
             csv(
