@@ -1,5 +1,4 @@
 # W52: smaller wrong answers, and two recipes that did not work
-Status: open
 
 ## Found by
 
@@ -22,7 +21,7 @@ They have no cause in common.
 Those of queries are mended with W4, W21, W30 and W48, and those of transactions and the recipes in commits of their own. A cycle in a record that
 holds itself is refused, and so is a null component. `atLeast` keeps the greater number. A float is rounded from its digits, and an integer's trailing
 zeros count as its exponent does. A speculation's cursor and bookmark named the real transaction t + 1: the cursor is now marked, and only a speculation takes it,
-and the bookmark is refused. Left: a CSV row of one nil is a blank line.
+and the bookmark is refused. A CSV row of one nil is `""`, not a blank line (`CsvTest`).
 
 ## Cost
 

@@ -33,6 +33,9 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,6 +48,7 @@ final class Api {
   private static final int LOG_PAGE_TRANSACTIONS = 1000;
   private static final long LOG_PAGE_BYTES = 4 << 20;
   private static final long FACT_BYTES = 80;
+  private static final long TOKEN_PACE_MS = 100;
 
   private final Supplier<Connection> peer;
   private final ExportReplies exports = new ExportReplies();
@@ -98,7 +102,7 @@ final class Api {
             .withReason(request.text("reason"));
     TxResult saved;
     try {
-      saved = commit(connection, transaction, request).join();
+      saved = commit(connection, transaction, request);
     } catch (CompletionException e) {
       throw request.flag("longsAsStrings")
               && VarveException.from(e) instanceof ConflictException conflict
@@ -112,24 +116,40 @@ final class Api {
   }
 
   /** An admin's token goes to the transactor only with a transaction that turns out to need it. */
-  private static CompletableFuture<TxResult> commit(
-      Connection connection, TxRequest transaction, Request request) {
+  private static TxResult commit(Connection connection, TxRequest transaction, Request request) {
     String name = request.client().name();
     String secret = request.client().adminSecret();
     UUID database = request.database();
     long attempt = request.number("attempt", 0, (1L << 53) - 2, 0);
-    return connection
-        .transactFor(
-            new Sender(name, null, database, request.age(), attempt),
-            transaction,
-            request.timeout())
-        .exceptionallyCompose(refusal ->
-            secret != null && VarveException.from(refusal).code() == ErrorCode.FORBIDDEN
-                ? connection.transactFor(
-                    new Sender(name, secret, database, request.age(), attempt),
-                    transaction,
-                    request.timeLeft())
-                : CompletableFuture.failedFuture(refusal));
+    try {
+      Sender sender = new Sender(name, null, database, request.age(), attempt);
+      return await(connection.transactFor(sender, transaction, request.timeout()), request);
+    } catch (CompletionException refusal) {
+      if (secret == null || VarveException.from(refusal).code() != ErrorCode.FORBIDDEN) {
+        throw refusal;
+      }
+      Sender admin = new Sender(name, secret, database, request.age(), attempt);
+      return await(connection.transactFor(admin, transaction, request.timeLeft()), request);
+    }
+  }
+
+  /** A write that has failed is sent no more, so one whose token is revoked is made to fail. */
+  private static TxResult await(CompletableFuture<TxResult> write, Request request) {
+    while (!write.isDone()) {
+      try {
+        return write.get(TOKEN_PACE_MS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException | InterruptedException | ExecutionException _) {
+        try {
+          request.client().standing().run();
+        } catch (VarveException e) {
+          write.completeExceptionally(
+              new VarveException(
+                  ErrorCode.UNKNOWN_OUTCOME,
+                  "the transaction is sent no more, and may have been saved: " + e.getMessage()));
+        }
+      }
+    }
+    return write.join();
   }
 
   private Object pull(Request request) {

@@ -155,6 +155,25 @@ class ServerTest {
   }
 
   @Test
+  void aWaitingWriteIsSentNoMoreOnceItsTokenIsRevoked() throws InterruptedException {
+    CompletableFuture<Object> write = new CompletableFuture<>();
+    try (TestServer http =
+        serving(() -> {
+          entered.countDown();
+          return write;
+        })) {
+      var call =
+          CompletableFuture.supplyAsync(
+              () -> http.post("transact", "{'data': [], 'timeoutMs': 20000}"),
+              Thread::startVirtualThread);
+      entered.await();
+      http.tokens = List.of();
+      assertThat(call.join().outcome()).isEqualTo("504 unknown-outcome");
+      assertThat(write).isCompletedExceptionally();
+    }
+  }
+
+  @Test
   void refusalsGiveBackTheirMemory() {
     AtomicInteger size = new AtomicInteger();
     try (TestServer http = serving(() -> Map.of(new Keyword("a"), "x".repeat(size.get())))) {
