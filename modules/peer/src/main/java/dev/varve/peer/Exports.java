@@ -50,6 +50,7 @@ final class Exports {
 
   /** Asks the next notary as soon as the one before has refused, or has been slow. */
   private <Q, R> R ask(Rpc<Q, R> rpc, Q request, Duration timeout, String what) {
+    long startLeftNs = host.timeLeftNs();
     CompletableFuture<R> first = new CompletableFuture<>();
     List<CompletableFuture<R>> calls = new ArrayList<>();
     for (int i = 0; i < notaries.size() && !first.isDone(); i++) {
@@ -69,8 +70,9 @@ final class Exports {
     if (!first.isDone()) {
       List<VarveException> causes =
           calls.stream().map(call -> VarveException.from(call.exceptionNow())).toList();
+      boolean late = host.timeLeftNs() < startLeftNs / 10;
       throw new VarveException(
-          ErrorCode.UNAVAILABLE,
+          late ? ErrorCode.TIMEOUT : ErrorCode.UNAVAILABLE,
           "no indexer signed "
               + what
               + ": "

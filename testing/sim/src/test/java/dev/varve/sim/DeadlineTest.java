@@ -92,6 +92,8 @@ class DeadlineTest {
                 .as(name)
                 .isIn(ErrorCode.TIMEOUT, ErrorCode.UNAVAILABLE);
           });
+          assertThat(VarveException.from(calls.get("checkpoint").exceptionNow()).code())
+              .isEqualTo(ErrorCode.TIMEOUT);
           others.forEach(SimHost::resume);
           // It is answered, unless the silence has made a node refuse it.
           stage.world.runUntil(patient::isDone);
