@@ -37,6 +37,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A folder of documents that together are far more than one batch may hold. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -106,6 +107,21 @@ class LargeValuesTest {
       for (Scan body : bodies) {
         assertThat(near.facts(body.firstE(), BODY).equals(ledger.facts(body, ledger.t()))).isTrue();
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("C2: the histories that a read holds are charged to no allowance")
+  void whatAReadHoldsIsCounted() {
+    Db db = storage.open(DbConfig.defaults()).latest();
+    try (Allowance allowance = db.allowance()) {
+      host.await(
+          db.pinned(
+              documents.stream().map(e -> Scan.entity(e, Scan.ANY)).toList(),
+              new int[0],
+              allowance));
+
+      assertThat(host.metrics().values().get("db_read_bytes")).isGreaterThan(LENGTH);
     }
   }
 
