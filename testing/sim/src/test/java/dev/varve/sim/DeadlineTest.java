@@ -14,6 +14,7 @@ import dev.varve.feed.Timed;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
+import dev.varve.model.Instants;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
@@ -37,12 +38,11 @@ class DeadlineTest {
   private static final Object CLAIM = Claims.claim(1);
   private static final Query QUERY =
       Query.of("[:find (pull ?c [*]) :in $ ?c :where [?c :claim/number]]", CLAIM);
-  private static final Set<String> NEVER_WAIT =
-      Set.of("schema", "bookmark", "since", "within", "asOf");
+  private static final Set<String> WAIT_ONLY_FOR_A_DATE =
+      Set.of("t", "schema", "bookmark", "since", "within", "asOf");
   private static final Map<String, Consumer<Database>> READS =
       new TreeMap<>(
           Map.ofEntries(
-              entry("t", db -> db.asOf(Instant.ofEpochSecond(1_800_000_001L)).pull("[*]", CLAIM)),
               entry("pull", db -> db.pull("[*]", CLAIM)),
               entry("pullMany", db -> db.pullMany("[*]", List.of(CLAIM, Claims.claim(2)))),
               entry("entity", db -> db.entity(CLAIM)),
@@ -57,7 +57,7 @@ class DeadlineTest {
   @Test
   void everyMethodIsTried() {
     assertThat(Stream.of(Database.class.getMethods()).map(Method::getName))
-        .allMatch(name -> READS.containsKey(name) || NEVER_WAIT.contains(name));
+        .allMatch(name -> READS.containsKey(name) || WAIT_ONLY_FOR_A_DATE.contains(name));
   }
 
   @Test
@@ -65,8 +65,10 @@ class DeadlineTest {
     Consumer<Stage> race =
         stage -> {
           Connection peer = stage.restart("p1").peer();
+          Instant settled = Instants.ofMicros(peer.status().position().settledMicros());
           Database db = peer.db();
           Map<String, Runnable> reads = new TreeMap<>();
+          reads.put("on a date", () -> db.asOf(settled).pull("[*]", CLAIM));
           READS.forEach((name, read) -> reads.put(name, () -> read.accept(db)));
           reads.put("log", () -> peer.log(2, 2).forEach(_ -> {}));
           reads.put("checkpoint", () -> peer.checkpoint(Basis.NEWEST));
