@@ -40,6 +40,7 @@ class CallsTest {
         .containsExactlyInAnyOrder(
             "feed.poll",
             "log.glance",
+            "log.group",
             "log.probe",
             "log.read",
             "notary.export",
