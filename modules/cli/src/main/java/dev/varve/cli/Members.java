@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -255,6 +257,7 @@ final class Members {
         throw new VarveException(
             ErrorCode.UNAVAILABLE, "another command has made " + old.name() + " a member again");
       }
+      admin.host().await(admin.quorum().noteDeparture(old.name()));
       revoke(dir, admin, old);
     }
     try (LocalNodes local = new LocalNodes(dir)) {
@@ -372,6 +375,10 @@ final class Members {
       description =
           "Resume writes that wait for a log member that is gone for good. This can lose transactions.")
   static final class Recover implements Callable<Integer> {
+    /** A peer that is out of touch with the log group gives its t only in its complaint. */
+    private static final Pattern STALE_AT =
+        Pattern.compile("may be serving old data: .* at t = (\\d+)");
+
     @Mixin private final DirOption option = new DirOption();
 
     @Option(
@@ -382,12 +389,16 @@ final class Members {
     private String name = "";
 
     /** Returns the last transaction that each running node holds. */
-    private static Map<String, Long> seen(ClusterDir dir) {
+    static Map<String, Long> seen(List<Client.Health> nodes) {
       Map<String, Long> seen = new TreeMap<>();
-      for (Client.Health health : new Client(dir).health(dir.nodes())) {
+      for (Client.Health health : nodes) {
         Stream.of("t", "indexedT")
             .flatMap(figure -> Stream.ofNullable(health.number(figure)))
             .forEach(t -> seen.merge(health.node().name(), t, Math::max));
+        Matcher stale = STALE_AT.matcher(health.problem());
+        if (stale.find()) {
+          seen.put(health.node().name(), Long.parseLong(stale.group(1)));
+        }
       }
       return seen;
     }
@@ -395,9 +406,19 @@ final class Members {
     @Override
     public Integer call() {
       option.get().cluster().node(name);
+      boolean damaged;
       try (Admin admin = Admin.of(option.get(), option.get().recoverer())) {
-        admin.log();
-        if (!admin.host().await(admin.quorum().recoverWithout(name, seen(option.get())))) {
+        damaged =
+            admin.log().nodes().stream()
+                .anyMatch(
+                    node -> node.name().equals(name) && node.state() == LogStatus.State.DAMAGED);
+        if (!admin
+            .host()
+            .await(
+                admin
+                    .quorum()
+                    .recoverWithout(
+                        name, seen(new Client(option.get()).health(option.get().nodes()))))) {
           Console.print("Writes do not wait for " + name + ", so nothing was given up.");
           return 0;
         }
@@ -407,6 +428,13 @@ final class Members {
         } catch (VarveException e) {
           Console.note("Once writes resume, run \"varve token sync\": " + e.getMessage());
         }
+      }
+      if (damaged) {
+        Console.print(
+            "What "
+                + name
+                + " has lost to damage is given up, even if it was acknowledged. Run \"varve verify\".");
+        return 0;
       }
       Console.print(
           """

@@ -116,7 +116,7 @@ final class GroupAdmin {
     if (status.hasQuorum()) {
       return false;
     }
-    if (state == State.DAMAGED || (state == null && group.isLone())) {
+    if (state == null && group.isLone()) {
       tell(group, Protocol.WAIVE, name);
       return true;
     }
@@ -124,17 +124,21 @@ final class GroupAdmin {
       throw VarveException.invalid(name + " is not a member of the log group");
     }
     // Otherwise the rest may be writing out of this operator's sight.
-    if (!group.isQuorum(n -> states.get(n) != State.UNREACHABLE && !n.equals(name))) {
+    boolean stays = state == State.DAMAGED;
+    if (!group.isQuorum(n -> states.get(n) != State.UNREACHABLE && (stays || !n.equals(name)))) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
           "a majority of the log group must answer to go on without "
               + name
               + ": start the others");
     }
-    Group reduced = group.without(name);
+    Group reduced = stays ? group.renewed() : group.without(name);
     checkNobodyIsAhead(reduced, name, seen);
     tell(reduced, Protocol.POLL, new Stamp(host.name(), false, reduced, Map.of()));
     view.learn(reduced);
+    if (stays) {
+      tell(reduced, Protocol.WAIVE, name);
+    }
     return true;
   }
 
@@ -151,7 +155,7 @@ final class GroupAdmin {
     ahead.values().removeIf(t -> t <= keptT);
     if (!ahead.isEmpty()) {
       throw VarveException.invalid(
-          ("transactions %d to %d were saved, and no member that answers has them. Bring %s back if you can. To give them up, first stop"
+          ("transactions %d to %d were saved, and no member that answers has them. Bring back a sound disk of %s if you can. To give them up, first stop"
                   + " %s and every application with a peer inside, and run this again: their numbers will be given again")
               .formatted(
                   keptT + 1,
@@ -186,9 +190,22 @@ final class GroupAdmin {
     if (!probes.won()) {
       throw probes.unavailable("say who has been a member");
     }
-    Set<String> known = new HashSet<>();
-    probes.ayes().forEach(report -> known.addAll(report.stamp().incarnations().keySet()));
-    return view.hasBeenMember(name, known);
+    if (probes.ayes().stream()
+        .anyMatch(report -> report.stamp().incarnationOf(name) != Standing.LEFT)) {
+      return true;
+    }
+    return view.hasBeenMember(name, Set.of());
+  }
+
+  /**
+   * Members keep and spread incarnations, so one that is alone later need not wait for this node.
+   */
+  void noteDeparture(String name) {
+    Stamp news = new Stamp(host.name(), false, steadyGroup(), Map.of(name, Standing.LEFT));
+    Canvass.Outcome<Report> told = host.await(electorate.ask(Protocol.POLL, news, _ -> true));
+    if (!told.won()) {
+      throw told.unavailable("note that " + name + " has left");
+    }
   }
 
   /** Applies an edit to the very group that the change then replaces. */

@@ -149,6 +149,25 @@ final class Journal {
     }
   }
 
+  /** Fails, and renames every file, so that the journal is opened again empty. */
+  void setAside(String cause) {
+    if (failed.isDone()) {
+      return;
+    }
+    fail(cause);
+    diskLoop.execute(() -> {
+      try {
+        for (long number : JournalFormat.files(host.disk())) {
+          String path = JournalFormat.path(number);
+          host.disk().rename(path, path + ".given-up");
+        }
+        host.disk().syncDirectory(JournalFormat.DIRECTORY);
+      } catch (IOException e) {
+        LOG.warn("{} cannot set its log aside, and will try again", host.name(), e);
+      }
+    });
+  }
+
   void fail(String cause) {
     VarveException failure =
         new VarveException(ErrorCode.UNAVAILABLE, host.name() + " stands aside: " + cause);

@@ -3,6 +3,7 @@ package dev.varve.quorum;
 import dev.varve.model.Frame;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.Refs;
@@ -76,6 +77,14 @@ public final class QuorumClient {
    */
   public CompletableFuture<Boolean> recoverWithout(String node, Map<String, Long> seen) {
     return host.spawn(() -> admin.recoverWithout(node, seen));
+  }
+
+  /** Records that a storage node has left for good. */
+  public CompletableFuture<Unit> noteDeparture(String node) {
+    return host.spawn(() -> {
+      admin.noteDeparture(node);
+      return Unit.UNIT;
+    });
   }
 
   /** Tells whether a node is in the group, or ever was. */

@@ -22,27 +22,18 @@ final class RestartRule {
   private final Map<String, Report> owed = new TreeMap<>();
   private final Map<String, Report> latest = new TreeMap<>();
   private final Map<String, Report> covered = new TreeMap<>();
-  private final Set<String> waived = new TreeSet<>();
 
   void hear(Report report) {
     latest.put(report.stamp().node(), report);
     owed.putIfAbsent(report.stamp().node(), report);
   }
 
-  /** Takes an operator's word that what a node has lost to damage is not to be waited for. */
-  void waive(String node) {
-    waived.add(node);
-  }
-
-  Set<String> waived() {
-    return waived;
-  }
-
   List<String> unheard(List<Member> members) {
     return members.stream().map(Member::name).filter(name -> !latest.containsKey(name)).toList();
   }
 
-  boolean isMet(Store store) {
+  /** Takes the members whose losses to damage are not to be waited for. */
+  boolean isMet(Store store, Set<String> waived) {
     // Under load the latest report is always ahead, so an earlier one is kept as the goal.
     latest.forEach((node, report) -> {
       Report goal = covers(store, report) ? report : owed.getOrDefault(node, report);
@@ -54,8 +45,8 @@ final class RestartRule {
     Group group = store.group();
     Map<String, Report> heard = Stamp.current(group, covered.values());
     Mark mark = store.chain().mark();
-    return suffice(group.members(), heard, mark)
-        && (!group.isChanging() || suffice(group.next(), heard, mark));
+    return suffice(group.members(), heard, mark, waived)
+        && (!group.isChanging() || suffice(group.next(), heard, mark, waived));
   }
 
   private static boolean covers(Store store, Report report) {
@@ -65,7 +56,8 @@ final class RestartRule {
             .noneMatch(ref -> store.refs().get(ref.getKey()).lacks(ref.getValue()));
   }
 
-  private boolean suffice(List<Member> members, Map<String, Report> heard, Mark mark) {
+  private boolean suffice(
+      List<Member> members, Map<String, Report> heard, Mark mark, Set<String> waived) {
     Predicate<String> vouches = node -> heard.containsKey(node) && heard.get(node).stamp().voting();
     if (!Group.isMajority(members, vouches.negate())) {
       return true;

@@ -3,6 +3,7 @@ package dev.varve.quorum;
 import dev.varve.quorum.Protocol.Report;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
 import dev.varve.storage.tail.GroupView;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ import org.slf4j.LoggerFactory;
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
 
+  /** The incarnation of a storage node that has left without having been a member. */
+  static final long LEFT = 0;
+
   private static final Duration EXPLAIN_AFTER = Duration.ofSeconds(5);
   private static final Duration EXPLAIN_EVERY = Duration.ofSeconds(30);
 
@@ -48,6 +53,10 @@ final class Standing {
   private final Host host;
   private final GroupView view;
   private final Store store;
+
+  /** The members whose losses to damage an operator has given up. */
+  private final Set<String> waived = new TreeSet<>();
+
   private final Set<String> cleared = new HashSet<>();
   private RestartRule rule = new RestartRule();
   private long incarnation;
@@ -98,6 +107,10 @@ final class Standing {
   }
 
   void absorb(Stamp stamp) {
+    if (hasMissedRecovery(stamp)) {
+      store.journal().setAside("its log is from before a recovery, and may hold what was given up");
+      return;
+    }
     // No change is agreed without a lone member, so one that it is told of is one that it forgot.
     boolean forgot = isAlone() && stamp.group().generation() > store.group().generation();
     // The member that was given up may have been what made this one's quorums meet.
@@ -118,7 +131,7 @@ final class Standing {
     }
     return view.outsiders(store.group()).stream()
         .filter(node -> !view.hasBeenMember(node.name(), store.incarnations().keySet()))
-        .filter(node -> !cleared.contains(node.name()) && !rule.waived().contains(node.name()))
+        .filter(node -> !cleared.contains(node.name()))
         .toList();
   }
 
@@ -128,6 +141,17 @@ final class Standing {
       absorb(stamp);
     }
     cleared.add(stamp.node());
+  }
+
+  /**
+   * A recovery waits for every member that stays, so one that is over was made with another disk.
+   */
+  private boolean hasMissedRecovery(Stamp stamp) {
+    Group heard = stamp.group();
+    return heard.recoveries() > store.group().recoveries()
+        && (stamp.voting() || !heard.beginsRecovery())
+        && heard.includes(host.name())
+        && (store.chain().mark().t() > 0 || !store.refs().snapshot().isEmpty());
   }
 
   private boolean isAlone() {
@@ -146,8 +170,10 @@ final class Standing {
   }
 
   void waive(String node) {
-    if (isCatchingUp()) {
-      rule.waive(node);
+    if (!store.group().includes(node)) {
+      store.learnIncarnations(Map.of(node, LEFT));
+    } else if (isCatchingUp()) {
+      waived.add(node);
     }
   }
 
@@ -155,19 +181,24 @@ final class Standing {
     if (!isCatchingUp() || !store.group().includes(host.name())) {
       return;
     }
-    if (!mayHaveJoined().isEmpty() || !rule.isMet(store)) {
+    if (!mayHaveJoined().isEmpty() || !rule.isMet(store, waived)) {
       explainWait();
       return;
     }
-    if (!rule.waived().isEmpty()) {
-      LOG.warn("{} goes on without {}, as an operator asked", host.name(), rule.waived());
-      store.promise(store.promised() + Store.EPOCHS_SKIPPED_ON_RECOVERY);
+    if (!waived.isEmpty()) {
+      LOG.warn("{} goes on without what {} lost, as an operator asked", host.name(), waived);
+      waived.clear();
     }
     LOG.info("{} has caught up to t = {} and votes", host.name(), store.chain().mark().t());
     boolean wasVoting = recovered;
     recovered = true;
     ruleMet = true;
     store.healed();
+    Group group = store.group();
+    if (group.beginsRecovery() && !group.isChanging()) {
+      // Marks the recovery as over, before any vote.
+      store.adopt(new Group(group.generation() + 1, group.members(), List.of()));
+    }
     seated = wasVoting ? seated : store.journal().durable();
   }
 

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /** An acceptor's lasting state. Each change shows at once, and is durable a sync later. */
 final class Store {
   /** Keeps clear of any epoch that only a node that was given up had heard of. */
-  static final long EPOCHS_SKIPPED_ON_RECOVERY = 1000;
+  private static final long EPOCHS_SKIPPED_ON_RECOVERY = 1000;
 
   private static final int TICKS_UNTIL_QUIET = 3;
 

@@ -18,6 +18,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskTest {
   private static Rig filled(int members, int transactions) {
@@ -83,6 +85,23 @@ class DiskTest {
     rig.run(500);
     assertThat(rig.await(rig.admin().status()).nodes().getFirst().state())
         .isEqualTo(LogStatus.State.DAMAGED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void givingUpDamageIsARecoveryLikeAnyOther(int members) {
+    Rig rig = filled(members, 20);
+    rig.cluster.nodes().forEach(node -> damage(rig, node.name(), 20));
+    rig.restartAll();
+    rig.run(500);
+    assertThatThrownBy(() -> rig.await(rig.admin().recoverWithout("s1", Map.of("p1", 20L))))
+        .hasMessageContaining("transactions 20 to 20");
+    for (Cluster.Node node : rig.cluster.nodes()) {
+      rig.await(rig.admin().recoverWithout(node.name()));
+      rig.run(500);
+    }
+    assertThat(rig.writer("b").start().t()).isEqualTo(19);
+    assertThat(rig.await(rig.admin().status()).group().recoveries()).isPositive();
   }
 
   @Test

@@ -12,6 +12,8 @@ import dev.varve.storage.tail.TailClient;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator gives up s1, which alone holds transactions 2 to 6 and is only frozen. */
 class RecoveryTest {
@@ -92,6 +94,33 @@ class RecoveryTest {
     rig.host("s1").resume();
     rig.run(1000);
     assertThat(rig.writer("b").start().t()).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatStayedSetsADiskFromBeforeTheRecoveryAside(boolean allRestart) {
+    rig.run(500);
+    LogWriter writer = rig.writer("a");
+    rig.host("s3").kill();
+    rig.write(writer, 1, 6);
+    rig.run(500);
+    SimDisk.Image volume = rig.world.disk("s2").copy();
+    List.of("a", "s1").forEach(name -> rig.host(name).kill());
+    rig.startEmpty("s2");
+    rig.start("s3");
+    rig.run(500);
+    rig.await(rig.admin().recoverWithout("s1"));
+    rig.run(500);
+    rig.await(rig.writer("b").append(batch(1, "new")));
+    rig.run(500);
+    rig.startFrom("s2", volume);
+    if (allRestart) {
+      rig.start("s3");
+    }
+    rig.run(3000);
+    assertThat(rig.votes("s2")).isTrue();
+    rig.host("s3").kill();
+    assertThat(rig.read(0)).containsExactly("new");
   }
 
   @Test

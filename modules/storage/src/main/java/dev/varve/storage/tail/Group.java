@@ -59,6 +59,16 @@ public record Group(long generation, List<Member> members, List<Member> next) {
         next.stream().filter(stays).toList());
   }
 
+  /** Returns the group that goes on once a member's damage is given up. */
+  public Group renewed() {
+    return new Group((recoveries() + 1) << 32 | (long) everyone().size() << 24, members, next);
+  }
+
+  /** Tells whether this is still the very generation with which a recovery began. */
+  public boolean beginsRecovery() {
+    return recoveries() > 0 && generation % (1 << 24) == 0;
+  }
+
   /** Tells whether one node is the whole group. */
   public boolean isLone() {
     return !isChanging() && members.size() == 1;
