@@ -139,13 +139,16 @@ final class FileImport {
   }
 
   private Importer.KeylessCheck keyless(ImportMarks.@Nullable Entry earlier) {
-    if (options.named || (earlier != null && earlier.origin() == version)) {
+    if (options.named) {
       return (_, _, _) -> {};
     }
-    String mended = earlier != null && earlier.origin() == place ? options.name : null;
+    boolean same = earlier != null && earlier.origin() == version;
+    String own = same || (earlier != null && earlier.origin() == place) ? options.name : null;
+    // Another import may have saved the rest of this very file since it was cut short.
+    long passed = same && earlier != null ? earlier.saved().transactions() : 0;
     return (item, number, digest) -> {
-      if (imported(mended).test(digest)) {
-        ImportedRequests.Found found = target.imported.last(digest, mended);
+      if (number > passed && imported(own, same).test(digest)) {
+        ImportedRequests.Found found = target.imported.last(digest, own);
         throw new VarveException(
             ErrorCode.CONFLICT,
             ("%1$s: the same transaction was imported as %2$s, at t = %3$d, and nothing was saved. To"
@@ -156,9 +159,10 @@ final class FileImport {
     };
   }
 
-  private LongPredicate imported(@Nullable String besides) {
+  /** A file that has been compared once can go on in a database of any size. */
+  private LongPredicate imported(@Nullable String besides, boolean comparedBefore) {
     if (imported == null) {
-      if (!target.imported.catchUp()) {
+      if (!target.imported.catchUp() && !comparedBefore) {
         throw new VarveException(
             ErrorCode.CONFLICT,
             ("%s may have been imported before, and nothing was saved: the database has too many"

@@ -2,11 +2,15 @@ package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.api.Import;
+import dev.varve.audit.ImportMarks;
+import dev.varve.runtime.Host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -42,6 +46,16 @@ class FileImportTest {
       assertThat(varve.run("import", file("bad", "gh\"i")).err()).contains("1 to 2 are saved");
       assertThat(varve.run("import", file("bad", "ghe")).err()).contains("imported as april.jsonl");
       assertThat(varve.ok("import", file("bad", "ghi")).out()).contains("imported 1 ", "t = 15");
+
+      // A run was killed before it had saved anything, and the file went in under another name.
+      ClusterDir dir = new ClusterDir(home.resolve("db"));
+      varve.ok("import", file("killed", "mn"), "--key", "meanwhile");
+      try (Host admin = dir.admin()) {
+        ImportMarks marks = new ImportMarks(admin, dir.cluster());
+        long origin = Objects.requireNonNull(marks.find("meanwhile")).origin();
+        marks.put(new ImportMarks.Entry("killed.jsonl", Import.Mark.START, origin));
+      }
+      assertThat(varve.run("import", "killed.jsonl").err()).contains("imported as meanwhile");
 
       List<Process> together = new ArrayList<>();
       for (String name : List.of("one", "other")) {
