@@ -18,10 +18,6 @@ with 0, and `verify --backup` passed.
 `StoppedLog.isWhole` demands a quorum of members that have lost nothing, and no damaged member that remembers a later commit. Otherwise the backup
 fails and names the folders.
 
-A model that tested the fix found what is left. If two of three members are *started* on empty folders and then stopped, they have copied the third's stale log,
-and nothing on their disks says so. The backup then ends early with exit 0. Counting a member with no records as lost did not help. The journal would have to
-record that it began empty. Most members on empty disks at once is also more than the running log survives.
-
 ## Cost
 
 A stopped database whose only log is damaged cannot be backed up as it lies.

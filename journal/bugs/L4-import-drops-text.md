@@ -19,9 +19,6 @@ never parsed the latter.
 Commons Compress reads gzip, and refuses whatever follows a member and is none. Discarded forms go to the parser. `;` and `#_` are errors in JSON, and
 where the name gives no format they are errors after a transaction that is valid JSON. Each cut must parse to exactly one value.
 
-A model that tested the fix found the same loss in `transact`, and within one transaction, where no name gives the format. `DataFile` now refuses such text
-if it is JSON up to the sign.
-
 ## Cost
 
 The command gains Commons Compress and its dependencies. The libraries do not.

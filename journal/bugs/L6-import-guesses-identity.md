@@ -23,9 +23,6 @@ gone.
 A file is rehearsed to its end before anything is saved, so order is checked over all of it. A pipe or a Java iterator cannot be read twice: past the
 look-ahead, an insertion now fails the import, but only once some of it is saved.
 
-A model that tested the fix started two copies together, and both were saved. Imports without `--key` now take turns by a lock in the directory. That does
-not reach another copy of the directory.
-
 ## Cost
 
 A file is parsed twice. One without `--key` also has the log read, and needs `--key` past ten million transactions. A file that has grown needs

@@ -19,8 +19,6 @@ of the whole disk, or a directory from an earlier release, still passes as the o
 
 Drawing the identity in `create` would close that too, but the nodes have it in their cluster files and journals by then.
 
-A model that tested the fix copied the safe copy back over the directory, which kept the inode. The file is now deleted once the database exists.
-
 ## Cost
 
 `create` must run in the directory that `init` made.
