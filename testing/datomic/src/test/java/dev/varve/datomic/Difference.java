@@ -32,6 +32,7 @@ enum Difference {
   TUPLE_OUTSIDE_A_LIST(node -> node),
   IDLE_RETRACTION(node -> node),
   TWO_IDENTITIES(node -> node),
+  REF_IN_A_TUPLE(node -> node),
   CAS_ON_A_NAMED_ENTITY("Compare failed: (:kind/|\\[)"),
   TWO_SWAPS("by a second call or swap"),
   UNIQUE_WITHOUT_AN_INDEX("unique-without-index"),
