@@ -119,7 +119,7 @@ class FinalRefusalTest {
     assertThat(rig.outcome(confirmed)).isEqualTo("cas");
     rig.a.host.kill();
     rig.failOver();
-    assertThat(rig.b.relay("sound", sound, 0)).isEqualTo("t=3");
+    assertThat(rig.outcome(rig.b.send("sound", sound))).isEqualTo("t=3");
   }
 
   @Test

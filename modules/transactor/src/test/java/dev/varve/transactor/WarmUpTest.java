@@ -43,7 +43,8 @@ class WarmUpTest {
     Rig.Node fresh = rig.restart("b");
     awaitWarm(rig, fresh);
     assertThat(fresh.figure("present_families")).isEqualTo(CLAIMS);
-    assertThat(fresh.figure("db_fetches")).isGreaterThanOrEqualTo(CLAIMS / 3);
+    long sharingAFetch = fresh.figure("db_fetched_keys") - fresh.figure("db_fetches");
+    assertThat(sharingAFetch).as("with three at a time").isLessThanOrEqualTo(CLAIMS * 7 / 10);
   }
 
   @Test
