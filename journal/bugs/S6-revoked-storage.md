@@ -22,4 +22,4 @@ A storage node that has just started refuses other nodes' repairs until the grou
 
 ## Tests
 
-`TlsNetworkTest.aNodeOnlyHelpsTheGroupToFormUntilItKnowsWhoIsRevoked`. The check `revoked_storage`.
+`TlsNetworkTest.aNodeOnlyHelpsTheGroupToFormUntilItKnowsWhoIsRevoked` and `AccessWatchTest.aMemberThatStartsAloneRefusesWhatItsOwnDiskHasAsRevoked`. The check `revoked_storage`.

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Network;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,6 +149,37 @@ class AccessWatchTest {
     rig.world.network().partition(List.of("peer"), List.of("s1", "s2", "s3"));
     revoke();
     assertThat(peer.revocations()).isEqualTo(REVOKED);
+  }
+
+  @Test
+  void aMemberThatStartsAloneRefusesWhatItsOwnDiskHasAsRevoked() {
+    List<Object> refused = new ArrayList<>();
+    Rig spied = new Rig(1, 3, 0, host -> notingRefusals(Host.class, host, refused));
+    spied.run(500);
+    AccessList list = new AccessList(List.of(), List.of(), List.of("ab12 storage-old"));
+    spied.await(spied.admin().refs().compareAndSet(AccessList.REF, 0, list.encode()));
+    spied.run(1000);
+    spied.host("s2").kill();
+    spied.host("s3").kill();
+    refused.clear();
+    spied.start("s1");
+    spied.run(500);
+    assertThat(refused).containsExactly(list.revokedCertificates());
+  }
+
+  /** Wraps a host, and through it its network, to note what that is told to refuse. */
+  private static <T> T notingRefusals(Class<T> type, T real, List<Object> refused) {
+    InvocationHandler handler =
+        (_, method, args) -> {
+          if (method.getName().equals("refuse")) {
+            refused.add(args[0]);
+          }
+          Object result = method.invoke(real, args);
+          return result instanceof Network network
+              ? notingRefusals(Network.class, network, refused)
+              : result;
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   /** Returns the watch of a peer whose cluster has one more node, which shares what it knows. */
