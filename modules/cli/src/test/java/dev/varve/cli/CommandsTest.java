@@ -344,7 +344,7 @@ class CommandsTest {
     assertThat(varve.run("start", "storage-2").err()).contains("retired");
     String current = Files.readString(dir.clusterFile());
     Files.writeString(dir.clusterFile(), older);
-    Result stale = varve.run("member add");
+    Result stale = varve.run("member add", "--name", "newcomer");
     Files.writeString(dir.clusterFile(), current);
     assertThat(stale.err()).contains("does not list storage-4");
     try (Host admin = dir.admin()) {
