@@ -30,5 +30,6 @@ A file is parsed twice. One without `--key` also has the log read, and needs `--
 
 ## Tests
 
-`FileImportTest`, `ImportOrderTest.aLongInsertionIsRefusedByARehearsalBeforeAnyOfItIsSaved`, `ReleasedClusterTest`; the checks
+`FileImportTest`, `ImportedRequestsTest`,
+`ImportOrderTest.aLongInsertionIsRefusedByARehearsalBeforeAnyOfItIsSaved`, `ReleasedClusterTest`; the checks
 `import_guesses_identity` and `import_order`.

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ImportedRequests {
   /** The longest log that is read for this, in transactions. Each takes 24 bytes of memory. */
-  public static final int MOST = 10_000_000;
+  private static final int MOST = 10_000_000;
 
   /** The key that an import gives to a transaction without one. */
   private static final Pattern PLACE = Pattern.compile("(.+)/[1-9][0-9]*", Pattern.DOTALL);
@@ -38,6 +38,7 @@ public final class ImportedRequests {
 
   private final Source source;
   private final Consumer<String> progress;
+  private final int most;
 
   /** By t: the digest of each request and of its import's name, which is 0 if it has none. */
   private long[] requests = {};
@@ -46,6 +47,11 @@ public final class ImportedRequests {
   private int lastT;
 
   public ImportedRequests(Source source, Consumer<String> progress) {
+    this(source, progress, MOST);
+  }
+
+  ImportedRequests(Source source, Consumer<String> progress, int most) {
+    this.most = most;
     this.source = source;
     this.progress = progress;
   }
@@ -53,7 +59,7 @@ public final class ImportedRequests {
   /** Reads on to the last acknowledged transaction. Returns false if there are too many. */
   public boolean catchUp() {
     long goal = ImportMarks.patiently(source.host, source::acknowledged).t();
-    if (goal > MOST) {
+    if (goal > most) {
       return false;
     }
     requests = Arrays.copyOf(requests, (int) goal + 1);
