@@ -13,6 +13,7 @@ import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
+import dev.varve.storage.Backoff;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -105,11 +106,12 @@ class RelayOverloadTest {
           stall.elsewhere.close();
           stage.world.runFor(Duration.ofMillis(200));
           SimNetwork.Trap queue = stage.network.hold(Stage.from("p1", Timed.READ.name()));
-          CompletableFuture<?> read = stall.spawn(db -> single(db.within(Duration.ofMinutes(1))));
+          CompletableFuture<?> read = stall.spawn(RelayOverloadTest::single);
           stage.world.runFor(Duration.ofMillis(100));
           queue.disarm();
           assertThat(queue.caught()).isEqualTo(1);
           stage.world.await(read);
+          stage.world.runFor(Backoff.READ_TIMEOUT);
 
           queue.close();
           stage.world.runFor(Duration.ofMillis(100));

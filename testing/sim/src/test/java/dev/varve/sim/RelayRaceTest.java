@@ -9,7 +9,6 @@ import dev.varve.model.Keyword;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
-import dev.varve.storage.Backoff;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -186,11 +185,7 @@ class RelayRaceTest {
     Stage.play(stage -> {
       restartRelayAndPeer(stage);
       SimNetwork.Trap storage = stage.network.drop(Stage.from("r1", "segments.read"));
-      ask(
-          stage,
-          "p1",
-          Basis.NEWEST.within(Backoff.READ_TIMEOUT),
-          Question.history(Claims.claim(5)));
+      ask(stage, "p1", Basis.NEWEST, Question.history(Claims.claim(5)));
       assertThat(storage.caught()).isPositive();
       assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(1);
       storage.close();

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -46,8 +47,8 @@ import org.slf4j.LoggerFactory;
  *       random moments, so a relay gets its peers back one by one.
  * </ul>
  *
- * <p>A slow read moves nothing and is not sent again. A refused one is sent again to the same
- * relay, after a {@link Backoff}.
+ * <p>Of the reads that are slow, one at a time is also put to the next relay, and moves the peer if
+ * that answers first. A refused one is sent again to the same relay, after a {@link Backoff}.
  */
 final class Relays {
   private static final Logger LOG = LoggerFactory.getLogger(Relays.class);
@@ -85,6 +86,9 @@ final class Relays {
   private static final Duration FAILURE_REMEMBERED = Duration.ofMinutes(2);
   private static final Duration LONG_WAIT = Duration.ofMillis(500);
 
+  /** Leaves a read of the default limit the time to be made again elsewhere. */
+  private static final Duration SECOND_OPINION_AFTER = Duration.ofSeconds(2);
+
   private static final long UNKNOWN = Long.MIN_VALUE;
 
   private static final Set<ErrorCode> ANOTHER_MAY_ANSWER =
@@ -102,6 +106,7 @@ final class Relays {
   private final long[] nextProbeNs;
   private final long[] failedNs;
   private final AtomicBoolean seeingThrough = new AtomicBoolean();
+  private final AtomicBoolean askingNext = new AtomicBoolean();
 
   /** How far each relay's clock is ahead of this peer's, or {@link #UNKNOWN}. */
   private final AtomicLongArray leadsNs;
@@ -222,12 +227,17 @@ final class Relays {
 
   /** Calls the relay at a place, and gives up early if that relay is left meanwhile. */
   <Q, R> R call(int place, Rpc<Timed<Q>, R> rpc, Q request) {
+    SecondOpinion opinion = new SecondOpinion(place, () -> call(place + 1, rpc, request));
+    Runnable whileWaiting = rpc.equals(Timed.READ) ? opinion::askIfDue : () -> {};
     for (Backoff backoff = new Backoff(host); ; ) {
       long leadNs = leadsNs.get(place);
       long deadlineNs = leadNs == UNKNOWN ? Timed.NEVER : backoff.deadlineNs() + leadNs;
       try {
         calls.increment();
-        return exchange(place, rpc, new Timed<>(deadlineNs, request), backoff.left());
+        R reply =
+            exchange(place, rpc, new Timed<>(deadlineNs, request), backoff.left(), whileWaiting);
+        opinion.answered = true;
+        return reply;
       } catch (VarveException e) {
         host.checkDeadline();
         if (e.code() == ErrorCode.TIMEOUT
@@ -244,15 +254,59 @@ final class Relays {
     }
   }
 
-  /** Asks the relay at a place for the news, once. */
-  Reply poll(int place, Read poll, Duration limit) {
-    return exchange(place, RelayProtocol.READ, poll, limit);
+  /**
+   * Finds out whether a long wait is the fault of its relay, such as one that cannot reach storage.
+   * If so the peer moves, and all its waiting reads follow.
+   */
+  private final class SecondOpinion {
+    private final int place;
+    private final Callable<?> ofNext;
+    private final long startNs = host.nowNs();
+    private volatile boolean asked;
+    volatile boolean answered;
+
+    SecondOpinion(int place, Callable<?> ofNext) {
+      this.place = place;
+      this.ofNext = ofNext;
+    }
+
+    void askIfDue() {
+      if (asked
+          || host.nowNs() - startNs < SECOND_OPINION_AFTER.toNanos()
+          || place != current
+          || place + 1 == size()
+          || !askingNext.compareAndSet(false, true)) {
+        return;
+      }
+      asked = true;
+      host.spawn(ofNext)
+          .whenComplete((_, failure) -> {
+            askingNext.set(false);
+            if (failure == null && !answered) {
+              rest(place, SECOND_OPINION_AFTER, "the next relay answered a read that it has not");
+            }
+          });
+    }
   }
 
-  private <Q, R> R exchange(int place, Rpc<Q, R> rpc, Q request, Duration limit) {
+  /** Asks the relay at a place for the news, once. */
+  Reply poll(int place, Read poll, Duration limit) {
+    return exchange(place, RelayProtocol.READ, poll, limit, () -> {});
+  }
+
+  private <Q, R> R exchange(
+      int place, Rpc<Q, R> rpc, Q request, Duration limit, Runnable whileWaiting) {
     // A call that began before a return to an earlier relay is left to finish.
     R reply =
-        host.exchange(at(place), rpc, request, limit, () -> current <= place && suspect != place);
+        host.exchange(
+            at(place),
+            rpc,
+            request,
+            limit,
+            () -> {
+              whileWaiting.run();
+              return current <= place && suspect != place;
+            });
     if (place == current && reply instanceof Reply) {
       watchdog.heard(true);
     }
