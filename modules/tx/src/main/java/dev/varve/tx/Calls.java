@@ -4,6 +4,7 @@ import dev.varve.db.Db;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Iterator;
@@ -87,8 +88,12 @@ final class Calls {
         Proxy.newProxyInstance(
             Db.class.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, arguments) -> {
+            (proxy, method, arguments) -> {
               requireRunning();
+              if (type == Iterator.class && method.isDefault()) {
+                // It may call back into the extension, whose failures are not those of a read.
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+              }
               try {
                 return switch (method.invoke(target, arguments)) {
                   case Db other -> watched(other);

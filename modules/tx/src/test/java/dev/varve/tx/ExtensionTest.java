@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
@@ -71,6 +73,13 @@ public class ExtensionTest {
 
     @Override
     public List<?> apply(Db before, List<?> arguments) {
+      if (arguments.size() == 2) {
+        before
+            .scan(Scan.attribute(BuiltIns.IDENT))
+            .forEachRemaining(_ -> {
+              throw new ServiceConfigurationError("no provider");
+            });
+      }
       if (!arguments.isEmpty()) {
         throw new ServiceConfigurationError("no provider");
       }
@@ -206,6 +215,7 @@ public class ExtensionTest {
   @Test
   void anErrorOfAFunctionsOwnIsARefusalButAFailedReadIsNoVerdict() {
     assertThat(ledger.refusal("[careless 1]")).startsWith("check data[0]: careless refused");
+    assertThat(ledger.refusal("[careless 1 2]")).startsWith("check data[0]: careless refused");
     Db failing =
         (Db)
             Proxy.newProxyInstance(
