@@ -49,11 +49,12 @@ final class Changes {
   }
 
   /** Allocates the new entities, and returns the changes by entity. */
-  static List<Change> of(Reads reads, Plan plan, Resolver resolver, Composites composites) {
+  static List<Change> of(
+      Reads reads, Plan plan, Resolver resolver, Composites composites, Minder minder) {
     Changes changes = new Changes(reads, plan, resolver);
     plan.expects.forEach(changes::compare);
     changes.checkUnchanged();
-    changes.expand();
+    changes.expand(minder);
     changes.reduce(composites);
     changes.checkUniqueness();
     return changes.net;
@@ -168,7 +169,7 @@ final class Changes {
     return entities;
   }
 
-  private void expand() {
+  private void expand(Minder minder) {
     long own = Ids.transaction(db.t() + 1);
     for (Plan.Assert add : plan.asserts) {
       int root = resolver.root(add.slot());
@@ -207,7 +208,7 @@ final class Changes {
       }
     }
     if (!plan.retractEntities.isEmpty()) {
-      retractions.entities(plan, resolver);
+      retractions.entities(plan, resolver, minder);
     }
   }
 

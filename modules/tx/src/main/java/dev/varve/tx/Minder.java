@@ -4,6 +4,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Hurry;
+import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,22 @@ final class Minder {
     } finally {
       calls.stop();
     }
+  }
+
+  /** Runs a long scan of the rules' own on such a thread too, for as long as it takes. */
+  void aside(Runnable scan) {
+    if (host == null) {
+      scan.run();
+      return;
+    }
+    Hurry.beforeSlowWork();
+    host.await(
+        host.spawnHeavy(
+            "scan",
+            () -> {
+              scan.run();
+              return Unit.UNIT;
+            }));
   }
 
   private void awaitSlow(Host waiter, Calls calls, CompletableFuture<?> done) {

@@ -46,10 +46,10 @@ final class Retractions {
   }
 
   /** Retracts entities that exist, with their components and every ref to any of them. */
-  void entities(Plan plan, Resolver resolver) {
+  void entities(Plan plan, Resolver resolver, Minder minder) {
     Map<Long, Place> doomed = withComponents(plan.retractEntities, resolver);
     Limits.Tally ofTuples = new Limits.Tally();
-    new TupleRefs(db, doomed.keySet(), plan.surveys)
+    new TupleRefs(db, doomed.keySet(), plan.surveys, minder)
         .forEach((fact, target) -> {
           ofTuples.add(fact.v());
           retract(fact, Change.Cause.TARGET, requireNonNull(doomed.get(target)));

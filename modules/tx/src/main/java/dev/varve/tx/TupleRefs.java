@@ -21,7 +21,7 @@ final class TupleRefs {
   private final Set<Long> targets;
   private final Set<Reads.Field> fields = new LinkedHashSet<>();
 
-  TupleRefs(Db db, Set<Long> targets, Surveys surveys) {
+  TupleRefs(Db db, Set<Long> targets, Surveys surveys, Minder minder) {
     this.db = db;
     this.targets = targets;
     List<Attribute> attributes =
@@ -37,7 +37,7 @@ final class TupleRefs {
       fields.addAll(earlier.fields());
       attributes.forEach(one -> search(db.history(Scan.attribute(one.id()), earlier.t())));
     } else {
-      attributes.forEach(one -> search(db.scan(Scan.attribute(one.id()))));
+      minder.aside(() -> attributes.forEach(one -> search(db.scan(Scan.attribute(one.id())))));
     }
     surveys.holders = new Surveys.Holders(db.t(), targets, fields);
   }

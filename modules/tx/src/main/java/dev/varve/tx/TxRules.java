@@ -208,7 +208,7 @@ public final class TxRules {
     Resolver resolver = new Resolver(reads, plan);
     List<Change> changes;
     try {
-      changes = Changes.of(reads, plan, resolver, composites(db.schema()));
+      changes = Changes.of(reads, plan, resolver, composites(db.schema()), minder);
     } catch (Reads.TooHeavy _) {
       return;
     }
@@ -256,7 +256,7 @@ public final class TxRules {
     long instant = stamp.instantMicros(plan.instant);
     Reads reads = new Reads(db, plan, present, ranges);
     Resolver resolver = new Resolver(reads, plan);
-    List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()));
+    List<Change> changes = Changes.of(reads, plan, resolver, composites(db.schema()), minder);
     List<Change> toSchema = new ArrayList<>();
     for (Change change : changes) {
       if (SchemaRules.covers(change)) {

@@ -2,6 +2,12 @@ package dev.varve.tx;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.model.IdRanges;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimWorld;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +61,26 @@ class TupleTest {
     assertThat(ledger.show(ledger.commit(plan).datoms()))
         .filteredOn(fact -> fact.contains("pay/split"))
         .containsExactly("-2.0 pay/split [1048576, 0.4]", "-5.0 pay/split [1048576, 0.6]");
+  }
+
+  @Test
+  void theSearchForThoseTuplesIsMadeWhereItCanBePreempted() {
+    Host real = new SimWorld(1).host("writer", Role.TRANSACTOR);
+    List<String> calls = new ArrayList<>();
+    Host host =
+        (Host)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Host.class},
+                (_, method, arguments) -> {
+                  calls.add(method.getName());
+                  return method.invoke(real, arguments);
+                });
+    TxRules rules = new TxRules(null, IdRanges.ALL, host, _ -> {});
+    Plan plan =
+        rules.plan(ledger.db(), EncodedRequest.of(Ledger.request("[:db/retractEntity 1048576]")));
+    rules.rehearse(ledger.db(), plan, ledger.recent);
+    assertThat(calls).containsOnlyOnce("spawnHeavy");
   }
 
   @Test
