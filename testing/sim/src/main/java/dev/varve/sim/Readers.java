@@ -19,7 +19,6 @@ import dev.varve.model.VarveException;
 import dev.varve.simhost.SimHost;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -120,7 +119,9 @@ final class Readers {
       }
       case 9 -> {
         long fromT = random.nextLong(1, shownT + 1);
-        attempt("log", () -> readLog(client, fromT, fromT + random.nextInt(30)));
+        long toT = fromT + random.nextInt(30);
+        // An end that the peer has not reached would be waited for, so that read is left open.
+        attempt("log", () -> readLog(client, fromT, toT > client.t() ? Long.MAX_VALUE : toT));
       }
       default -> attempt("held value", () -> check(client, Chance.among(random, held), question));
     }
@@ -140,11 +141,7 @@ final class Readers {
     boolean known = !basis.sync() && !goal.isAfter(client.peer().status().position());
     Database db;
     try {
-      db =
-          client
-              .peer()
-              .db(basis)
-              .within(Collections.max(List.of(basis.timeout(), Basis.DEFAULT_TIMEOUT)));
+      db = client.peer().db(basis);
     } catch (VarveException e) {
       referee.require(READS_KEEP_WORKING, !known, "%s was known, and is refused: %s", basis, e);
       return failed(kind, e);
