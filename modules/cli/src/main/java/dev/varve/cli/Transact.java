@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ import picocli.CommandLine.Parameters;
 final class Transact implements Callable<Integer> {
   /** Starts the keys that this command draws. */
   private static final String DRAWN = "varve-run-";
+
+  private static final Set<ErrorCode> FINAL =
+      Set.of(ErrorCode.CONFLICT, ErrorCode.INVALID, ErrorCode.TOO_LARGE);
 
   @Mixin private final CallOptions options = new CallOptions();
 
@@ -73,11 +77,12 @@ final class Transact implements Callable<Integer> {
       fields.putIfAbsent("reason", reason);
       boolean saved = false;
       try {
+        boolean isNew = key == null && items.get(i).isKeyless();
         if (items.get(i).isKeyless()) {
           fields.put(
               "key", i == 0 ? firstKey(client, runKey, items.size()) : runKey + "/" + (i + 1));
         }
-        byte[] reply = send(client, fields);
+        byte[] reply = send(client, fields, isNew);
         saved = true;
         Console.print(options.format(), reply);
       } catch (VarveException e) {
@@ -96,16 +101,27 @@ final class Transact implements Callable<Integer> {
     return 0;
   }
 
-  /** Whoever runs this command again means a request that was refused to be sent anew. */
-  private byte[] send(Client client, Map<String, @Nullable Object> fields) {
+  /**
+   * Whoever runs this command again means a request that was refused to be sent anew. A refusal
+   * settles only the attempts up to its own, so it is reported once an attempt above those of
+   * earlier runs has had it too. The time is such a number.
+   *
+   * @param isNew whether no earlier run can have had the key
+   */
+  private byte[] send(Client client, Map<String, @Nullable Object> fields, boolean isNew) {
     Duration limit = options.limit(fields);
     try {
       return client.call("/v1/transact", fields, options.format(), limit).body();
-    } catch (ConflictException e) {
-      if (e.detail().reason() != ConflictException.Reason.REFUSED_BEFORE) {
+    } catch (VarveException e) {
+      if (isNew || !FINAL.contains(e.code())) {
         throw e;
       }
-      fields.put("attempt", Long.parseLong(String.valueOf(e.detail().actual())) + 1);
+      long refused =
+          e instanceof ConflictException conflict
+                  && conflict.detail().reason() == ConflictException.Reason.REFUSED_BEFORE
+              ? Long.parseLong(String.valueOf(conflict.detail().actual()))
+              : 0;
+      fields.put("attempt", Math.max(refused + 1, System.currentTimeMillis()));
       return client.call("/v1/transact", fields, options.format(), limit).body();
     }
   }

@@ -17,6 +17,7 @@ import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
+import dev.varve.server.Format;
 import dev.varve.server.Server;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
@@ -292,11 +293,23 @@ class CommandsTest {
   @Test
   @Order(4)
   void runningTransactAgainSendsARefusedRequestAnew() throws Exception {
-    Files.writeString(home.resolve("early.edn"), "[[:db/add :made/later :db/doc \"a\"]]");
+    Files.writeString(
+        home.resolve("early.json"), "[[\"db/add\", \":made/later\", \"db/doc\", \"a\"]]");
     Files.writeString(home.resolve("later.edn"), "[{:db/ident :made/later}]");
-    assertThat(varve.run("transact", "early.edn", "--key", "early").err()).contains("invalid");
+    assertThat(varve.run("transact", "early.json", "--key", "early").err()).contains("invalid");
     varve.ok("transact", "later.edn");
-    varve.ok("transact", "early.edn", "--key", "early");
+    Map<String, Object> heldUp =
+        Map.of(
+            "key",
+            "early",
+            "attempt",
+            1,
+            "data",
+            List.of(List.of("db/add", ":made/later", "db/doc", "a")));
+    assertThatThrownBy(
+            () -> new Client(dir).call("/v1/transact", heldUp, Format.JSON, Duration.ofMinutes(1)))
+        .hasMessageContaining("refused before");
+    varve.ok("transact", "early.json", "--key", "early");
   }
 
   @Test
