@@ -75,7 +75,7 @@ public enum Plant {
               new Patch(
                   "dev.varve.quorum.Standing",
                   "RestartRule.isMet",
-                  (code, _) -> code.pop2().iconst_1()));
+                  (code, _) -> code.pop2().pop().iconst_1()));
       case IGNORING_MIN_T ->
           List.of(
               new Patch("dev.varve.peer.Bases", "Basis.minT", (code, _) -> code.pop().lconst_0()));
