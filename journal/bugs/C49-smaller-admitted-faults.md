@@ -29,6 +29,8 @@ Each is a row below. Only the first two were reproduced.
 | `member replace` can start a second process for a node that is just starting | Not tried |
 | A killed relay's file can stay in `/dev/shm` | Not tried |
 | 25 peers and a relay, all at their limits, need 32.9 GiB | Not tried |
+| Reads of 3 to 6 s beside a full storage disk, from C48 | Not traced |
+| A writer with a heap of 1 GB ran out of memory just after a takeover, once, in [the record of 0.4.0](../record-27db993.md) | Not traced |
 | Seven failures with no located cause: a call of 80 s, a writer's stall of 6 s, short stops of commits, an export that was `too-large` twice, a write of 31 MB on a slow link, slow simulated recoveries, and 130 MiB of a peer's memory | Not tried |
 
 ## Cause

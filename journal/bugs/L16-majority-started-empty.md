@@ -26,4 +26,4 @@ Counting a member with no records as lost in `StoppedLog`. By then they have cop
 
 ## Tests
 
-None in the build.
+The check `backup_after_empty_start`, which is expected to fail.

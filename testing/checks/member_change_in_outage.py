@@ -84,7 +84,10 @@ def main() -> None:
 
         done = replace(nodes, "storage-2", "storage-3", 2)
         print("      ", said(done))
-        saves = lambda: post(peer, "transact", data=[{"payment/n": 2}], key="two").status == 200
+
+        def saves():
+            return post(peer, "transact", data=[{"payment/n": 2}], key="two").status == 200
+
         findings.expect(seconds_until(saves, 15, 1) is not None, "after an outage of 2 s, writes go on", said(done))
         nodes.varve("down")
         verified = nodes.varve("verify", check=False)

@@ -65,12 +65,18 @@ def main() -> None:
         nodes.varve("member", "add", "--log", "--name", "storage-4")
         done = remove(nodes, "storage-4", 0)
         log, _ = nodes.members()
-        findings.control(done.returncode == 0 and len(log) == 3, "with no outage the node leaves", f"{log}. {said(done)}")
+        findings.control(
+            done.returncode == 0 and len(log) == 3, "with no outage the node leaves", f"{log}. {said(done)}"
+        )
 
         nodes.varve("member", "add", "--log", "--name", "storage-5")
         done = remove(nodes, "storage-1", 2)
         log, _ = nodes.members()
-        findings.expect("storage-5" in log, "after an outage of 2 s, no other member is dropped", f"the log is on {log}. {said(done)}")
+        findings.expect(
+            "storage-5" in log,
+            "after an outage of 2 s, no other member is dropped",
+            f"the log is on {log}. {said(done)}",
+        )
 
         if len(log) < 4:  # A node that has left has lost its certificate, so a new one joins.
             nodes.varve("member", "add", "--log")
@@ -85,8 +91,13 @@ def main() -> None:
             nodes.refresh()
             nodes.varve("down", "storage-5")
             nodes.kill("storage-2")
-            saves = lambda: post(peer, "transact", data=[{"payment/n": 1}], key="one").status == 200
-            findings.expect(seconds_until(saves, 15, 1) is not None, "writes go on with one of the other three down", "they stop")
+
+            def saves():
+                return post(peer, "transact", data=[{"payment/n": 1}], key="one").status == 200
+
+            findings.expect(
+                seconds_until(saves, 15, 1) is not None, "writes go on with one of the other three down", "they stop"
+            )
     findings.finish()
 
 

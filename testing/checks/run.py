@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scripts that the README's known issues name, side by side. Each is expected to fail.
+"""Runs the scripts that the README's known issues name, which are expected to fail, and a few that must pass.
 
 Run it as root from a checkout's root. Arguments choose bugs, such as C13, or scripts. A bug that its script did
 not show is reported and does not fail the run, since some are races.
@@ -23,7 +23,9 @@ ISSUE = re.compile(r"^\| ([LWCS]\d+) \|.*\| `([\w.]*)` \|$", re.MULTILINE)
 UNSOUND = re.compile(r"FAILED control|could not finish|^varve \S+ failed|does not compile|^stopped$")
 
 # Scripts of fixed bugs that only real processes can show. These must pass.
-MUST_HOLD: tuple[str, ...] = ()
+MUST_HOLD: tuple[str, ...] = ("crl_refresh",)
+# So must these, but they are slow and their bugs have quick tests, so they run only when they are named.
+ON_REQUEST = ("member_change_in_outage", "remove_in_outage", "two_member_commands")
 
 
 @dataclass(frozen=True)
@@ -32,17 +34,20 @@ class Check:
     bug: str | None
 
 
-def listed() -> list[Check]:
+def is_marked(test: str, bug: str) -> bool:
+    mark = re.compile(rf'@ExpectedToFail\(\s*"[^":]*\b{bug}\b')
+    return any(mark.search(file.read_text()) for file in Path().glob(f"*/*/src/test/**/{test}.java"))
+
+
+def listed(names: list[str]) -> list[Check]:
     """Returns the scripts to run, and exits if a known issue names a test that does not exist."""
-    checks = [Check(f"{name}.py", None) for name in MUST_HOLD]
+    checks = [Check(f"{name}.py", None) for name in MUST_HOLD + (ON_REQUEST if names else ())]
     for bug, test in ISSUE.findall(Path("README.md").read_text()):
         if (CHECKS / test).is_file():
             checks.append(Check(test, bug))
-        elif (
-            not test or subprocess.run(["git", "grep", "-qF", f'"{bug}: ', "--", f"*/{test}*"], check=False).returncode
-        ):
+        elif not is_marked(test, bug):
             sys.exit(f"README.md names no test of {bug} that exists and is marked as expected to fail")
-    return checks
+    return [check for check in checks if not names or {check.bug, check.script} & set(names)]
 
 
 def run(check: Check, cores: list[int]) -> tuple[str, str]:
@@ -64,7 +69,7 @@ def main() -> None:
     parser.add_argument("names", nargs="*")
     parser.add_argument("--cores", type=int, default=6, help="for each script, out of those this process may use")
     options = parser.parse_args()
-    checks = [check for check in listed() if not options.names or {check.bug, check.script} & set(options.names)]
+    checks = listed(options.names)
 
     os.environ.setdefault("VARVE_JAVA_OPTS", "-XX:MaxRAM=12g")
     subprocess.run(["bin/varve", "--version"], check=True)  # Builds once, before any script's clock starts.

@@ -69,7 +69,9 @@ class Operator:
     def remove(self, name: str) -> subprocess.Popen[str]:
         """Starts the command, and holds it at its first call, so that a JVM's start does not decide the timing."""
         line = ["bin/varve", "member", "remove", name, "--dir", self.folder]
-        command = subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True)
+        command = subprocess.Popen(
+            line, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
+        )
         self.called.wait(60)
         command.send_signal(signal.SIGSTOP)
         return command
@@ -111,14 +113,20 @@ def main() -> None:
         findings.control(not kept and len(log) == 3, "one after the other, both leave", log)
         for round_trips in (3.5, 3, 4, 3.5, 2.5, 4.5):
             rejoin(nodes, log)
+            findings.control(set(LEAVING) <= set(nodes.members()[0]), "both are members before the race")
             kept, log = trial(nodes, round_trips)
             if kept:
                 break
         findings.expect(not kept, "a node that has left is no member", f"{kept} left, and the log is on {log}")
         if kept:
             nodes.kill(*LEAVING, "storage-1")
-            saves = lambda: post(peer, "transact", data=[{"payment/n": 1}], key="one").status == 200
-            findings.expect(seconds_until(saves, 15, 1) is not None, "writes go on with one of the other three down", "they stop")
+
+            def saves():
+                return post(peer, "transact", data=[{"payment/n": 1}], key="one").status == 200
+
+            findings.expect(
+                seconds_until(saves, 15, 1) is not None, "writes go on with one of the other three down", "they stop"
+            )
     findings.finish()
 
 

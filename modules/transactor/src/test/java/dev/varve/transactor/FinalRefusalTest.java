@@ -128,7 +128,7 @@ class FinalRefusalTest {
   }
 
   @Test
-  @ExpectedToFail("W18: a late copy commits once the writer has forgotten its refusal")
+  @ExpectedToFail("W17, W18: a late copy commits once the writer has forgotten its refusal")
   void aLateCopyIsKnownAfterAnyNumberOfRefusals() {
     refuseOthers(8300);
     rig.a.commit("undo", UNDO);
