@@ -225,6 +225,26 @@ class RecordsTest {
   }
 
   @Test
+  void aPullWithBareKeysIsReadByNameOrRefused(@TempDir Path dir) {
+    record Person(String name, Long age) {}
+    String query = "[:find [(pull ?e %s) ...] :where [?e :name]]";
+    try (Connection own = Embedded.open(dir)) {
+      own.transact(
+          """
+          [{:db/ident :name :db/valueType :db.type/string :db/cardinality :db.cardinality/one}
+           {:db/ident :age :db/valueType :db.type/long :db/cardinality :db.cardinality/one}]
+          """);
+      own.transact("[{:name \"Ada\" :age 36} {:name \"Bo\"}]");
+
+      assertThat(own.db().query(Person.class, query.formatted("[:name :age]")))
+          .containsExactlyInAnyOrder(new Person("Ada", 36L), new Person("Bo", null));
+      assertThatThrownBy(
+              () -> own.db().query(Person.class, query.formatted("[:name [:age :as :aeg]]")))
+          .hasMessageStartingWith("Person needs a column named age");
+    }
+  }
+
+  @Test
   void aNestedEntityIsThereThoughItLacksEveryValue() {
     record Bare(@Ident("claim/reserve") Optional<BigDecimal> reserve) {}
     record Link(

@@ -191,10 +191,15 @@ final class RecordShape {
       keys.add(names.atBasis(spelling));
     }
     for (String column : component.columns()) {
-      // An attribute with no namespace is not a column of the same name, as a key from :as is.
+      // Among attributes that have a namespace, one that has none is not a column of the same name,
+      // as a key from :as is.
       Keyword key = new Keyword(column);
-      if (isRow || !map.containsKey(key) || !PulledEntity.nameOf(map, key).equals(key)) {
+      if (isRow
+          || !map.containsKey(key)
+          || !PulledEntity.nameOf(map, key).equals(key)
+          || hasOnlyBareKeys(map)) {
         keys.add(column);
+        keys.add(key);
       }
     }
     for (Object key : keys) {
@@ -202,12 +207,26 @@ final class RecordShape {
         return map.get(key);
       }
     }
-    if (isRow) {
+    // A pull leaves out what has no value, so only a key that nothing takes shows a wrong name.
+    if (isRow || (hasOnlyBareKeys(map) && !map.keySet().stream().allMatch(this::isColumn))) {
       throw VarveException.invalid(
           "%s needs a column named %s, and the row has only %s"
               .formatted(type.getSimpleName(), component.columns().getLast(), map.keySet()));
     }
     return null;
+  }
+
+  private boolean hasOnlyBareKeys(Map<?, ?> map) {
+    return map.keySet().stream()
+        .noneMatch(key ->
+            key instanceof Keyword keyword
+                && (keyword.text().indexOf('/') > 0
+                    || components.stream().anyMatch(one -> one.spellings().contains(keyword))));
+  }
+
+  private boolean isColumn(Object key) {
+    Object name = key instanceof Keyword(String text) ? text : key;
+    return components.stream().flatMap(one -> one.columns().stream()).anyMatch(name::equals);
   }
 
   private static List<Keyword> spellings(RecordComponent component) {
