@@ -110,7 +110,8 @@ final class Arguments {
           way -> {
             for (int i = 0; i < way.length; i++) {
               way[i] =
-                  Typing.of(graph, nodes.get(i), (Given) Objects.requireNonNull(way[i]), budget);
+                  Typing.of(
+                      graph, nodes.get(i), (Given) Objects.requireNonNull(way[i]), false, budget);
             }
             budget.hold(TYPED_BYTES * way.length);
             ways.add(way);

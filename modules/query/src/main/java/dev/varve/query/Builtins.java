@@ -371,7 +371,11 @@ final class Builtins {
   /** Asks about the members of a vector too, which is all that JSON can send. */
   private static boolean contains(Builtin.Arguments args) {
     Object held = args.held().getFirst();
-    for (Object item : args.items(0)) {
+    Builtin.Arguments written =
+        held instanceof Given given && given.varies()
+            ? new Builtin.Arguments(List.of(given.raw()), args.db())
+            : args;
+    for (Object item : written.items(0)) {
       if (Ordering.same(
           held instanceof Given given && item != null ? given.part(item, item) : item,
           args.held().get(1),

@@ -175,6 +175,7 @@ public final class Datalog {
             query,
             budget,
             column -> count(context, column),
+            pullers,
             mayRepeat,
             end + 1,
             streamed || start > 0);

@@ -39,15 +39,17 @@ import org.jspecify.annotations.Nullable;
  * @param raw as it was written, which each data pattern reads in its own attribute and source
  * @param value what it means to functions and in the answer, once {@link Typing} has found that
  * @param namesNothing whether some name in it has no entity, and so is still a name in the value
+ * @param varies whether it is a rule's constant that meets several types, as when the rule is used
+ *     for several attributes. It then takes the type of a given value too
  */
-record Given(Object raw, Object value, boolean namesNothing) {
+record Given(Object raw, Object value, boolean namesNothing, boolean varies) {
   /** Stands in a row for a variable that is bound to nil. */
   enum Nil {
     NIL
   }
 
   Given(Object raw) {
-    this(raw, raw, false);
+    this(raw, raw, false, false);
   }
 
   static Given of(@Nullable Object written) {
@@ -59,7 +61,8 @@ record Given(Object raw, Object value, boolean namesNothing) {
     return new Given(
         Objects.requireNonNull(Values.spelling(raw)),
         Objects.requireNonNull(Values.spelling(value)),
-        namesNothing);
+        namesNothing,
+        varies);
   }
 
   /** Returns what a row holds as a plain value. */
@@ -70,9 +73,7 @@ record Given(Object raw, Object value, boolean namesNothing) {
 
   /** As {@link #plain}, but an entity keeps the name that the caller knows it by. */
   static @Nullable Object asNamed(@Nullable Object held) {
-    return held instanceof Given given && given.value instanceof Long && namesEntity(given.raw)
-        ? given.raw
-        : plain(held);
+    return held instanceof Given given && given.isNameOfEntity() ? given.raw : plain(held);
   }
 
   /**
@@ -80,6 +81,9 @@ record Given(Object raw, Object value, boolean namesNothing) {
    * be.
    */
   static @Nullable Object like(@Nullable Object held, @Nullable Object other, @Nullable Db db) {
+    if (held instanceof Given one && one.varies && other instanceof Given two && !two.varies) {
+      return like(held, plain(other), db);
+    }
     if (!(held instanceof Given given) || other instanceof Given || other == null) {
       return plain(held);
     }
@@ -114,6 +118,11 @@ record Given(Object raw, Object value, boolean namesNothing) {
     }
   }
 
+  /** Tells whether all of it is one name, whose entity was found. */
+  boolean isNameOfEntity() {
+    return value instanceof Long && namesEntity(raw);
+  }
+
   /** Tells whether all of it is one name that has no entity. */
   @SuppressWarnings("ReferenceEquality")
   boolean isNameOfNothing() {
@@ -125,7 +134,8 @@ record Given(Object raw, Object value, boolean namesNothing) {
     return new Given(
         Objects.requireNonNullElse(written, Nil.NIL),
         Objects.requireNonNullElse(meant, Nil.NIL),
-        namesNothing);
+        namesNothing,
+        varies);
   }
 
   static boolean namesEntity(Object raw) {

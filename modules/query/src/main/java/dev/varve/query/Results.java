@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import dev.varve.model.Ids;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,6 +15,7 @@ final class Results implements Rows.Sink {
   private final Find find;
   private final List<Term.Variable> variables;
   private final Function<Find.Aggregated, @Nullable Long> count;
+  private final List<Answer.Puller> pullers;
   private final long wanted;
   private final boolean wantsAll;
   private final Sorter answer;
@@ -41,6 +43,7 @@ final class Results implements Rows.Sink {
       Program query,
       Budget budget,
       Function<Find.Aggregated, @Nullable Long> count,
+      List<Answer.Puller> pullers,
       boolean mayRepeat,
       long wanted,
       boolean spills) {
@@ -48,6 +51,7 @@ final class Results implements Rows.Sink {
     this.find = query.find();
     this.variables = query.body().head();
     this.count = count;
+    this.pullers = pullers;
     this.wanted = wanted;
     this.recentBytes = budget.batchBytes();
     this.wantsAll = spills && wanted > Integer.MAX_VALUE;
@@ -126,7 +130,8 @@ final class Results implements Rows.Sink {
    */
   Results sibling(Budget budget, int witness) {
     boolean watches = witness != Distinctness.NO_WITNESS;
-    Results part = new Results(query, budget, count, distinct != null && !watches, wanted, true);
+    Results part =
+        new Results(query, budget, count, pullers, distinct != null && !watches, wanted, true);
     part.witness = witness;
     part.witnessed = watches ? new SeenIds(budget) : null;
     return part;
@@ -182,9 +187,17 @@ final class Results implements Rows.Sink {
   /** Only a plain column shows a name. Whatever counts, pulls or keeps rows apart takes the id. */
   private @Nullable Object valueIn(@Nullable Object[] row, int position) {
     Object held = row[variables.get(position).slot()];
-    return held instanceof Given
-            && position < find.columns().size()
-            && find.columns().get(position) instanceof Find.Plain
+    if (!(held instanceof Given given)) {
+      return Given.plain(held);
+    }
+    for (Answer.Puller puller : pullers) {
+      if (puller.column() == position && given.isNameOfEntity()) {
+        // The name may have another holder in the pull's source than in the rest of the query.
+        long e = Probe.entity(puller.db(), given);
+        return e == Ids.NONE ? given.raw() : e;
+      }
+    }
+    return position < find.columns().size() && find.columns().get(position) instanceof Find.Plain
         ? Given.asNamed(held)
         : Given.plain(held);
   }

@@ -102,7 +102,7 @@ final class RowCodec {
       case Given given -> {
         writeValue(out.writeByte(GIVEN), given.raw());
         writeValue(out, given.isNameOfNothing() ? null : given.value());
-        out.writeByte(given.namesNothing() ? 1 : 0);
+        out.writeByte(given.namesNothing() ? 1 : 0).writeByte(given.varies() ? 1 : 0);
       }
       case Given.Nil _ -> out.writeByte(NIL);
       case Collection<?> items -> writeAll(out.writeByte(items instanceof Set ? SET : LIST), items);
@@ -136,7 +136,11 @@ final class RowCodec {
       }
       case GIVEN -> {
         Object raw = Objects.requireNonNull(readValue(in));
-        yield new Given(raw, Objects.requireNonNullElse(readValue(in), raw), in.readByte() != 0);
+        yield new Given(
+            raw,
+            Objects.requireNonNullElse(readValue(in), raw),
+            in.readByte() != 0,
+            in.readByte() != 0);
       }
       case NIL -> Given.Nil.NIL;
       case LIST -> Collections.<@Nullable Object>unmodifiableList(readAll(in));

@@ -56,12 +56,15 @@ final class TypeGraph {
    *
    * @param distance the calls on the way there. Passing a value to a rule does not count
    * @param compared whether one of those calls only compares the value, outside any tuple
+   * @param direct false if the value is only compared with an argument that goes on to meet the
+   *     type. It then takes the type if it can, but need not
    */
-  record Met(Type type, int distance, boolean compared) {}
+  record Met(Type type, int distance, boolean compared, boolean direct) {}
 
   static final class Node {
     private final List<Type> types = new ArrayList<>(1);
     private final List<Edge> edges = new ArrayList<>(1);
+    private boolean isArgument;
 
     List<Type> ownTypes() {
       return types;
@@ -99,7 +102,8 @@ final class TypeGraph {
   }
 
   /** The caller is the outermost one by which the value has come into a rule. */
-  private record Visit(Node node, List<Integer> path, boolean compared, @Nullable Caller caller) {}
+  private record Visit(
+      Node node, List<Integer> path, boolean compared, boolean direct, @Nullable Caller caller) {}
 
   private record Reached(Visit visit, int distance) {}
 
@@ -120,6 +124,7 @@ final class TypeGraph {
   TypeGraph(Context context, Program query, Map<Term, List<Given>> arguments) {
     this.context = context;
     this.arguments = arguments;
+    arguments.keySet().forEach(variable -> node(query.flat(), variable).isArgument = true);
     add(null, query.flat());
     for (Rule rule : Rule.reachableFrom(query.flat().clauses())) {
       rule.bodies.forEach(body -> add(rule, body));
@@ -135,6 +140,11 @@ final class TypeGraph {
   /** Returns the bodies that will run: the query's own, and then those of its rules. */
   List<Body> bodies() {
     return bodies;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isOfRule(Body body) {
+    return body != bodies.getFirst();
   }
 
   Node node(Body body, Term term) {
@@ -160,6 +170,11 @@ final class TypeGraph {
     return namedKeys.getOrDefault(textOf(key), VALUE - 1);
   }
 
+  /** Tells whether a value is a map's key that some clause asks for by name. */
+  boolean isNamedKey(Object value, List<Integer> path) {
+    return !path.isEmpty() && path.getLast() == KEY && namedKeys.containsKey(textOf(value));
+  }
+
   /** Returns the types that a node's value, or a part of it, meets. The nearest come first. */
   List<Met> met(Node node, List<Integer> path, Budget budget) {
     return path.size() > DEEPEST_PATH
@@ -171,7 +186,7 @@ final class TypeGraph {
     Set<Met> met = new LinkedHashSet<>();
     Set<Visit> seen = new HashSet<>();
     Deque<Reached> waiting = new ArrayDeque<>();
-    waiting.add(new Reached(new Visit(origin.node(), origin.path(), false, null), 0));
+    waiting.add(new Reached(new Visit(origin.node(), origin.path(), false, true, null), 0));
     long heldBytes = 0;
     for (Reached at = waiting.poll(); at != null; at = waiting.poll()) {
       Visit visit = at.visit();
@@ -184,7 +199,7 @@ final class TypeGraph {
       for (Type type : visit.node().types) {
         // What may be anything may have any parts.
         if (visit.path().isEmpty() || type instanceof AnyFact || type instanceof Other) {
-          met.add(new Met(type, at.distance(), visit.compared()));
+          met.add(new Met(type, at.distance(), visit.compared(), visit.direct()));
         }
       }
       for (Edge edge : visit.node().edges) {
@@ -228,7 +243,8 @@ final class TypeGraph {
       }
     }
     boolean compared = from.compared() || (edge.way() == Way.COMPARED && path.isEmpty());
-    return new Visit(edge.to(), path, compared, caller);
+    boolean direct = from.direct() && !(from.compared() && from.node().isArgument);
+    return new Visit(edge.to(), path, compared, direct, caller);
   }
 
   private static boolean overlap(int place, int other) {
@@ -267,7 +283,9 @@ final class TypeGraph {
       node(body, pattern.at(Probe.A)).types.add(new AttributeName(db));
       addValue(node(body, pattern.at(Probe.V)), db, pattern.at(Probe.A), inRule);
       node(body, pattern.at(Probe.TX)).types.add(entity(db));
-    } else if (inRule || pattern.terms().stream().anyMatch(Term.Constant.class::isInstance)) {
+    } else if (inRule
+        || pattern.terms().stream()
+            .anyMatch(term -> term instanceof Term.Constant || arguments.containsKey(term))) {
       // The pattern picks some of the tuples, and the others may hold anything.
       pattern.terms().forEach(term -> node(body, term).types.add(new Other(null)));
     }
@@ -328,13 +346,13 @@ final class TypeGraph {
       case "second" -> join(Way.SAME, result, part(args.getFirst(), 1));
       case "last" -> join(Way.SAME, result, part(args.getFirst(), LAST));
       case "nth", "get" -> {
-        Object index =
-            call.args().get(1) instanceof Term.Constant(Given given) ? given.raw() : null;
+        Term key = inRule ? call.args().get(1) : asConstant(body, call.args().get(1));
+        Object index = key instanceof Term.Constant(Given given) ? given.raw() : null;
         if (index == null || index instanceof Long) {
           int place = index instanceof Long at ? Math.clamp(at, 0, Short.MAX_VALUE) : ITEM;
           join(Way.SAME, result, part(args.getFirst(), place));
         }
-        join(Way.SAME, result, part(args.getFirst(), valueUnder(call.args().get(1))));
+        join(Way.SAME, result, part(args.getFirst(), valueUnder(key)));
         join(Way.COMPARED, args.get(1), part(args.getFirst(), KEY));
         if (args.size() == 3) {
           addDefault(result, args.getLast(), call.args().getLast());
@@ -353,6 +371,23 @@ final class TypeGraph {
       case "ident", "keyword" -> result.types.add(new Stored(ValueType.KEYWORD, db));
       default -> result.types.add(new Other(null));
     }
+  }
+
+  /**
+   * An argument with one value picks a part just as a constant does, unless some other kind of
+   * clause may change what it means.
+   */
+  private Term asConstant(Body body, Term key) {
+    List<Given> values = arguments.getOrDefault(key, List.of());
+    return values.size() == 1
+            && key instanceof Term.Variable variable
+            && body.clauses().stream()
+                .filter(clause -> clause.slots().get(variable.slot()))
+                .allMatch(clause ->
+                    clause instanceof Clause.Call call
+                        && Set.of("nth", "get").contains(call.function().name()))
+        ? new Term.Constant(values.getFirst())
+        : key;
   }
 
   private static void addDefault(Node result, Node fallback, Term term) {

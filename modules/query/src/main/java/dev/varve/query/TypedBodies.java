@@ -59,7 +59,9 @@ final class TypedBodies {
     }
     return clause.renamed(term ->
         term instanceof Term.Constant(Given given)
-            ? new Term.Constant(Typing.of(graph, graph.node(body, term), given, context.budget()))
+            ? new Term.Constant(
+                Typing.of(
+                    graph, graph.node(body, term), given, graph.isOfRule(body), context.budget()))
             : term);
   }
 

@@ -35,6 +35,7 @@ final class Typing {
   private final boolean staysGiven;
 
   private boolean namesNothing;
+  private boolean meetsSeveralTypes;
 
   private Typing(TypeGraph graph, Node node, Budget budget, boolean staysGiven) {
     this.graph = graph;
@@ -44,10 +45,10 @@ final class Typing {
   }
 
   /** Types an argument or a constant. */
-  static Given of(TypeGraph graph, Node node, Given given, Budget budget) {
+  static Given of(TypeGraph graph, Node node, Given given, boolean inRule, Budget budget) {
     Typing typing = new Typing(graph, node, budget, true);
     Object value = Objects.requireNonNull(typing.meaning(given.raw(), List.of()));
-    return new Given(given.raw(), value, typing.namesNothing);
+    return new Given(given.raw(), value, typing.namesNothing, inRule && typing.meetsSeveralTypes);
   }
 
   /** Types a value of a source that is a list of tuples. */
@@ -64,6 +65,7 @@ final class Typing {
     if (staysGiven && met.stream().allMatch(Typing::onlySelectsAttribute)) {
       return parts(raw, path);
     }
+    meetsSeveralTypes |= staysGiven && !(raw instanceof Number) && areOfSeveralTypes(met);
     Met nearest = null;
     Object best = null;
     VarveException misfit = null;
@@ -86,14 +88,17 @@ final class Typing {
         if (e.code() != ErrorCode.INVALID) {
           throw e;
         }
-        misfit = misfit == null ? e : misfit;
+        misfit = misfit == null && one.direct() ? e : misfit;
       }
     }
     if (best != null) {
       namesNothing |= best instanceof Nothing;
       return best instanceof Nothing ? raw : best;
     }
-    if (misfit != null && !(raw instanceof Number) && !mayMeetItsLike(raw, met)) {
+    if (misfit != null
+        && !(raw instanceof Number)
+        && !mayMeetItsLike(raw, met)
+        && !graph.isNamedKey(raw, path)) {
       throw misfit;
     }
     return parts(raw, path);
@@ -107,6 +112,19 @@ final class Typing {
   /** Among equally near types, the one that a value already has wins, and any beats nothing. */
   private static int suits(Object value, Object raw) {
     return value instanceof Nothing ? 0 : Given.typeOf(value) == Given.typeOf(raw) ? 2 : 1;
+  }
+
+  private static boolean areOfSeveralTypes(List<Met> met) {
+    ValueType first = null;
+    for (Met one : met) {
+      if (one.type() instanceof TypeGraph.Stored stored) {
+        if (first != null && first != stored.type()) {
+          return true;
+        }
+        first = stored.type();
+      }
+    }
+    return false;
   }
 
   private static boolean onlySelectsAttribute(Met met) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,6 +99,81 @@ class TypingTest {
                 query.formatted("$ $then", ":claim/adjuster", "=", "[:desk/number 1]"),
                 List.of(now, facts(then))))
         .isEqualTo("[[2]]");
+  }
+
+  @Test
+  void aPullFindsANameInItsOwnSource() {
+    desk.transact("[{:desk/number 1 :desk/above :desk/head :claim/days 5}]");
+    List<Object> arguments =
+        List.of(
+            facts(desk.live.latest()), facts(then), Edn.parseAll("[:desk/number 1]").getFirst());
+
+    assertThat(
+            ask("(pull $then ?d [:desk/number]) (pull ?d [:claim/days]) :in $ $then ?d", arguments))
+        .isEqualTo("[[{:desk/number 1} {:claim/days 5}]]");
+    assertThat(
+            ask(
+                "(pull $then ?d [:desk/number]) ?x :in $ $then ?d :where [?d :claim/days ?x]",
+                arguments))
+        .isEqualTo("[[{:desk/number 1} 5]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [(= ?w "any")]              | "any" "any"  | [[1]]
+          [(= ?w "any")]              | :any "USD"   | [[1]]
+          [(= ?w "any")]              | "open" "any" | [[1]]
+          [(= ?w "any")]              | "shut" "any" | []
+          [(contains? #{"any"} ?w)]   | "any" "any"  | [[1]]
+          """)
+  void aRulesConstantTakesTheTypeOfEachUse(String wildcard, String args, String answer) {
+    String rules = "[[(fits ?v ?w) [(= ?v ?w)]] [(fits ?v ?w) " + wildcard + "]]";
+    desk.transact("[{:db/ident :claim/unit :db/valueType \"string\" :db/cardinality \"one\"}]");
+    desk.transact("[{:claim/number 1 :claim/unit \"USD\"}]");
+    List<Object> arguments = new ArrayList<>(List.of(facts(desk.live.latest()), rules));
+    arguments.addAll(Edn.parseAll(args));
+
+    assertThat(
+            ask(
+                """
+                ?n :in $ % ?status ?unit :where [?c :claim/number ?n] [?c :claim/status ?s]
+                [?c :claim/unit ?u] (fits ?s ?status) (fits ?u ?unit)
+                """,
+                arguments))
+        .isEqualTo(answer);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?l :in $ % ?m :where [_ :claim/number ?n] [(get ?m :else) ?e] [(get ?m ?n ?e) ?l]        | {1 "low" :else "high"} | [["high"] ["low"]]
+          ?r :in $ % ?m ?k :where [(get ?m ?k) ?l] [_ :claim/reserve ?r] [(> ?r ?l)]               | {"l" "10" "t" "a b"} "l" | [[10.5M]]
+          ?r :in $ % ?m ?i :where [(nth ?m ?i) ?l] [_ :claim/reserve ?r] [(> ?r ?l)]               | ["a b" "10"] 1         | [[10.5M]]
+          ?n :in $ % ?f :where [_ :claim/number ?n] (or-join [?n ?f] [(= ?f "all")] [(>= ?n ?f)])  | 2                      | [[2]]
+          ?n :in $ % $t ?k :where [$t ?k ?n] [_ :claim/number ?n]                                  | [["n" 1] ["c" "Oslo"]] "n" | [[1]]
+          """)
+  void aValueThatNeverReachesAnAttributeNeedNotFitIt(String query, String args, String answer) {
+    aGivenValueMeansTheSameEverywhere(query, args, answer);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?n :in $ % ?m ?k :where [(get ?m ?k) ?l] [_ :claim/number ?n] [(= ?n ?l)]                | {"l" 1 "t" "a b"} "t"
+          ?n :in $ % ?m :where [_ :claim/number ?n] [(get ?m ?n) ?l]                               | {"a b" 1}
+          ?n :in $ % ?f :where [_ :claim/number ?n] [(= ?n ?f)] [(!= ?n "a b")]                    | 1
+          """)
+  void oneThatDoesReachItMustFit(String query, String args) {
+    assertThatThrownBy(() -> aGivenValueMeansTheSameEverywhere(query, args, "[]"))
+        .isInstanceOf(VarveException.class)
+        .hasMessageContaining("a b");
   }
 
   @Test
