@@ -27,7 +27,6 @@ enum Difference {
   NO_FACTS(node -> node),
   ANY_ROW(node -> node),
   EQUALS_LOSES_ROWS(node -> node),
-  HALF_A_MEDIAN(node -> node),
   MISSED_UPSERT(node -> node),
   TUPLE_OUTSIDE_A_LIST(node -> node),
   IDLE_RETRACTION(node -> node),

@@ -142,7 +142,8 @@ final class QueryComparison {
                 }
                 + with);
 
-    Outcome datomic = question.askDatomic(translator);
+    Reference reference = new Reference(translator, draft, elements);
+    Outcome datomic = reference.ask(question, form);
     Outcome varve = question.askVarve();
     boolean single = form.equals("scalar") || form.equals("tuple");
     UnaryOperator<Object> comparable =
@@ -152,15 +153,15 @@ final class QueryComparison {
     BiFunction<Outcome, Question, Outcome> closest =
         (first, all) ->
             single && !first.refused() && !ours.refused() && !same(first.map(comparable), ours)
-                ? findRow(all, form, comparable, ours).orElse(first.map(comparable))
+                ? findRow(reference.ask(all, "relation"), form, comparable, ours)
+                    .orElse(first.map(comparable))
                 : first.map(comparable);
     judge(
         question,
         closest.apply(datomic, everyRow),
         ours,
         () ->
-            closest.apply(
-                question.withoutEquals().askDatomic(translator), everyRow.withoutEquals()));
+            closest.apply(reference.ask(question.withoutEquals(), form), everyRow.withoutEquals()));
     if (!with.isEmpty()) {
       draft.features.add(":with");
     }
@@ -169,8 +170,7 @@ final class QueryComparison {
 
   /** Either may give any one row, so Varve's has to be among all of Datomic's. */
   private Optional<Outcome> findRow(
-      Question everyRow, String form, UnaryOperator<Object> comparable, Outcome varve) {
-    Outcome all = everyRow.askDatomic(translator);
+      Outcome all, String form, UnaryOperator<Object> comparable, Outcome varve) {
     if (all.refused()) {
       return Optional.of(all);
     }
@@ -189,12 +189,6 @@ final class QueryComparison {
   /** Excuses Datomic's {@code =} only if Datomic gives Varve's answer to the query without it. */
   private void judge(
       Question question, Outcome datomic, Outcome varve, Supplier<Outcome> withoutEquals) {
-    if (question.toString().contains("(median ")
-        && !same(datomic, varve)
-        && same(withoutHalves(datomic), withoutHalves(varve))) {
-      report.difference(Difference.HALF_A_MEDIAN);
-      return;
-    }
     Outcome reference = datomic;
     if (!datomic.refused() && !varve.refused() && !same(datomic, varve)) {
       Outcome again = withoutEquals.get();
@@ -204,17 +198,6 @@ final class QueryComparison {
       }
     }
     report.judge(origin + " " + question, reference, varve);
-  }
-
-  /** Datomic drops the half from a median of whole numbers. */
-  private static Outcome withoutHalves(Outcome outcome) {
-    return outcome.map(answer ->
-        Answers.rewrite(
-            answer,
-            node ->
-                node instanceof Double half && Math.abs(half % 1) == 0.5
-                    ? (Object) half.longValue()
-                    : node));
   }
 
   /** Requires the identical answer from the clauses in another order, and counts the query. */
@@ -251,13 +234,6 @@ final class QueryComparison {
       functions.add("median");
     }
     String function = dice.pick(functions);
-    // Datomic collects the names that were given, and Varve their entities.
-    if (function.equals("distinct")
-        && variable.type().equals("mixed")
-        && (draft.inputs.containsKey(variable.name())
-            || draft.inputs.containsKey("[" + variable.name() + " ...]"))) {
-      function = "count-distinct";
-    }
     draft.features.add("aggregate " + function.replaceAll("\\d", "n"));
     return "(%s %s)".formatted(function, variable.name());
   }
