@@ -38,6 +38,7 @@ class CallsTest {
         .contains("log.append", "log.trim", "ref.vote", "segments.put", "segments.delete");
     assertThat(CALLS.stream().filter(rpc -> rpc.callers().contains(Role.PEER)).map(Rpc::name))
         .containsExactlyInAnyOrder(
+            "access.revoked",
             "feed.poll",
             "log.glance",
             "log.group",
