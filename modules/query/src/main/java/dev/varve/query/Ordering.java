@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The canonical order of whatever a query can hold, and when two such things are the same. */
 final class Ordering {
+  private static final BigDecimal COARSEST_ZERO = BigDecimal.valueOf(0, -1024);
+
   private Ordering() {}
 
   /**
@@ -83,6 +85,19 @@ final class Ordering {
       }
     }
     return value instanceof BigDecimal a && than instanceof BigDecimal b && a.scale() > b.scale();
+  }
+
+  /** Returns a value in the spelling that gives way to every other. */
+  static Object coarsest(Object value) {
+    if (value instanceof List<?> slots) {
+      return slots.stream()
+          .<@Nullable Object>map(slot -> slot == null ? null : coarsest(slot))
+          .toList();
+    }
+    if (value instanceof BigDecimal number) {
+      return number.signum() == 0 ? COARSEST_ZERO : number.stripTrailingZeros();
+    }
+    return value;
   }
 
   /** Gives a tuple the finer spelling of each value of an equal one. */

@@ -87,7 +87,9 @@ final class RuleStep implements Step {
     @Nullable Object[] next = row.clone();
     for (int i = 0; i < asked.size(); i++) {
       Object value = answer.values().get(i);
-      if (value != null && !Rows.unify(next, asked.get(i), value)) {
+      if (value != null
+          && !Rows.unify(
+              next, asked.get(i), plan.context().bodies().answer(use, asked.get(i), value))) {
         return;
       }
     }

@@ -6,9 +6,13 @@ import dev.varve.query.TypeGraph.Met;
 import dev.varve.query.TypeGraph.Node;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,9 @@ final class TypedBodies {
 
   /** The variables of a clause whose spelling, such as 1.5 or 1.50, may show in what it gives. */
   private final IdentityHashMap<Clause, BitSet> spellingsRead = new IdentityHashMap<>();
+
+  /** The variables of a rule's use that a data pattern beside it will spell, whichever is first. */
+  private final IdentityHashMap<Clause, BitSet> spelledByPatterns = new IdentityHashMap<>();
 
   /** Takes the variables of the query's own body that hold arguments. */
   void fill(Context context, TypeGraph graph, BitSet arguments) {
@@ -51,6 +58,14 @@ final class TypedBodies {
         && left.stream().anyMatch(other -> other != clause && binds(other).intersects(read));
   }
 
+  /** Returns a rule's answer for a term, with no say in the spelling if a data pattern has that. */
+  Object answer(Clause.Use use, Term term, Object value) {
+    BitSet spelled = spelledByPatterns.get(use);
+    return spelled != null && term instanceof Term.Variable variable && spelled.get(variable.slot())
+        ? Ordering.coarsest(value)
+        : value;
+  }
+
   private static Clause typed(Context context, TypeGraph graph, Body body, Clause clause) {
     if (clause instanceof Clause.Pattern pattern) {
       return context.source(pattern.source()) instanceof Source.Tuples tuples
@@ -65,7 +80,10 @@ final class TypedBodies {
             : term);
   }
 
-  /** Each pattern gets a source of its own, since two may give one column different types. */
+  /**
+   * Each pattern gets a source of its own, since two may give one column different types. It has
+   * only the tuples that its constants pick, and shares those that typing leaves as they are.
+   */
   private static Clause ofTypedTuples(
       Context context, TypeGraph graph, Body body, Clause.Pattern pattern, Source.Tuples source) {
     Budget budget = context.budget();
@@ -76,13 +94,24 @@ final class TypedBodies {
         List<@Nullable Object> cells = new ArrayList<>(columns.size());
         columns.forEach(
             column -> cells.add(Typing.ofCell(graph, column, tuple.get(cells.size()), budget)));
-        budget.hold(40 + 8L * cells.size());
-        tuples.add(cells);
+        if (picks(pattern, cells)) {
+          boolean unchanged = cells.equals(tuple.subList(0, cells.size()));
+          budget.hold(unchanged ? 8 : 40 + 8L * cells.size());
+          tuples.add(unchanged ? tuple : cells);
+        }
       }
     }
     Symbol name = new Symbol(pattern.source() + " " + context.named().size());
     context.named().put(name, new Source.Tuples(tuples));
     return new Clause.Pattern(pattern.text(), name, pattern.terms());
+  }
+
+  private static boolean picks(Clause.Pattern pattern, List<@Nullable Object> cells) {
+    return IntStream.range(0, cells.size())
+        .allMatch(i ->
+            !(pattern.at(i) instanceof Term.Constant(Given given))
+                || Ordering.same(
+                    given, Objects.requireNonNullElse(cells.get(i), Given.Nil.NIL), null));
   }
 
   private void findSpellings(Budget budget, TypeGraph graph, Body body, BitSet given) {
@@ -98,10 +127,44 @@ final class TypedBodies {
         if (arg instanceof Term.Variable variable
             && !given.get(variable.slot())
             && mayBeDecimal(budget, graph, graph.node(body, arg))) {
-          spellingsRead.computeIfAbsent(clause, _ -> new BitSet()).set(variable.slot());
+          boolean runsAnyTime =
+              clause instanceof Clause.Use use
+                  && all.stream()
+                      .anyMatch(other ->
+                          other instanceof Clause.Pattern && other.slots().get(variable.slot()))
+                  && !readsSpelling(budget, use, variable, new HashSet<>());
+          (runsAnyTime ? spelledByPatterns : spellingsRead)
+              .computeIfAbsent(clause, _ -> new BitSet())
+              .set(variable.slot());
         }
       }
     }
+  }
+
+  private record Parameter(Rule rule, int position) {}
+
+  /** Tells whether the spelling of a variable may show in something else that a clause gives. */
+  private static boolean readsSpelling(
+      Budget budget, Clause clause, Term variable, Set<Parameter> seen) {
+    budget.tick();
+    if (!(clause instanceof Clause.Use use)) {
+      return clause instanceof Clause.Call call
+          && call.binding() != null
+          && call.args().contains(variable);
+    }
+    for (int i = 0; i < use.args().size(); i++) {
+      if (use.args().get(i).equals(variable) && seen.add(new Parameter(use.rule(), i))) {
+        for (Body body : use.rule().bodies) {
+          Term parameter = body.head().get(i);
+          if (Collections.frequency(body.head(), parameter) > 1
+              || body.clauses().stream()
+                  .anyMatch(inner -> readsSpelling(budget, inner, parameter, seen))) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean mayBeDecimal(Budget budget, TypeGraph graph, Node variable) {

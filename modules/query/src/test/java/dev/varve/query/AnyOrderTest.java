@@ -25,6 +25,9 @@ class AnyOrderTest {
           """
           [[:claim/number 1] :claim/reserve ?v] [[:claim/number 2] :claim/reserve ?v] [(str ?v) ?q] | ["100.50"]
           [[:claim/number 1] :claim/reserve ?q] (or [[:claim/number 2] :claim/reserve ?q] [:db/doc :claim/reserve ?q]) | [100.5M]
+          [[:claim/number 2] :claim/reserve ?q] (or [[:claim/number 1] :claim/reserve ?q] [:db/doc :claim/reserve ?q]) | [100.50M]
+          [[:claim/number 3] :claim/reserve ?q] (or [[:claim/number 4] :claim/reserve ?q] [:db/doc :claim/reserve ?q]) | [0.0M]
+          [[:claim/number 1] :claim/reserve ?v] (or-join [?v ?q] (and [[:claim/number 2] :claim/reserve ?v] [(count "") ?q]) (and [[:claim/number 1] :claim/reserve ?v] [(str ?v) ?q])) | [0 "100.5"]
           [?c :claim/status :open] (due ?c ?q)                                                      | [3 5]
           [?c :claim/status :open] (dues ?c ?q)                                                     | [3 5]
           [?c :claim/status :open] [?c :claim/days ?q] (not-join [?q] [(quot 10 ?q) ?y] [(> ?y 9)]) | [2]
@@ -39,6 +42,7 @@ class AnyOrderTest {
         """
         [{:claim/number 1 :claim/status :open :claim/days 2 :claim/reserve 100.5M}
          {:claim/number 2 :claim/status :open :claim/tags 3 :claim/reserve 100.50M}
+         {:claim/number 3 :claim/reserve 0.0M} {:claim/number 4 :claim/reserve 0.00M}
          {:claim/status :held :claim/parts [{:claim/status :void :claim/days 0}]}]
         """);
     Random random = new Random(1);
