@@ -122,6 +122,11 @@ public final class Numbering {
   /** Checks the transactions that a write names, and returns it with bookmarks as numbers. */
   TxRequest checked(TxRequest request, @Nullable UUID from) {
     checkOwn(from);
+    return checkedSpeculation(request, from);
+  }
+
+  /** As for a write, but a speculation is a read, and may start from an ancestor's past. */
+  TxRequest checkedSpeculation(TxRequest request, @Nullable UUID from) {
     checkEntities(request.data(), from);
     return request.withEachUnchangedSince(given ->
         switch (given) {
@@ -151,9 +156,15 @@ public final class Numbering {
       }
       case Collection<?> items -> items.forEach(item -> checkEntities(item, from));
       case Object[] items -> checkEntities(Arrays.asList(items), from);
-      case Map<?, ?> map -> checkEntities(map.values(), from);
+      case Map<?, ?> map -> checkEntities(List.of(map.keySet(), map.values()), from);
       case null, default -> {}
     }
+  }
+
+  /** As {@link #checkEntities}, for a range that leaves out its end. */
+  void checkRange(@Nullable Object start, @Nullable Object end, @Nullable UUID from) {
+    checkEntities(start, from);
+    checkEntities(end instanceof Number after ? Long.valueOf(after.longValue() - 1) : end, from);
   }
 
   /**

@@ -265,7 +265,10 @@ final class PeerDatabase implements Database {
 
   @Override
   public Iterable<Fact> indexRange(Object attribute, @Nullable Object start, @Nullable Object end) {
-    return time.read(() -> facts(Scans.range(visible(), attribute, start, end)));
+    return time.read(() -> {
+      numbering().checkRange(start, end, shared.numbersFrom());
+      return facts(Scans.range(visible(), attribute, start, end));
+    });
   }
 
   @Override
@@ -329,7 +332,7 @@ final class PeerDatabase implements Database {
               .rules()
               .speculate(
                   db,
-                  numbering().checked(request, shared.numbersFrom()),
+                  numbering().checkedSpeculation(request, shared.numbersFrom()),
                   shared.host().name(),
                   shared.host().wallMicros(),
                   origin.position().live());

@@ -23,10 +23,17 @@ import org.jspecify.annotations.Nullable;
 public final class NamedTransactions {
   private static final Symbol RULES = new Symbol("%");
 
+  /** Functions that make a value of their arguments, and do not compare one with another. */
+  private static final Set<String> COMBINING =
+      Set.of("tuple", "str", "+", "*", "/", "quot", "rem", "mod");
+
   /** A variable of one body, or one call or constant. */
   private static final class Place {
     final List<Place> linked = new ArrayList<>();
     final List<@Nullable Object> values = new ArrayList<>();
+
+    /** For the arguments of a combining call, its result, which is all that one of them reaches. */
+    @Nullable Place result;
 
     void link(Place other) {
       linked.add(other);
@@ -34,9 +41,15 @@ public final class NamedTransactions {
     }
   }
 
+  private record Step(Place from, Place to) {
+    List<Place> onward() {
+      return to.result == null || to.result.equals(from) ? to.linked : List.of(to.result);
+    }
+  }
+
   private final IdentityHashMap<Body, Map<Integer, Place>> variables = new IdentityHashMap<>();
   private final Map<Symbol, @Nullable Object> named = new HashMap<>();
-  private final Deque<Place> numbers = new ArrayDeque<>();
+  private final Deque<Step> numbers = new ArrayDeque<>();
 
   private NamedTransactions() {}
 
@@ -96,19 +109,29 @@ public final class NamedTransactions {
   }
 
   private void read(Body body, Clause.Call call) {
+    String name = call.function().name();
+    if (name.equals("ground")
+        && call.binding() != null
+        && call.args().getFirst() instanceof Term.Constant constant) {
+      bind(body, call.binding(), constant.value().raw());
+      return;
+    }
     Place in = new Place();
     Place out = new Place();
-    call.args().forEach(term -> in.link(place(body, term)));
+    if (name.equals("get-else")) {
+      in.link(place(body, call.args().getLast()));
+    } else if (!call.function().readsDatabase()) {
+      call.args().forEach(term -> in.link(place(body, term)));
+    }
     if (call.binding() != null) {
       call.binding().terms().forEach(term -> out.link(place(body, term)));
     }
-    switch (call.function().name()) {
-      case "t->tx" -> numbers.add(in);
-      case "tx->t" -> numbers.add(out);
+    switch (name) {
+      case "t->tx" -> numbers.add(new Step(in, in));
+      case "tx->t" -> numbers.add(new Step(out, out));
       default -> {
-        if (!call.function().readsDatabase()) {
-          in.link(out);
-        }
+        in.link(out);
+        in.result = COMBINING.contains(name) ? out : null;
       }
     }
   }
@@ -129,11 +152,18 @@ public final class NamedTransactions {
   private List<Long> entities() {
     List<Long> entities = new ArrayList<>();
     Set<Place> seen = new HashSet<>();
+    Set<Step> taken = new HashSet<>();
     while (!numbers.isEmpty()) {
-      Place place = numbers.remove();
-      if (seen.add(place)) {
-        numbers.addAll(place.linked);
-        place.values.forEach(value -> collect(value, entities));
+      Step step = numbers.remove();
+      if (seen.add(step.to())) {
+        step.to().values.forEach(value -> collect(value, entities));
+      }
+      for (Place place : step.onward()) {
+        Step next = new Step(step.to(), place);
+        // Turning back would lead from a combined value to its other parts.
+        if (!place.equals(step.from()) && taken.add(next)) {
+          numbers.add(next);
+        }
       }
     }
     return entities;

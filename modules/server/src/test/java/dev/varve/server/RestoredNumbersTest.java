@@ -98,6 +98,7 @@ class RestoredNumbersTest {
         "pull 'entity': E.0, 'pattern': ['*']",
         "query 'query': '[:find ?a :where [E :db/txAuthor ?a]]'",
         "query 'query': '[:find ?a :in $ [?t ...] :where [?t :db/txAuthor ?a]]', 'args': [[E]]",
+        "query 'query': '[:find ?a :where [(ground {E 1}) [[?t _]]] [?t :db/txAuthor ?a]]'",
         "datoms 'index': 'eavt', 'components': [E]",
         "history 'entity': E",
         "diff 'entity': E, 'from': 1",
@@ -119,6 +120,10 @@ class RestoredNumbersTest {
         ":in $ [[_ ?t]] :where [?tx :db/txAuthor ?a] [(tx->t ?tx) ?t]]', 'args': [[[1, T]]]",
         ":where [?tx :db/txAuthor ?a] [(tx->t ?tx) ?t] (not [(< ?t T)])]'",
         ":in $ % ?t :where (by ?t ?a)]', 'args': ['[[(by ?n ?a) [(t->tx ?n) ?x] [?x :db/txAuthor ?a]]]', T]",
+        ":where [(get-else $ :db/doc :is/long T) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]'",
+        ":where [(ground [[0 T]]) [[_ ?t]]] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]'",
+        ":where [?tx :db/txAuthor ?a] [(tx->t ?tx) ?t] [(tuple ?t 0) ?p] [(tuple T 0) ?q] [(= ?p ?q)]]'",
+        ":where [?tx :db/txAuthor ?a] [(tx->t ?tx) ?t] [(- ?t T) ?d] [(zero? ?d)]]'",
         ":in $ % :where (by ?a)]', 'args': ['[[(by ?a) [E :db/txAuthor ?a]]]']",
         ":in $ $l :where [$l ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]', 'args': [[[T]]]"
       })
@@ -136,6 +141,40 @@ class RestoredNumbersTest {
         "[:find (max ?t) . :in $ ?most :where [_ :is/long ?n ?tx] [(< ?n ?most)] [(tx->t ?tx) ?t]]";
     assertThat(http.ok("query", "{'query': '" + query + "', 'args': [" + t + "]}").at("result"))
         .isEqualTo(t + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[(< ?n T)] [(tuple ?t ?n) ?k]",
+        "[(< ?n T)] [(tuple ?t ?n) ?k] [(some? ?k)]",
+        "[(< ?n T)] [(str ?t ?n) ?k]",
+        "[(quot ?t T) ?k]",
+        "[(ground [[1 T]]) [[?t ?k]]]"
+      })
+  void aNumberThatOnlyStandsBesideATransactionsIsNone(String clauses) {
+    String query = "[:find ?k :where [_ :is/long ?n ?tx] [(tx->t ?tx) ?t] " + clauses + "]";
+    http.ok("query", "{'query': '" + query.replace("T", "" + t) + "'}");
+  }
+
+  @Test
+  void aRangeNeedsItIfAnEndIsSuchATransaction() {
+    long firstLost = Ids.transaction(varve.info().forks().getFirst().t() + 1);
+    String attribute = "is/long";
+    varve.db().indexRange(attribute, null, firstLost);
+    assertThatThrownBy(() -> varve.db().indexRange(attribute, firstLost, null))
+        .hasMessageContaining("lost");
+    assertThatThrownBy(() -> varve.db().indexRange(attribute, null, firstLost + 1))
+        .hasMessageContaining("lost");
+  }
+
+  @Test
+  void theParentsIdentityAllowsASpeculationOnTheSharedPast() {
+    String query = "'query': '[:find ?n . :where [?e :claim/number ?n] [?e :is/long 77]]'";
+    String with = "'with': [{'claim/number': 'imagined', 'is/long': 77}]";
+    String body =
+        "{%s, %s, 'asOf': %d, 'db': '%s'}".formatted(query, with, fork.t(), fork.parent());
+    assertThat(http.ok("query", body).at("result")).isEqualTo("imagined");
   }
 
   @Test
