@@ -190,13 +190,29 @@ public final class Restore {
         admin.await(writer.append(batch));
         t = batch.end().t();
       }
-      long nowMicros = Math.max(admin.wallMicros(), admin.await(quorum.clockMicros()));
+      long nowMicros = presentMicros(admin, quorum);
       Position last = reached.max(end).max(end.live() ? new Position(0, nowMicros, true) : end);
       admin.await(writer.append(Batch.watermark(last)));
       admin.await(writer.confirm());
       admin.await(quorum.log().trim(sealedT));
       return Math.max(last.settledMicros(), nowMicros);
     }
+  }
+
+  /**
+   * Returns the later of this clock and the cluster's. It has to be a date that the log accepts,
+   * since even an import settles it when it goes live.
+   */
+  private static long presentMicros(Host admin, QuorumClient quorum) {
+    long own = admin.wallMicros();
+    long cluster = admin.await(quorum.clockMicros());
+    long leadMs = LogConfig.defaults().maxClockLead().toMillis();
+    if (own - cluster > leadMs * 1000) {
+      throw VarveException.invalid(
+          "this machine's clock is more than %d ms ahead of storage's: set the clocks, and restore again"
+              .formatted(leadMs));
+    }
+    return Math.max(own, cluster);
   }
 
   private Batch read(long afterT, int maxBytes) {

@@ -153,6 +153,30 @@ class BackupTest {
     assertThat(child.peer().db(Basis.NEWEST.asOf(live)).t()).isEqualTo(3);
   }
 
+  @Test
+  void aRestoredImportGoesLiveAfterTheDatesThatItLost() throws IOException {
+    Rig parent = Rig.created(4, true);
+    parent.peer().transact("[]");
+    Disk disk = parent.admin.disk();
+    Backup.run(parent.running(), disk, _ -> {});
+    goLive(parent);
+    Instant answered = parent.peer().transact("[]").instant();
+    Rig child = new Rig(parent.world, "child-");
+    Restore restore = Restore.checked(BackupSource.of(parent.admin, disk), _ -> {});
+    child.admin.jumpClock(Duration.ofMinutes(10));
+    assertThatThrownBy(() -> restore.into(child.admin, child.cluster, _ -> {}))
+        .hasMessageContaining("ahead of storage's");
+    child.admin.jumpClock(Duration.ofMinutes(-10).plusMillis(1900));
+    restore.into(child.admin, child.cluster, _ -> {});
+    child.start(Role.TRANSACTOR, Role.INDEXER);
+    child.peer().transact("[]");
+    goLive(child);
+    TxResult live = child.peer().transact("[]");
+
+    assertLost(child.peer(), Basis.NEWEST.asOf(answered));
+    assertThat(child.peer().db(Basis.NEWEST.asOf(live.instant())).t()).isEqualTo(live.t());
+  }
+
   private static void goLive(Rig rig) {
     Address writer = rig.cluster.nodes(Role.TRANSACTOR).getFirst().address();
     rig.world.await(

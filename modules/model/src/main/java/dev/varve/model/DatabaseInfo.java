@@ -28,6 +28,11 @@ public record DatabaseInfo(UUID id, List<Fork> forks) {
     return forks.stream().filter(fork -> fork.parent.equals(ancestor)).findAny().orElse(null);
   }
 
+  /** Returns the last date that a restore has lost, or {@link Position#NEVER}. */
+  public long lastLostMicros() {
+    return forks.stream().mapToLong(Fork::restoredMicros).max().orElse(Position.NEVER);
+  }
+
   /** Returns the identity of a database that is restored from a backup of this one. */
   public DatabaseInfo restoredAs(UUID child, Position backupEnd, long restoredMicros) {
     Fork fork = new Fork(id, backupEnd.t(), backupEnd.settledMicros(), restoredMicros);

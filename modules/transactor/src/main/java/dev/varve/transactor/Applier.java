@@ -3,6 +3,7 @@ package dev.varve.transactor;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.index.run.Runs;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
@@ -49,6 +50,7 @@ final class Applier implements AutoCloseable {
   private static final int NOVELTY_BYTES_PER_DATOM = 128;
 
   private final Host host;
+  private final DatabaseInfo database;
   private final LiveDb live;
   private final TxRules rules;
   private final Committer committer;
@@ -71,6 +73,7 @@ final class Applier implements AutoCloseable {
 
   Applier(
       Host host,
+      DatabaseInfo database,
       LiveDb live,
       TxRules rules,
       Committer committer,
@@ -79,6 +82,7 @@ final class Applier implements AutoCloseable {
       TransactorConfig config,
       Consumer<Throwable> fail) {
     this.host = host;
+    this.database = database;
     this.live = live;
     this.rules = rules;
     this.committer = committer;
@@ -119,10 +123,14 @@ final class Applier implements AutoCloseable {
     scheduleDrain();
   }
 
-  /** Ends importing, and calls back once that has committed. */
+  /**
+   * Ends importing, and calls back once that has committed. Whatever the clock says, no later
+   * transaction gets a date that a restore has lost.
+   */
   void goLive(Consumer<Position> then) {
     run(() -> {
-      position = new Position(position.t(), position.settledMicros(), true);
+      long settled = Math.max(position.settledMicros(), database.lastLostMicros());
+      position = new Position(position.t(), settled, true);
       settle();
       committer.confirm(then);
     });

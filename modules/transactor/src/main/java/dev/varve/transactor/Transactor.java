@@ -7,6 +7,7 @@ import dev.varve.feed.FeedServer;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
 import dev.varve.index.root.StoredDatabase;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Position;
@@ -358,8 +359,10 @@ public final class Transactor implements AutoCloseable {
         catchUp(follower, live, start, ended);
         progress.set(committer::committed);
         Tickets tickets = new Tickets(writer.epoch(), host::nowNs, awaitUnlessClosing(refusals));
+        DatabaseInfo database = opened.root().database();
         try (Applier applier =
-                new Applier(host, live, rules, committer, retries, tickets, config, fail);
+                new Applier(
+                    host, database, live, rules, committer, retries, tickets, config, fail);
             SlowAnswers slow = new SlowAnswers(host, this::background, LOG::warn)) {
           return write(
               new Term(
