@@ -14,6 +14,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.runtime.FifoCache;
+import dev.varve.runtime.Hurry;
 import dev.varve.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -317,6 +318,7 @@ public final class Sieves {
     }
     recent.sort(Index.EAVT.historyOrder());
     if (afterT < sweptT) {
+      Hurry.beforeSlowWork();
       List<Runs.Read> read = List.of(new Runs.Read(scan(key), afterT, sweptT, false));
       Runs.Fetched indexed =
           source.host.await(source.runs.read(runs -> runs.fetch(read, MOST_CHANGES))).getFirst();
