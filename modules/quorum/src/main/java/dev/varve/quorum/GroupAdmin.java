@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -224,6 +225,7 @@ final class GroupAdmin {
     if (next.size() == from.members().size() && next.containsAll(from.members())) {
       return from;
     }
+    checkNoneHasLeft(from, next);
     checkCanTakeOver(from, next);
     Group joint = new Group(from.generation() + 1, from.members(), next);
     RefReader.Ref last = host.await(refs.read(Protocol.GROUP_REF));
@@ -237,6 +239,21 @@ final class GroupAdmin {
       }
     }
     throw new VarveException(ErrorCode.UNAVAILABLE, "another change of the log group came first");
+  }
+
+  /** A lone member on an old disk would not ask such a node whether the group had grown. */
+  private void checkNoneHasLeft(Group from, List<Member> next) {
+    for (Probed member : probe(from.members())) {
+      Map<String, Long> known =
+          member.report == null ? Map.of() : member.report.stamp().incarnations();
+      for (Member joining : next) {
+        if (!from.includes(joining.name())
+            && Objects.equals(known.get(joining.name()), Standing.LEFT)) {
+          throw VarveException.invalid(
+              joining.name() + " has left or was given up, so it cannot join: use a new node");
+        }
+      }
+    }
   }
 
   /** With a node down, the newcomers need a voting majority of the new list to vouch for them. */
