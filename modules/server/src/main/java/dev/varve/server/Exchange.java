@@ -77,7 +77,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private final Gate.Visitor gate;
   private final Calls calls;
   private final Backlog backlog = new Backlog();
-  private final RequestDecoder decoder = new RequestDecoder();
+  private final RequestDecoder decoder = new RequestDecoder(backlog::isEmpty);
   private final Lobby lobby;
   private Lobby.@Nullable Seat seat;
   private int unsentBytes;
@@ -89,6 +89,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private boolean streaming;
   private boolean streamingCsv;
   private boolean advancing;
+  private boolean resuming;
 
   /** Set while a plain end of the connection would pass for the end of the reply. */
   private boolean resetOnClose;
@@ -101,6 +102,9 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   /** A request that arrives now was sent after this: the connection's start, or its last reply. */
   private long quietSinceNs;
+
+  /** That time when the bytes in the decoder arrived. */
+  private long readAfterNs;
 
   /** That time for each request in the backlog. */
   private final Queue<Long> sentAfterNs = new ArrayDeque<>();
@@ -126,6 +130,10 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     context.pipeline().addBefore(context.name(), null, encoder);
     seat =
         lobby.enter(() -> {
+          LOG.atLevel(gate.hasShownToken() ? Level.WARN : Level.DEBUG)
+              .log(
+                  "Closing the connection from {}: the memory for connections is full",
+                  context.channel().remoteAddress());
           backlog.clear();
           decoder.forget();
           closeAtOnce(context);
@@ -155,8 +163,11 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       ReferenceCountUtil.release(message);
       return;
     }
+    if (!resuming) {
+      readAfterNs = quietSinceNs;
+    }
     if (message instanceof HttpRequest) {
-      sentAfterNs.add(quietSinceNs);
+      sentAfterNs.add(readAfterNs);
     }
     backlog.add((HttpObject) message);
     advance(context);
@@ -220,6 +231,12 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       }
     }
     advancing = false;
+    if (backlog.isEmpty() && context.channel().isActive() && decoder.canResume()) {
+      resuming = true;
+      decoder.resume(context.pipeline());
+      resuming = false;
+      weigh();
+    }
     if (!inputEnded) {
       context.channel().config().setAutoRead(backlog.isEmpty());
     } else if (running == null && !sending) {

@@ -1,14 +1,21 @@
 package dev.varve.server;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes one connection's requests, and knows how much memory an unfinished one takes. */
+/**
+ * Decodes one connection's requests as they are wanted, since bytes take far less memory than what
+ * they become, and knows how much it holds.
+ */
 final class RequestDecoder extends HttpRequestDecoder {
   private static final int MAX_HEAD_BYTES = 16 << 10;
   private static final int CHUNK_BYTES = 64 << 10;
@@ -16,18 +23,53 @@ final class RequestDecoder extends HttpRequestDecoder {
   /** A header of three bytes becomes several objects. */
   private static final int HEAP_PER_HEAD_BYTE = 40;
 
+  private final BooleanSupplier wanted;
+  private boolean decoding;
+  private boolean inputEnded;
   private @Nullable HttpMessage unfinished;
   private long unfinishedBytes;
 
   /** The decoder keeps a buffer as long as the longest line that it has seen. */
   private long longestBytes;
 
-  RequestDecoder() {
+  RequestDecoder(BooleanSupplier wanted) {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
             .setMaxHeaderSize(MAX_HEAD_BYTES)
             .setMaxChunkSize(CHUNK_BYTES));
+    this.wanted = wanted;
+  }
+
+  /** Tells whether bytes are left that nothing but {@link #resume} or a read will decode. */
+  boolean canResume() {
+    return !decoding && !inputEnded && actualReadableBytes() > 0;
+  }
+
+  void resume(ChannelPipeline pipeline) {
+    ChannelHandlerContext context = pipeline.context(this);
+    try {
+      channelRead(context, Unpooled.EMPTY_BUFFER);
+    } catch (Exception e) {
+      context.fireExceptionCaught(e);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    decoding = true;
+    try {
+      super.channelRead(context, bytes);
+    } finally {
+      decoding = false;
+    }
+  }
+
+  /** Netty discards whatever is not decoded when the input ends. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    inputEnded |= event instanceof ChannelInputShutdownEvent;
+    super.userEventTriggered(context, event);
   }
 
   boolean isWithinHead() {
@@ -57,6 +99,9 @@ final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
+    if (!inputEnded && !wanted.getAsBoolean()) {
+      return;
+    }
     int start = in.readerIndex();
     super.decode(context, in, out);
     unfinishedBytes += in.readerIndex() - start;

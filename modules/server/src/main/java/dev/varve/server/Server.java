@@ -8,6 +8,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -44,6 +45,11 @@ public final class Server implements AutoCloseable {
 
   private static final Duration LAST_WORD = Duration.ofSeconds(1);
   private static final int MAX_THREADS = 8;
+
+  /** A connection that pipelines holds one read until its requests have had their turn. */
+  private static final int MAX_READ_BYTES = 16 << 10;
+
+  private static final int READS_PER_TURN = 16;
 
   /**
    * A reader's progress shows only once a third of this buffer is free. Left to itself it grows to
@@ -145,6 +151,13 @@ public final class Server implements AutoCloseable {
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(
+                        AdaptiveRecvByteBufAllocator.DEFAULT_MINIMUM,
+                        AdaptiveRecvByteBufAllocator.DEFAULT_INITIAL,
+                        MAX_READ_BYTES)
+                    .maxMessagesPerRead(READS_PER_TURN))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override

@@ -9,7 +9,12 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -34,6 +39,20 @@ class PipeliningTest {
       assertThat(
               numbers(http, http.request("pull", "{'entity': 1, 'pattern': ['*']}").repeat(20_000)))
           .hasSize(20_000);
+    }
+  }
+
+  @Test
+  void manyClientsThatPipelineAtOnceAreAllAnswered() throws Exception {
+    try (Connection connection = Embedded.open(dir.resolve("db"));
+        TestServer http = new TestServer(dir, connection, ServerConfig.defaults());
+        ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      String write =
+          http.request("transact", WRITE).replaceFirst("\r\n", "\r\n" + "a:b\r\n".repeat(100));
+      Callable<List<Long>> client = () -> numbers(http, write.repeat(60));
+      for (Future<List<Long>> replies : clients.invokeAll(Collections.nCopies(150, client))) {
+        assertThat(replies.get()).hasSize(60).isSorted();
+      }
     }
   }
 
