@@ -52,12 +52,6 @@ public final class Server implements AutoCloseable {
   private static final int READS_PER_TURN = 16;
 
   /**
-   * A reader's progress shows only once a third of this buffer is free. Left to itself it grows to
-   * megabytes, and a slow reader then looks like one that has stopped.
-   */
-  private static final int SEND_BUFFER_BYTES = 128 << 10;
-
-  /**
    * The node that a server speaks for.
    *
    * @param survey asks after the cluster's nodes, and may block
@@ -149,7 +143,6 @@ public final class Server implements AutoCloseable {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
@@ -220,6 +213,7 @@ public final class Server implements AutoCloseable {
   private void prepare(Channel channel, @Nullable SslContext ssl, Gate gate) {
     connections.add(channel);
     Lobby lobby = Objects.requireNonNull(lobbies.get(channel.eventLoop()));
+    channel.pipeline().addLast(new WriteRetry(calls.config.stall()));
     if (ssl != null) {
       channel.pipeline().addLast(ssl.newHandler(channel.alloc()));
     }

@@ -167,6 +167,22 @@ class StreamTest {
   }
 
   @Test
+  void aStreamThatTheSystemCanBufferFreesItsPlaceBeforeItIsRead() throws Exception {
+    ServerConfig oneStream =
+        new ServerConfig(
+            1000, 3500, 1 << 20, 1 << 20, 9, 1, Duration.ofMinutes(1), Duration.ofMinutes(5));
+    try (TestServer http = scanning(12_000, _ -> {}, oneStream);
+        Socket unread = ask(http, "1.0")) {
+      assertThat(unread.getInputStream().read()).isEqualTo('H');
+      for (int i = 0; i < 150 && http.post("datoms", SCAN).status() != 200; i++) {
+        Thread.sleep(100);
+      }
+      assertThat(http.post("datoms", SCAN).status()).isEqualTo(200);
+      assertThat(readAll(unread).endsWith("{'end':true,'rows':12000}\n")).isTrue();
+    }
+  }
+
+  @Test
   void aStreamEndsWhenItsTokenIsRevoked() throws IOException {
     try (TestServer http = scanning(150_000, _ -> {}, ServerConfig.defaults());
         Socket socket = ask(http, "1.0")) {
