@@ -88,3 +88,9 @@ and kills of the relay, transactors and indexers. 2,718 worklists, pulls, look-u
 | P88 | Not checked | |
 | P89 | Held, in part | One full disk, from which the node rejoined. Its health's text was not checked |
 | P90, P91, P92 | Not checked | |
+
+## One run after the first fixes
+
+At `8864e0c`, on eight busy cores, by a model that had written some of those fixes: `--seed 80101 --seconds 300 --rate 300 --faults old_disk_then_writer,empty_disk_then_storage,writers`.
+It had 192,156 calls, 68,677 transactions and 20 faults, and caught 49 of 49 planted errors. It was not clean: it reported `FALSE_CONFLICT` 207 times. Each was the step that sends a refused
+request anew, which does not yet give the [`attempt`](bugs/W18-late-duplicate.md) that this now needs, and so got `refused-before`. There was no other report.
