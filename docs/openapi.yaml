@@ -354,7 +354,7 @@ components:
       properties:
         data: { type: array, items: { type: [array, object] } }
         key: { type: string }
-        attempt: { type: integer, format: int64, minimum: 0, maximum: 9007199254740990, default: 0, description: Raise it to send anew a request that was refused under its key. }
+        attempt: { type: integer, format: int64, minimum: 0, maximum: 9007199254740990, default: 0, description: Raise it to use a key again after a refusal. }
         user: { type: string }
         reason: { type: string }
         timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }

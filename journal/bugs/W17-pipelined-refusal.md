@@ -1,5 +1,4 @@
 # W17: a pipelined write was saved after its retry was told `conflict`
-Status: open
 
 ## Found by
 
@@ -15,13 +14,13 @@ A request is dated by its connection's last reply, which says nothing of when a 
 
 ## Fix
 
-That of W18: the held request is a copy of the one that was refused, and does not commit whatever its date.
+While the writer remembers a key's refusal, that of W18: the held request has no higher `attempt`, and does not commit, whatever its date and whether or not the retry was changed.
 
-Left: as for W18. The date itself is still wrong, which matters once 8,192 other refusals have come between, or if the retry was a changed request.
+Beyond that it needs a true date, and the only one is the opening of its connection. The peer now sends that too. A keyed request whose connection is older than a forgotten refusal is `unavailable`, and the peer closes the connection so that the next try succeeds. So it never commits, however long it was held up.
 
 ## Cost
 
-That of W18.
+That of W18. A connection that stays open while the whole store of refusals turns over gets one `unavailable`.
 
 ## Tests
 

@@ -1,5 +1,4 @@
 # W18: a request that a proxy delivered late was saved after its conflict
-Status: open
 
 ## Found by
 
@@ -15,18 +14,22 @@ A request was dated by its connection, so a late copy on a new one looked like a
 
 ## Fix
 
-An HTTP request has an `attempt`, 0 unless given. Beside each refusal of a key, the writer stores the highest attempt that was refused of that very request, and only a higher one commits. If the rules would refuse it again, it gets their refusal, and otherwise the conflict `refused-before`, since the first refusal's particulars no longer hold. Calls from Java and imports cannot be late copies, and need no number. `varve transact` raises it when it is asked to.
+An HTTP request has an `attempt`, 0 unless given. Once a key has been refused, only a higher attempt commits. That holds for a changed request too, since one that was held up and one that was mended look alike. Calls from Java and imports cannot be late copies, and need no number. `varve transact` raises it by itself.
 
-Left: the writer remembers 8,192 refusals, which is a number and not a time. A copy that is held up for longer than those take, and that is dated after them, still commits. So does a held request that differs from the one that was refused under its key. Keeping refusals for a stated time at any rate needs a store that grows, such as a chain of refs.
+`Verdicts` keeps each key's highest refused attempt, and what each request was told, so that a copy is told the same. They are stored before anyone hears of them, compressed, in 32 refs of 256 KiB. A page makes way only when its room is needed, and never within 10 minutes. With no room, a refusal is not given: the answer is `overloaded`, which settles nothing. The last quarter of the room is paced, so that a flood slows refusals and does not stop them. A standby reads the pages ahead of a takeover.
+
+Three things are beyond it. A proxy that opens a new connection for a request after its refusal has been forgotten cannot be told from a new sender, unless every refused key is kept for ever. A refusal whose particulars pass 4 KiB is final, but is not repeated word for word. And what a peer refuses by itself, such as a body that it cannot parse, has no key that the writer hears of.
 
 ## Tried and failed
 
 At first a stored list took along refusals that the log had not confirmed yet, as it always had. One that rested on transactions which never committed then made a successor refuse a sound request. `FailoverTest` showed it through the call of release 0.2.0. Only confirmed refusals are stored now: `FinalRefusalTest.aRefusalThatRestsOnWhatNeverCommitsBindsNoSuccessor`.
 
+The first fix kept the highest attempt of each request among the last 8,192 refusals. That was three seconds' worth in a flood, did not cover a changed request, and answered a copy with `refused-before`. Those entries are still written and read, so that either release can take over from the other.
+
 ## Cost
 
-An HTTP client that sends a refused request anew under its key must raise `attempt`. Peers use a new call, `tx.relayedOffer`, so transactors are upgraded first. The refs of refusals keep their format and are twice as large, up to 400 KB. Speed was not measured.
+An HTTP client that uses a refused key again must raise `attempt`. Peers use a new call, `tx.forwardedOffer`, so transactors are upgraded first. A keyed refusal waits for one more write of a ref. Past about 200,000 keyed refusals in 10 minutes, a few hundred a second are given, and the rest are `overloaded`. Once the store has filled, transactors and log members hold up to 10 MiB more, and each journal file of 32 MiB starts with a copy. Speed was not measured.
 
 ## Tests
 
-`FinalRefusalTest.aLateCopyOfARefusedRequestSavesNothingThoughAHigherAttemptDoes` and `LateRequestTest.aCopyThatComesOnANewConnectionSavesNothing`. The check `late_duplicate`. `FinalRefusalTest.aLateCopyIsKnownAfterAnyNumberOfRefusals` shows what is left, and is expected to fail. `LateRequestTest.oneWhoseKeyWasRefusedMeanwhileSavesNothingUntilItIsSentAgain` now gives the attempt, and still demands that the write is saved.
+`FinalRefusalTest`, above all `aFloodIsOverloadedBeforeAnyRefusalIsForgottenEarly`, `anotherRequestUnderTheKeyNeedsAHigherAttemptToo` and `aCopyIsToldWhatTheFirstWasThoughTheRulesWouldNowSayOtherwise`. `LateRequestTest`. The check `late_duplicate`. Tests that expected `refused-before` or `unavailable` for a copy now demand the first refusal. The fault harness judges a conflict's value from the first attempt in doubt, since a resend may be told what that one was.

@@ -116,12 +116,15 @@ final class Transact implements Callable<Integer> {
       if (isNew || !FINAL.contains(e.code())) {
         throw e;
       }
-      long refused =
-          e instanceof ConflictException conflict
-                  && conflict.detail().reason() == ConflictException.Reason.REFUSED_BEFORE
-              ? Long.parseLong(String.valueOf(conflict.detail().actual()))
-              : 0;
-      fields.put("attempt", Math.max(refused + 1, System.currentTimeMillis()));
+      fields.put("attempt", System.currentTimeMillis());
+    }
+    try {
+      return client.call("/v1/transact", fields, options.format(), limit).body();
+    } catch (ConflictException e) {
+      if (e.detail().reason() != ConflictException.Reason.REFUSED_BEFORE) {
+        throw e;
+      }
+      fields.put("attempt", Long.parseLong(String.valueOf(e.detail().actual())) + 1);
       return client.call("/v1/transact", fields, options.format(), limit).body();
     }
   }

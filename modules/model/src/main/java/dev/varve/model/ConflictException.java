@@ -16,7 +16,7 @@ public final class ConflictException extends VarveException {
     CHANGED,
     /** An entity check or a transaction function refused the change. */
     CHECK,
-    /** The same request was refused under its key, and nothing shows that this is a new attempt. */
+    /** A request with its key was refused, and nothing shows that this is a new attempt. */
     REFUSED_BEFORE;
 
     /** Returns the name used in error replies, such as {@code key-reused}. */

@@ -13,14 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param age how long ago the client may have sent it. If its key was refused since, it fails as
  *     {@code UNAVAILABLE}
  * @param attempt the client's count, if the request came by a way that may deliver it late or
- *     twice. Once it has been refused under its key, only a higher attempt commits
+ *     twice. Once its key has been refused, only a higher attempt commits
+ * @param connectionAge how long ago the client's connection was opened, which is the most that the
+ *     request can have been on its way. It counts only beside an attempt
  */
 public record Sender(
     @Nullable String client,
     @Nullable String adminToken,
     @Nullable UUID database,
     Duration age,
-    @Nullable Long attempt) {
+    @Nullable Long attempt,
+    Duration connectionAge) {
   /** This process itself. */
   public static final Sender SELF = new Sender(null, null, null, Duration.ZERO);
 
@@ -28,6 +31,16 @@ public record Sender(
   public Sender(
       @Nullable String client, @Nullable String adminToken, @Nullable UUID database, Duration age) {
     this(client, adminToken, database, age, null);
+  }
+
+  /** Makes one whose connection is no older than its request. */
+  public Sender(
+      @Nullable String client,
+      @Nullable String adminToken,
+      @Nullable UUID database,
+      Duration age,
+      @Nullable Long attempt) {
+    this(client, adminToken, database, age, attempt, age);
   }
 
   @Override

@@ -132,7 +132,9 @@ public final class WriterClient implements AutoCloseable {
     Long attempt = sender.attempt();
     if (attempt != null) {
       TxProtocol.Relayed relayed = new TxProtocol.Relayed(offer, attempt, adminToken);
-      return host.network().call(writer, TxProtocol.RELAYED, relayed, limit);
+      long openNs = Math.max(0, sender.connectionAge().minus(sender.age()).toNanos());
+      TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, openNs);
+      return host.network().call(writer, TxProtocol.FORWARDED, call, limit);
     }
     return adminToken == null
         ? host.network().call(writer, TxProtocol.OFFER, offer, limit)

@@ -122,13 +122,15 @@ final class Api {
     UUID database = request.database();
     long attempt = request.number("attempt", 0, (1L << 53) - 2, 0);
     try {
-      Sender sender = new Sender(name, null, database, request.age(), attempt);
+      Sender sender =
+          new Sender(name, null, database, request.age(), attempt, request.connectionAge());
       return await(connection.transactFor(sender, transaction, request.timeout()), request);
     } catch (CompletionException refusal) {
       if (secret == null || VarveException.from(refusal).code() != ErrorCode.FORBIDDEN) {
         throw refusal;
       }
-      Sender admin = new Sender(name, secret, database, request.age(), attempt);
+      Sender admin =
+          new Sender(name, secret, database, request.age(), attempt, request.connectionAge());
       return await(connection.transactFor(admin, transaction, request.timeLeft()), request);
     }
   }

@@ -29,7 +29,7 @@ final class Call {
   private final @Nullable Client client;
   private final BodyBudget budget;
   private final int maxBodyBytes;
-  private final long sentAfterNs;
+  private final Arrival arrival;
   private byte[] body = new byte[0];
   private int bodyBytes;
   private int values;
@@ -44,8 +44,8 @@ final class Call {
       @Nullable Client client,
       BodyBudget budget,
       int maxBodyBytes,
-      long sentAfterNs) {
-    this.sentAfterNs = sentAfterNs;
+      Arrival arrival) {
+    this.arrival = arrival;
     this.route = route;
     this.uri = uri;
     this.bodyFormat = bodyFormat;
@@ -102,7 +102,7 @@ final class Call {
     } else if (route.kind() != Route.Kind.MONITOR) {
       fields = queryFields();
     }
-    Request parsed = new Request(route, fields, client, startNs, sentAfterNs);
+    Request parsed = new Request(route, fields, client, startNs, arrival);
     request = parsed;
     return parsed;
   }

@@ -3,6 +3,7 @@ package dev.varve.server;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.tx.TxProtocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -71,6 +72,12 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private static final HttpHeadersFactory OWN_HEADERS =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
+  /**
+   * The writer takes no keyed write from a connection that is older than a refusal which it has
+   * forgotten. So one of this age is closed when a write is unavailable, and the next try succeeds.
+   */
+  private static final long OLD_NS = TxProtocol.REFUSALS_KEPT.dividedBy(2).toNanos();
+
   private record Running(Call call, Thread thread) {}
 
   private final Map<String, Route> routes;
@@ -79,6 +86,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private final Backlog backlog = new Backlog();
   private final RequestDecoder decoder = new RequestDecoder(backlog::isEmpty);
   private final Lobby lobby;
+  private final long connectedAfterNs;
   private Lobby.@Nullable Seat seat;
   private int unsentBytes;
   private boolean headOnly;
@@ -111,6 +119,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   Exchange(Map<String, Route> routes, Gate gate, Calls calls, Lobby lobby, long connectedAfterNs) {
     this.lobby = lobby;
+    this.connectedAfterNs = connectedAfterNs;
     this.quietSinceNs = connectedAfterNs;
     this.routes = routes;
     this.gate = gate.visitor();
@@ -335,7 +344,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
             calls.bodyBudget,
             // Whoever has no token gets no share of the memory.
             client == null ? 0 : calls.config.maxBodyBytes(),
-            afterNs);
+            new Arrival(connectedAfterNs, afterNs));
     call.checkSize(HttpUtil.getContentLength(head, 0L));
     receiving = call;
     if (waiting) {
@@ -603,6 +612,11 @@ final class Exchange extends ChannelInboundHandlerAdapter {
           response,
           () -> {
             stopWatching();
+            if (call.route.kind() == Route.Kind.WRITE
+                && response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
+                && System.nanoTime() - connectedAfterNs > OLD_NS) {
+              keepAlive = false;
+            }
             send(context, response, null);
           },
           () -> {});

@@ -33,10 +33,10 @@ final class Request {
   private final Route route;
   private final @Nullable Client client;
   private final long startNs;
-  private final long sentAfterNs;
+  private final Arrival arrival;
   private final Duration timeout;
 
-  Request(Route route, Map<?, ?> given, @Nullable Client client, long startNs, long sentAfterNs) {
+  Request(Route route, Map<?, ?> given, @Nullable Client client, long startNs, Arrival arrival) {
     given.forEach((key, value) -> {
       String name = name(key);
       if (!route.fields().contains(name)) {
@@ -53,7 +53,7 @@ final class Request {
     this.route = route;
     this.client = client;
     this.startNs = startNs;
-    this.sentAfterNs = sentAfterNs;
+    this.arrival = arrival;
     this.timeout =
         Duration.ofMillis(number("timeoutMs", 0, MAX_TIMEOUT_MS, Basis.DEFAULT_TIMEOUT.toMillis()));
     flag("longsAsStrings");
@@ -78,7 +78,7 @@ final class Request {
       inputs.remove("$");
     }
     return index < inputs.size() && inputs.get(index).startsWith("$")
-        ? new Request(route, given, client, startNs, sentAfterNs)
+        ? new Request(route, given, client, startNs, arrival)
         : null;
   }
 
@@ -111,7 +111,11 @@ final class Request {
    * Returns how long ago its client may have sent it, since it may have been held up on its way.
    */
   Duration age() {
-    return Duration.ofNanos(System.nanoTime() - sentAfterNs);
+    return Duration.ofNanos(System.nanoTime() - arrival.sentAfterNs());
+  }
+
+  Duration connectionAge() {
+    return Duration.ofNanos(System.nanoTime() - arrival.connectedAfterNs());
   }
 
   Duration timeLeft() {

@@ -37,7 +37,8 @@ class LateRequestTest {
       assertThat(http.post("transact", SWAP).outcome()).isEqualTo("409 conflict");
       long t = varve.transact("[[:db/add :x/y :db/doc \"a\"]]").t();
 
-      assertThat(send(held, http, SWAP)).contains(" 503 ", "may have begun before");
+      assertThat(send(held, http, ANEW)).contains(" 503 ", "may have begun before");
+      assertThat(send(held, http, SWAP)).contains(" 409 ", "\"cas\"");
       assertThat(varve.db().t()).isEqualTo(t);
       assertThat(send(held, http, ANEW)).contains(" 200 ");
     }
@@ -51,9 +52,9 @@ class LateRequestTest {
       assertThat(http.post("transact", SWAP).outcome()).isEqualTo("409 conflict");
       long t = varve.transact("[[:db/add :x/y :db/doc \"a\"]]").t();
       try (Socket fresh = new Socket(InetAddress.getLoopbackAddress(), http.server.port())) {
-        // On a machine that has just stood still, a new connection is dated before the refusal.
-        assertThat(send(fresh, http, SWAP)).containsAnyOf(" 409 ", " 503 ");
-        assertThat(send(fresh, http, SWAP)).contains(" 409 ", "refused-before");
+        assertThat(send(fresh, http, SWAP)).contains(" 409 ", "\"cas\"");
+        assertThat(send(fresh, http, SWAP.replace("'b'", "'c'")))
+            .contains(" 409 ", "refused-before");
         assertThat(varve.db().t()).isEqualTo(t);
         assertThat(send(fresh, http, ANEW)).contains(" 200 ");
       }
@@ -74,7 +75,7 @@ class LateRequestTest {
               });
       try (TestServer http = new TestServer(dir, slow, ServerConfig.defaults())) {
         http.token = http.addToken("operator", Access.ADMIN);
-        assertThat(http.post("transact", SWAP).text()).contains("may have begun before");
+        assertThat(http.post("transact", ANEW).text()).contains("may have begun before");
         assertThat(varve.db().pull("[:db/doc]", ":x/y")).containsValue("a");
       }
     }

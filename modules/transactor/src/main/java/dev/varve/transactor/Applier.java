@@ -344,15 +344,19 @@ final class Applier implements AutoCloseable {
     try {
       outcome = applyRules(db, attempt, after);
     } catch (VarveException e) {
+      if (TxRules.isVerdict(e)) {
+        tickets.repeatRefusal(attempt);
+      }
       if (e.code() == ErrorCode.FORBIDDEN && attempt.origin.by() != Long.MAX_VALUE) {
         // An HTTP peer of release 0.3.0 answers this with an admin's call that passes for new.
         tickets.requireNoRefusalSince(attempt);
       }
       if (TxRules.isVerdict(e)) {
-        tickets.refused(attempt, e.code());
+        tickets.refused(attempt, e);
       }
       throw e;
     }
+    tickets.repeatRefusal(attempt);
     tickets.requireNoRefusalSince(attempt);
     requireRoom(outcome.frame(), after);
     return outcome;

@@ -5,9 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
-import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A refusal is stored before anyone hears of it, so every later writer knows of it. One ref has
  * the newest few, and a second takes them over in bulk. A writer begins by putting its epoch in the
  * first, after which its predecessor can store nothing more there.
+ *
+ * <p>This list is short, and a call that is older than it fails safe. {@link Verdicts} has what
+ * must be kept for calls that cannot be dated.
  *
  * <p>A writer's moments go on from the last one stored. The time between two writers is thus lost,
  * which makes a refusal seem more recent than it was, and never older.
@@ -48,7 +50,6 @@ final class Refusals {
 
   private static final String NEWEST = Refs.WRITERS + "refusals";
   private static final String OLDER = Refs.WRITERS + "older-refusals";
-  private static final int FORMAT = 1;
   private static final Codec<Stored> CODEC = Codec.of(Stored.class);
   static final long SEVERAL = 0;
   private static final long NEVER = Long.MIN_VALUE;
@@ -58,16 +59,11 @@ final class Refusals {
 
   private static final int MOST_NEWEST = 2 * 128;
 
-  /** A flood of refusals writes 2 MB a second at most, so that it does not hold up commits. */
-  private static final long REST_NS_PER_BYTE = 500;
-
+  final Verdicts verdicts;
   private final Host host;
-  private final Refs refs;
-  private final long epoch;
 
-  // Only one write is under way at a time, and it owns these.
-  private final Map<String, Long> versions = new HashMap<>();
-  private long restedNs;
+  /** Only one write is under way at a time, and it owns these. */
+  private final WritersRefs refs;
 
   // Guarded by this.
   private final LinkedHashMap<Long, Entry> entries = new LinkedHashMap<>();
@@ -81,21 +77,23 @@ final class Refusals {
 
   private volatile long forgotten = NEVER;
 
-  private Refusals(Host host, Refs refs, long epoch) {
+  private Refusals(Host host, WritersRefs refs, Verdicts verdicts) {
     this.host = host;
     this.refs = refs;
-    this.epoch = epoch;
-    this.restedNs = host.nowNs();
+    this.verdicts = verdicts;
   }
 
   /** Shuts earlier writers out, and reads what they refused. Blocks. */
-  static Refusals inherit(Host host, Refs refs, long epoch) {
-    Refusals refusals = new Refusals(host, refs, epoch);
+  static Refusals inherit(Host host, Refs storage, long epoch, Verdicts.Shelf shelf) {
+    WritersRefs refs = new WritersRefs(host, storage, epoch);
     Stored first;
     do {
-      first = refusals.read(NEWEST);
-    } while (!refusals.swap(NEWEST, first.moment, NEVER, first.entries));
-    refusals.start(first, refusals.read(OLDER));
+      first = read(refs, NEWEST);
+    } while (!refs.swap(
+        NEWEST,
+        CODEC.encode(new Stored(WritersRefs.FORMAT, epoch, first.moment, NEVER, first.entries))));
+    Refusals refusals = new Refusals(host, refs, Verdicts.inherit(refs, shelf));
+    refusals.start(first, read(refs, OLDER));
     return refusals;
   }
 
@@ -108,6 +106,7 @@ final class Refusals {
     }
     first.entries.forEach(this::keep);
     newest.addAll(first.entries);
+    lastMoment = Math.max(lastMoment, verdicts.lastMoment());
   }
 
   synchronized long lastMoment() {
@@ -135,6 +134,7 @@ final class Refusals {
    * later one may rest on transactions that never commit, and must not bind a successor.
    */
   synchronized void confirm(long moment) {
+    verdicts.confirm(moment);
     while (!unconfirmed.isEmpty() && unconfirmed.getFirst().entry.moment <= moment) {
       Unconfirmed next = unconfirmed.removeFirst();
       lastUnconfirmed.remove(next.entry.key, next.entry);
@@ -194,7 +194,7 @@ final class Refusals {
   }
 
   private Unit write(CompletableFuture<Unit> done) {
-    host.await(host.delay(Duration.ofNanos(Math.max(0, restedNs - host.nowNs()))));
+    refs.rest();
     List<Entry> few;
     List<Entry> all;
     long moment;
@@ -214,6 +214,7 @@ final class Refusals {
     if (!all.isEmpty()) {
       fold(few, all, moment, horizon);
     }
+    verdicts.store();
     replace(NEWEST, moment, NEVER, all.isEmpty() ? few : List.of());
     return Unit.UNIT;
   }
@@ -231,34 +232,11 @@ final class Refusals {
   }
 
   private void replace(String name, long moment, long horizon, List<Entry> list) {
-    while (!swap(name, moment, horizon, list)) {
-      read(name);
-    }
+    refs.replace(name, CODEC, new Stored(WritersRefs.FORMAT, refs.epoch, moment, horizon, list));
   }
 
-  private boolean swap(String name, long moment, long horizon, List<Entry> list) {
-    long version = versions.getOrDefault(name, 0L);
-    byte[] bytes = CODEC.encode(new Stored(FORMAT, epoch, moment, horizon, list));
-    boolean swapped = host.await(refs.compareAndSet(name, version, bytes));
-    if (swapped) {
-      versions.put(name, version + 1);
-    }
-    restedNs = Math.max(restedNs, host.nowNs()) + bytes.length * REST_NS_PER_BYTE;
-    return swapped;
-  }
-
-  private Stored read(String name) {
-    RefReader.Ref ref = host.await(refs.read(name));
-    Stored stored =
-        ref.version() == 0 ? new Stored(FORMAT, 0, 0, NEVER, List.of()) : CODEC.decode(ref.bytes());
-    if (stored.format != FORMAT) {
-      throw VarveException.invalid(
-          "the list of refusals has format " + stored.format + ", which needs a later release");
-    }
-    if (stored.epoch > epoch) {
-      throw new VarveException(ErrorCode.FENCED, "epoch " + stored.epoch + " has begun");
-    }
-    versions.put(name, ref.version());
-    return stored;
+  private static Stored read(WritersRefs refs, String name) {
+    return Objects.requireNonNullElse(
+        refs.read(name, CODEC), new Stored(WritersRefs.FORMAT, 0, 0, NEVER, List.of()));
   }
 }

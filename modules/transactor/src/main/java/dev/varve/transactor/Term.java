@@ -131,12 +131,14 @@ final class Term {
   }
 
   /**
-   * Takes its {@link Tickets.Origin#attempt number} as an attempt.
+   * Takes an offer. One that began in its peer's own process is the attempt {@link
+   * Tickets.Origin#DIRECT}.
    *
    * @param cleared has to succeed before anything is done for it
    */
   CompletableFuture<TxProtocol.Answer> offer(
-      TxProtocol.Offer offer, long number, Author author, CompletableFuture<?> cleared) {
+      TxProtocol.Forwarded call, Author author, CompletableFuture<?> cleared) {
+    TxProtocol.Offer offer = call.relayed().offer();
     if (tickets.isExpired(offer.ticket())) {
       returns.note(offer.submit().encoded().key(), returns.now(true));
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
@@ -145,7 +147,8 @@ final class Term {
         admit(
             offer.submit().encoded(),
             author,
-            tickets.origin(offer.ticket(), offer.waitedNs(), number),
+            tickets.origin(
+                offer.ticket(), offer.waitedNs(), call.relayed().attempt(), call.openNs()),
             cleared);
     return attempt.released.handle((result, failure) ->
         failure == null

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxProtocol.Ticket;
@@ -23,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  * both are earlier. Otherwise it is handed back, and a sender that is still waiting sends it again
  * with a newer ticket.
  *
- * <p>A request that came over HTTP may be a late copy, which no date shows. So once it has been
- * refused, it commits only as a higher attempt.
+ * <p>A request that came over HTTP may be older than its date: a proxy may deliver it late, and a
+ * client may have sent it before it had the reply to the one ahead. So once its key has been
+ * refused, it commits only as a higher attempt, and a copy of a refused one gets that {@link
+ * Verdicts verdict} again. One whose connection is older than a verdict that has been forgotten
+ * fails.
  *
- * <p>Moments are nanoseconds, and each is used once. Only the serial stage calls {@link #refused}
- * and {@link #requireNoRefusalSince}. The rest is thread-safe.
+ * <p>Moments are nanoseconds, and each is used once. Only the serial stage calls {@link #refused},
+ * {@link #repeatRefusal} and {@link #requireNoRefusalSince}. The rest is thread-safe.
  */
 final class Tickets {
   /**
@@ -37,14 +41,20 @@ final class Tickets {
    * @param by a moment by which it had
    * @param shared whether other calls may have its key
    * @param attempt its sender's count, or {@link #DIRECT}
+   * @param openNs how long before those moments its connection was opened
    */
-  record Origin(long after, long by, boolean shared, long attempt) {
+  record Origin(long after, long by, boolean shared, long attempt, long openNs) {
     /** Says that the call began in the peer's own process, so that it is no late copy. */
     static final long DIRECT = -1;
 
     /** A peer of release 0.2 shows no ticket. */
-    static final Origin UNKNOWN = new Origin(Long.MAX_VALUE, Long.MAX_VALUE, true, DIRECT);
+    static final Origin UNKNOWN = new Origin(Long.MAX_VALUE, Long.MAX_VALUE, true, DIRECT, 0);
   }
+
+  private static final Codec<TxProtocol.Refusal> REFUSALS = Codec.of(TxProtocol.Refusal.class);
+
+  /** A few refusals that quote long values would otherwise take the room of all others. */
+  private static final int LONGEST_KEPT_BYTES = 4096;
 
   private final long epoch;
   private final LongSupplier clockNs;
@@ -71,20 +81,25 @@ final class Tickets {
   }
 
   /** Dates an attempt that has just arrived, and whose call had lasted so long before. */
-  Origin origin(Ticket ticket, long waitedNs, long attempt) {
+  Origin origin(Ticket ticket, long waitedNs, long attempt, long openNs) {
     return waitedNs == TxProtocol.Offer.ONLY_CALL
-        ? new Origin(ticket.moment(), Long.MAX_VALUE, false, Origin.DIRECT)
-        : new Origin(ticket.moment() - waitedNs, nextMoment() - waitedNs, true, attempt);
+        ? new Origin(ticket.moment(), Long.MAX_VALUE, false, Origin.DIRECT, 0)
+        : new Origin(ticket.moment() - waitedNs, nextMoment() - waitedNs, true, attempt, openNs);
   }
 
   /** Dates every attempt of an import's session that starts now. */
   Origin session() {
-    return new Origin(nextMoment(), Long.MAX_VALUE, true, Origin.DIRECT);
+    return new Origin(nextMoment(), Long.MAX_VALUE, true, Origin.DIRECT, 0);
   }
 
-  void refused(Attempt attempt, ErrorCode why) {
+  /** Notes a refusal, or throws {@code OVERLOADED} if there is no room to. */
+  void refused(Attempt attempt, VarveException refusal) {
     String key = attempt.request.key();
     if (key != null) {
+      ErrorCode why = refusal.code();
+      if (why != ErrorCode.FORBIDDEN && attempt.origin.shared()) {
+        keep(key, attempt, refusal);
+      }
       long name = why == ErrorCode.FORBIDDEN ? forbidden(hash(key)) : hash(key);
       long digest = attempt.digest();
       Refusals.Entry before = refusals.of(name);
@@ -101,6 +116,33 @@ final class Tickets {
         refusals.add(new Refusals.Entry(request, highest, nextMoment()), true);
       }
       attempt.refusedMoment = nextMoment();
+    }
+  }
+
+  private void keep(String key, Attempt attempt, VarveException refusal) {
+    byte[] told = REFUSALS.encode(TxProtocol.Refusal.of(refusal));
+    Verdicts.Verdict verdict =
+        new Verdicts.Verdict(
+            hash(key),
+            copy(key, attempt),
+            Math.max(0, attempt.origin.attempt()),
+            nextMoment(),
+            told.length > LONGEST_KEPT_BYTES ? new byte[0] : told);
+    if (!refusals.verdicts.offer(verdict)) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED,
+          "this transaction would be refused, and so many have been that the transactor has no room to remember it");
+    }
+  }
+
+  /** Throws what an attempt was told, if it may be a copy of one that was refused. */
+  void repeatRefusal(Attempt attempt) {
+    String key = attempt.request.key();
+    if (key != null && attempt.origin.attempt() != Origin.DIRECT) {
+      byte[] told = refusals.verdicts.refusal(copy(key, attempt));
+      if (told.length > 0) {
+        throw refuse(attempt, REFUSALS.decode(told).toException(""));
+      }
     }
   }
 
@@ -121,32 +163,51 @@ final class Tickets {
       requireNoRefusalSince(attempt, refusals.of(forbidden(hash(key))));
     }
     if (key != null && attempt.origin.attempt() != Origin.DIRECT) {
-      requireHigherAttempt(attempt, refusals.of(request(key, attempt.digest())));
+      requireHigherAttempt(key, attempt);
+      requireLaterThan(attempt, refusals.verdicts.forgotten() + attempt.origin.openNs());
     }
   }
 
-  private void requireHigherAttempt(Attempt attempt, Refusals.@Nullable Entry last) {
-    if (last != null && attempt.origin.attempt() <= last.digest()) {
-      refused(attempt, ErrorCode.CONFLICT);
-      throw new ConflictException(
-          "this request was refused before under its key, and may be a late copy: to send it anew, give it an attempt above "
-              + last.digest(),
-          new ConflictException.Detail(
-              ConflictException.Reason.REFUSED_BEFORE,
-              List.of("attempt"),
-              attempt.origin.attempt(),
-              last.digest()));
+  private void requireHigherAttempt(String key, Attempt attempt) {
+    long highest = highest(key, attempt);
+    if (attempt.origin.attempt() <= highest) {
+      throw refuse(
+          attempt,
+          new ConflictException(
+              "a request with this key was refused before, and this one may have been held up since: to send it anew, give it an attempt above "
+                  + highest,
+              new ConflictException.Detail(
+                  ConflictException.Reason.REFUSED_BEFORE,
+                  List.of("attempt"),
+                  attempt.origin.attempt(),
+                  highest)));
     }
+  }
+
+  /** Earlier releases noted attempts only among the refusals, and only for each request. */
+  private long highest(String key, Attempt attempt) {
+    Refusals.Entry same = refusals.of(request(key, attempt.digest()));
+    return Math.max(refusals.verdicts.highest(hash(key)), same == null ? -1 : same.digest());
   }
 
   private void requireNoRefusalSince(Attempt attempt, Refusals.@Nullable Entry last) {
     if (last != null && attempt.origin.equals(Origin.UNKNOWN) && last.covers(attempt.digest())) {
-      refused(attempt, ErrorCode.CONFLICT);
-      throw new ConflictException(
-          "this request was refused before, and a peer of release 0.2.0 cannot show that it has been sent anew: give it a new key, or upgrade the peer",
-          new ConflictException.Detail(ConflictException.Reason.CHECK, List.of("key"), null, null));
+      throw refuse(
+          attempt,
+          new ConflictException(
+              "this request was refused before, and a peer of release 0.2.0 cannot show that it has been sent anew: give it a new key, or upgrade the peer",
+              new ConflictException.Detail(
+                  ConflictException.Reason.CHECK, List.of("key"), null, null)));
     }
-    long refused = last == null ? refusals.forgotten() : last.moment();
+    requireLaterThan(attempt, last == null ? refusals.forgotten() : last.moment());
+  }
+
+  private VarveException refuse(Attempt attempt, VarveException refusal) {
+    refused(attempt, refusal);
+    return refusal;
+  }
+
+  private static void requireLaterThan(Attempt attempt, long refused) {
     if (attempt.origin.by() < refused) {
       attempt.fate = Attempt.Fate.OVERTAKEN;
       throw new VarveException(
@@ -165,6 +226,12 @@ final class Tickets {
 
   private static long request(String key, long digest) {
     return Hashing.xxh3_64().hashLongLongToLong(hash(key), digest);
+  }
+
+  /** Returns the name that an attempt shares with its copies. */
+  private static long copy(String key, Attempt attempt) {
+    return Hashing.xxh3_64()
+        .hashLongLongLongToLong(hash(key), attempt.digest(), Math.max(0, attempt.origin.attempt()));
   }
 
   /** A refusal for want of the admin role is kept apart, since its call may go on as an admin's. */

@@ -62,6 +62,9 @@ public final class Transactor implements AutoCloseable {
 
   private static final int ROUNDS_WHILE_GROWING = 4;
 
+  /** How often a standby reads what the writer has refused. */
+  private static final Duration READ_VERDICTS_EVERY = Duration.ofSeconds(10);
+
   /** How long a closing writer waits for the requests that it has taken. */
   private static final Duration DRAIN_LIMIT = Duration.ofSeconds(2);
 
@@ -75,6 +78,7 @@ public final class Transactor implements AutoCloseable {
   private final Retries retries;
   private final Lookout lookout;
   private final PresentStore files;
+  private final Verdicts.Shelf verdicts = new Verdicts.Shelf();
   private final List<String> extensions = new TxRules().extensions();
   private final CompletableFuture<Unit> closing = new CompletableFuture<>();
   private final CompletableFuture<Unit> closed = new CompletableFuture<>();
@@ -122,6 +126,7 @@ public final class Transactor implements AutoCloseable {
     Transactor transactor = new Transactor(host, cluster, log, refs, stored, config);
     transactor.serve();
     transactor.exportGauges();
+    host.spawn(transactor::followVerdicts);
     host.spawn(transactor::run).whenComplete((_, _) -> transactor.closed.complete(Unit.UNIT));
     return transactor;
   }
@@ -140,18 +145,17 @@ public final class Transactor implements AutoCloseable {
 
   private void serve() {
     Network network = host.network();
+    network.serve(TxProtocol.OFFER, (caller, offer) -> offer(caller, direct(offer, null)));
     network.serve(
-        TxProtocol.OFFER, (caller, offer) -> offer(caller, offer, Tickets.Origin.DIRECT, null));
-    network.serve(
-        TxProtocol.RELAYED,
-        (caller, asked) -> offer(caller, asked.offer(), asked.attempt(), asked.adminToken()));
+        TxProtocol.RELAYED, (caller, asked) -> offer(caller, new TxProtocol.Forwarded(asked, 0)));
+    network.serve(TxProtocol.FORWARDED, this::offer);
     network.serve(
         TxProtocol.TRANSACT,
         (caller, submit) ->
             writing(submit).transact(submit.encoded(), author(caller, submit.onBehalfOf())));
     network.serve(
         AdminProtocol.OFFER,
-        (caller, asked) -> offer(caller, asked.offer(), Tickets.Origin.DIRECT, asked.token()));
+        (caller, asked) -> offer(caller, direct(asked.offer(), asked.token())));
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, author(caller, null)));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
@@ -210,13 +214,19 @@ public final class Transactor implements AutoCloseable {
     return writing;
   }
 
+  private static TxProtocol.Forwarded direct(TxProtocol.Offer offer, @Nullable String adminToken) {
+    return new TxProtocol.Forwarded(
+        new TxProtocol.Relayed(offer, Tickets.Origin.DIRECT, adminToken), 0);
+  }
+
   /** The peer's word for a token is not taken, or any peer's credentials would be an admin's. */
   private CompletableFuture<TxProtocol.Answer> offer(
-      Network.Caller caller, TxProtocol.Offer offer, long attempt, @Nullable String adminToken) {
-    TxProtocol.Submit submit = offer.submit();
+      Network.Caller caller, TxProtocol.Forwarded call) {
+    TxProtocol.Submit submit = call.relayed().offer().submit();
+    String adminToken = call.relayed().adminToken();
     Author author = author(caller, submit.onBehalfOf());
     if (adminToken == null) {
-      return writing(submit).offer(offer, attempt, author, Unit.done());
+      return writing(submit).offer(call, author, Unit.done());
     }
     Term writing = writing(submit);
     CompletableFuture<?> cleared =
@@ -231,7 +241,7 @@ public final class Transactor implements AutoCloseable {
             });
     // It takes its place among the arrivals now, since the next may name its key.
     CompletableFuture<TxProtocol.Answer> answer =
-        writing.offer(offer, attempt, new Author(author.name(), true), cleared);
+        writing.offer(call, new Author(author.name(), true), cleared);
     return cleared.thenCompose(_ -> answer);
   }
 
@@ -313,6 +323,21 @@ public final class Transactor implements AutoCloseable {
     return Unit.UNIT;
   }
 
+  /** This only shortens a takeover, which reads whatever is missing. */
+  private Unit followVerdicts() {
+    while (!closing.isDone()) {
+      host.await(atMost(READ_VERDICTS_EVERY, closing));
+      try {
+        if (!holdsEpoch && !closing.isDone()) {
+          verdicts.refresh(host, refs);
+        }
+      } catch (VarveException e) {
+        LOG.debug("{} cannot read the refusals: {}", host.name(), e.getMessage());
+      }
+    }
+    return Unit.UNIT;
+  }
+
   /**
    * A refused clock, a missing function or root, a stall or a bug would probably recur, unlike
    * trouble with storage.
@@ -355,7 +380,7 @@ public final class Transactor implements AutoCloseable {
       feed.open(start, new FeedWriter(host.name(), writer.epoch()));
       try (Committer committer = new Committer(host, writer, start, feed, config, fail)) {
         CompletableFuture<Refusals> refusals =
-            host.spawn(() -> Refusals.inherit(host, refs, writer.epoch()));
+            host.spawn(() -> Refusals.inherit(host, refs, writer.epoch(), verdicts));
         catchUp(follower, live, start, ended);
         progress.set(committer::committed);
         Tickets tickets = new Tickets(writer.epoch(), host::nowNs, awaitUnlessClosing(refusals));

@@ -1,19 +1,24 @@
 package dev.varve.transactor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.varve.model.BuiltIns;
 import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a key has been told of a conflict, no call that began before commits. */
 class FinalRefusalTest {
@@ -88,18 +93,18 @@ class FinalRefusalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 300, 8000})
+  @ValueSource(ints = {0, 300, 9000})
   void aLateCopyOfARefusedRequestSavesNothingThoughAHigherAttemptDoes(int laterRefusals) {
     assertThat(rig.a.relay("k", SWAP, 5)).isEqualTo("cas");
     assertThat(rig.a.relay("k", SWAP.replace("2]", "3]"), 0)).isEqualTo("cas");
     refuseOthers(laterRefusals);
     rig.a.commit("undo", UNDO);
-    assertThat(rig.a.relay("k", SWAP, 0)).isEqualTo("refused-before");
+    assertThat(rig.a.relay("k", SWAP, 0)).isEqualTo("cas");
     rig.a.host.kill();
     rig.failOver();
-    for (long attempt : new long[] {0, 4, 5}) {
-      assertThat(rig.b.relay("k", SWAP, attempt)).isEqualTo("refused-before");
-    }
+    assertThat(rig.b.relay("k", SWAP, 0)).isEqualTo("cas");
+    assertThat(rig.b.relay("k", SWAP, 4)).isEqualTo("refused-before");
+    assertThat(rig.b.relay("k", SWAP, 5)).isEqualTo("cas");
     assertThat(rig.b.relay("k", SWAP, 6)).isEqualTo("t=4");
     assertThat(rig.b.relay("k", SWAP, 0)).isEqualTo("t=4");
   }
@@ -122,17 +127,56 @@ class FinalRefusalTest {
     assertThat(rig.outcome(rig.b.send("sound", sound))).isEqualTo("t=3");
   }
 
-  @Test
-  void aMendedRequestNeedsNoAttempt() {
-    assertThat(rig.a.relay("k", SWAP.replace("1 2]", "0 2]"), 0)).isEqualTo("t=3");
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9000})
+  void anotherRequestUnderTheKeyNeedsAHigherAttemptToo(int laterRefusals) {
+    String other = SWAP.replace("1 2]", "0 2]");
+    refuseOthers(laterRefusals);
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(rig.b.relay("k", other, 0)).isEqualTo("refused-before");
+    assertThat(rig.b.relay("k", other, 1)).isEqualTo("t=3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SWAP, "[:db/add :made/later :db/doc \"a\"]"})
+  void aCopyIsToldWhatTheFirstWasThoughTheRulesWouldNowSayOtherwise(String request) {
+    TxProtocol.Refusal first = told(rig.a.forward("copied", request, 0, Duration.ZERO));
+    rig.a.commit("change", "{:claim/number \"C\" :claim/count 7} {:db/ident :made/later}");
+    refuseOthers(9000);
+    rig.run(11_000);
+    refuseOthers(600);
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(told(rig.b.forward("copied", request, 0, Duration.ZERO))).isEqualTo(first);
   }
 
   @Test
-  @ExpectedToFail("W17, W18: a late copy commits once the writer has forgotten its refusal")
-  void aLateCopyIsKnownAfterAnyNumberOfRefusals() {
-    refuseOthers(8300);
+  void aRefusalThatIsTooLongToKeepIsFinalToo() {
+    String text = "\"" + "x".repeat(5000) + "\"";
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text " + text + " \"y\"]";
+    assertThat(rig.a.relay("long", swap, 0)).isEqualTo("cas");
+    rig.a.commit("cause", "{:claim/number \"C\" :claim/text " + text + "}");
+    assertThat(rig.a.relay("long", swap, 0)).isEqualTo("refused-before");
+  }
+
+  @Test
+  void aFloodIsOverloadedBeforeAnyRefusalIsForgottenEarly() {
+    assertThat(rig.a.relay("held", SWAP, 0)).isEqualTo("cas");
     rig.a.commit("undo", UNDO);
-    assertThat(rig.a.relay("k", SWAP, 0)).isEqualTo("refused-before");
+    assertThat(flood(rig.a, "first")).contains("cas", "overloaded");
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(flood(rig.b, "second")).contains("overloaded");
+    rig.run(1000);
+    assertThat(rig.b.relay("held", SWAP, 0)).isIn("cas", "overloaded");
+    assertThat(rig.b.relay("fresh", UNDO, 0)).isEqualTo("t=4");
+
+    rig.run(TxProtocol.REFUSALS_KEPT.toMillis());
+    assertThat(flood(rig.b, "third")).contains("cas");
+    assertThat(rig.outcome(rig.b.forward("k", UNDO, 0, waited()))).isEqualTo("unavailable");
+    assertThat(rig.outcome(rig.b.forward("new", SWAP, 0, TxProtocol.REFUSALS_KEPT)))
+        .isEqualTo("t=5");
   }
 
   /** The first is handed back for its ticket's age, or for its key's refusal. */
@@ -160,6 +204,30 @@ class FinalRefusalTest {
                 .mapToObj(i -> rig.a.offer("other-" + i, SWAP, Duration.ZERO))
                 .toList())
         .allSatisfy(reply -> assertThat(rig.outcome(reply)).isEqualTo("cas"));
+  }
+
+  /** Sends more refusals than there is room for, each with a value that does not compress. */
+  private Set<String> flood(Rig.Node writer, String name) {
+    Random random = new Random(name.hashCode());
+    Set<String> outcomes = new HashSet<>();
+    for (int round = 0; round < 20; round++) {
+      List<CompletableFuture<TxResult>> calls = new ArrayList<>();
+      for (int i = 0; i < 200; i++) {
+        byte[] noise = new byte[2400];
+        random.nextBytes(noise);
+        String swap =
+            "[:db/cas [:claim/number \"C\"] :claim/text \"%s\" \"\"]"
+                .formatted(Base64.getEncoder().encodeToString(noise));
+        calls.add(writer.offer(name + round + "-" + i, swap, Duration.ZERO));
+      }
+      calls.forEach(call -> outcomes.add(rig.outcome(call)));
+    }
+    return outcomes;
+  }
+
+  private TxProtocol.Refusal told(CompletableFuture<TxResult> call) {
+    return TxProtocol.Refusal.of(
+        catchThrowableOfType(VarveException.class, () -> rig.world.await(call)));
   }
 
   private Duration waited() {

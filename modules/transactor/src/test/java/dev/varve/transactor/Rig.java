@@ -104,19 +104,29 @@ final class Rig {
 
     /** Passes on a request that has just come over HTTP, and returns its outcome. */
     String relay(String key, String operations, long attempt) {
+      return outcome(forward(key, operations, attempt, Duration.ZERO));
+    }
+
+    /** Passes on a request that has just come over a connection of some age. */
+    CompletableFuture<TxResult> forward(
+        String key, String operations, long attempt, Duration connectionAge) {
       TxProtocol.Submit submit =
           new TxProtocol.Submit(TxRequest.of(Edn.parseAll(operations)).withKey(key), null);
       Duration limit = Duration.ofSeconds(20);
-      TxProtocol.Ticket ticket =
-          world.await(peer.network().call(address, TxProtocol.TICKET, Unit.UNIT, limit));
-      TxProtocol.Relayed relayed =
-          new TxProtocol.Relayed(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
-      TxProtocol.Answer answer =
-          world.await(peer.network().call(address, TxProtocol.RELAYED, relayed, limit));
-      return outcome(
-          answer.refusal() == null
-              ? CompletableFuture.completedFuture(answer.result())
-              : CompletableFuture.failedFuture(answer.refusal().toException("")));
+      return peer.network()
+          .call(address, TxProtocol.TICKET, Unit.UNIT, limit)
+          .thenCompose(ticket -> {
+            TxProtocol.Relayed relayed =
+                new TxProtocol.Relayed(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
+            TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, connectionAge.toNanos());
+            return peer.network().call(address, TxProtocol.FORWARDED, call, limit);
+          })
+          .thenApply(answer -> {
+            if (answer.refusal() != null) {
+              throw answer.refusal().toException("");
+            }
+            return answer.result();
+          });
     }
 
     TxResult commit(String key, String operations) {

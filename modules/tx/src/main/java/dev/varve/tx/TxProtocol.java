@@ -9,6 +9,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,7 @@ public final class TxProtocol {
   /**
    * An offer whose request came by a way that may deliver it late or twice, as HTTP may.
    *
-   * @param attempt its sender's count. Once a request has been refused, only a higher one commits
+   * @param attempt its sender's count. Once its key has been refused, only a higher one commits
    * @param adminToken as in {@link AdminProtocol.Offer}
    */
   public record Relayed(Offer offer, long attempt, @Nullable String adminToken) {
@@ -64,6 +65,13 @@ public final class TxProtocol {
       return offer + " as attempt " + attempt;
     }
   }
+
+  /**
+   * A relayed offer, with what else the writer must know to judge it.
+   *
+   * @param openNs how long before its call may have begun its connection was opened
+   */
+  public record Forwarded(Relayed relayed, long openNs) {}
 
   /**
    * The reply to an {@link Offer}. With neither a result nor a refusal, the offer's ticket was too
@@ -139,6 +147,9 @@ public final class TxProtocol {
     }
   }
 
+  /** The least time for which writers know what they told a request that they refused. */
+  public static final Duration REFUSALS_KEPT = Duration.ofMinutes(10);
+
   /** Is answered at once, by a writer or a standby. */
   public static final Rpc<Unit, Standing> STANDING =
       Rpc.restricted("tx.standing", Unit.class, Standing.class, Role.TRANSACTOR);
@@ -160,6 +171,10 @@ public final class TxProtocol {
       Rpc.restricted("tx.offer", Offer.class, Answer.class, Role.PEER);
 
   /** As {@link #OFFER}. */
+  public static final Rpc<Forwarded, Answer> FORWARDED =
+      Rpc.restricted("tx.forwardedOffer", Forwarded.class, Answer.class, Role.PEER);
+
+  /** As {@link #FORWARDED}, from a peer of the release before. */
   public static final Rpc<Relayed, Answer> RELAYED =
       Rpc.restricted("tx.relayedOffer", Relayed.class, Answer.class, Role.PEER);
 

@@ -61,6 +61,7 @@ class CallsTest {
             "relay.valuesBy",
             "segments.read",
             "tx.adminOffer",
+            "tx.forwardedOffer",
             "tx.hail",
             "tx.load",
             "tx.offer",

@@ -161,7 +161,10 @@ public final class Checker {
         }
       }
       case Outcome.Conflict(long actual) -> {
-        long fromT = shown.highestBefore(swap.sentNs());
+        // A resend is told what an earlier attempt was, whose answer may have been lost.
+        long askedNs =
+            Math.min(swap.sentNs(), firstAttempts.getOrDefault(swap.key(), swap).sentNs());
+        long fromT = shown.highestBefore(askedNs);
         long toT = sent.firstAbove(swap.doneNs()) - 1;
         if (entry != null && firstAttempts.containsKey(swap.key()) && !isSentAnew(swap, entry)) {
           report(Kind.REFUSED_BUT_SAVED, swap, "is in the log as " + entry);

@@ -18,7 +18,10 @@ public record Violation(Kind kind, String detail) {
     SWAP_NOT_ATOMIC,
     /** A write is ordered before something that had been answered when it was sent. */
     WRITE_OUT_OF_ORDER,
-    /** A conflict reports a number that the subject held at no time during the call. */
+    /**
+     * A conflict reports a number that the subject held at no time from the first attempt in doubt
+     * to the answer.
+     */
     FALSE_CONFLICT,
     /** A read shows a transaction number that the log never reached. */
     UNCOMMITTED_READ,
