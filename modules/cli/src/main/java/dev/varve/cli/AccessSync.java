@@ -11,6 +11,7 @@ import dev.varve.server.Server;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.AccessWatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,7 @@ final class AccessSync {
 
   private final ClusterDir dir;
   private final Client client;
+  private long sentNs;
 
   AccessSync(ClusterDir dir) {
     this.dir = dir;
@@ -80,6 +82,7 @@ final class AccessSync {
     long version;
     try {
       version = merge().version();
+      sentNs = System.nanoTime();
     } catch (VarveException e) {
       return "the change is saved in %s, but has not reached the cluster: %s. Once storage is up, run \"varve token sync\". \"varve up\" and \"varve create\" send it too"
           .formatted(dir.root(), e.getMessage());
@@ -93,6 +96,14 @@ final class AccessSync {
     String problem = spread(shutOut);
     if (problem != null) {
       throw new VarveException(ErrorCode.UNAVAILABLE, problem);
+    }
+  }
+
+  /** As {@link #enforce}, and waits until no node that was not asked can act on an older list. */
+  void enforceEverywhere() {
+    enforce(null);
+    while (System.nanoTime() - sentNs < AccessWatch.TAKES_HOLD.toNanos()) {
+      LockSupport.parkNanos(POLL.toNanos());
     }
   }
 

@@ -286,7 +286,8 @@ class RunNode implements Callable<Integer> {
               host,
               current,
               role,
-              indexAfter == null ? config : config.withIndexAfter(indexAfter)));
+              indexAfter == null ? config : config.withIndexAfter(indexAfter),
+              access));
     }
     Survey survey =
         new Survey(
@@ -322,6 +323,7 @@ class RunNode implements Callable<Integer> {
                 ServerConfig.defaults()));
     if (role == Role.PEER) {
       Connection peer = connect(host, cluster);
+      access.guard(() -> peer.status().position().t());
       // The server is closed first, so that its calls can finish.
       parts.remove(server);
       keep(peer);

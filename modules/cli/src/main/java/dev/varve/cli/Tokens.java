@@ -68,15 +68,15 @@ final class Tokens {
       throw VarveException.invalid("there is no token named " + name);
     }
     files.revokeToken(name);
-    cluster.enforce(null);
+    cluster.enforceEverywhere();
     Console.print("Revoked " + name);
     Console.note(
-        "A peer that is cut off from the cluster may answer reads with it for %d s more, or for its --token-lease."
+        "A peer that is cut off from the cluster may show it older facts for %d s more, or for its --token-lease."
             .formatted(AcceptedTokens.LEASE.toSeconds()));
   }
 
   @Command(description = "Send the cluster any tokens and revocations that only the directory has.")
   void sync(@Mixin DirOption dir) {
-    new AccessSync(dir.get()).enforce(null);
+    new AccessSync(dir.get()).enforceEverywhere();
   }
 }

@@ -18,6 +18,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.segments.SegmentNode;
 import dev.varve.storage.Refs;
+import dev.varve.storage.access.RevokedTokens;
 import dev.varve.storage.segment.SegmentClient;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.transactor.Transactor;
@@ -38,13 +39,19 @@ public final class Nodes {
 
   /** Starts a storage node, transactor, indexer or relay, without waiting for other nodes. */
   public static Running start(Host host, Cluster cluster, Role role, NodeConfig config) {
+    return start(host, cluster, role, config, RevokedTokens.NONE);
+  }
+
+  /** Starts one in a cluster whose peers take tokens. */
+  public static Running start(
+      Host host, Cluster cluster, Role role, NodeConfig config, RevokedTokens tokens) {
     return switch (role) {
       case STORAGE -> storage(host, cluster, config);
       case TRANSACTOR -> {
         QuorumClient quorum = new QuorumClient(host, cluster, config.log());
         StoredDatabase stored = stored(host, cluster, config.transactorRuns());
         yield Transactor.start(
-                host, cluster, quorum.log(), quorum.refs(), stored, config.transactor())
+                host, cluster, quorum.log(), quorum.refs(), stored, tokens, config.transactor())
             ::close;
       }
       case INDEXER -> {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     twice. Once its key has been refused, only a higher attempt commits
  * @param connectionAge how long ago the client's connection was opened, which is the most that the
  *     request can have been on its way. It counts only beside an attempt
+ * @param tokenHash the SHA-256 in hex of the client's token, which saves nothing once the cluster
+ *     has revoked it. This too counts only beside an attempt
  */
 public record Sender(
     @Nullable String client,
@@ -23,7 +25,8 @@ public record Sender(
     @Nullable UUID database,
     Duration age,
     @Nullable Long attempt,
-    Duration connectionAge) {
+    Duration connectionAge,
+    @Nullable String tokenHash) {
   /** This process itself. */
   public static final Sender SELF = new Sender(null, null, null, Duration.ZERO);
 
@@ -40,7 +43,7 @@ public record Sender(
       @Nullable UUID database,
       Duration age,
       @Nullable Long attempt) {
-    this(client, adminToken, database, age, attempt, age);
+    this(client, adminToken, database, age, attempt, age, null);
   }
 
   @Override

@@ -133,7 +133,7 @@ public final class WriterClient implements AutoCloseable {
     if (attempt != null) {
       TxProtocol.Relayed relayed = new TxProtocol.Relayed(offer, attempt, adminToken);
       long openNs = Math.max(0, sender.connectionAge().minus(sender.age()).toNanos());
-      TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, openNs);
+      TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, openNs, sender.tokenHash());
       return host.network().call(writer, TxProtocol.FORWARDED, call, limit);
     }
     return adminToken == null

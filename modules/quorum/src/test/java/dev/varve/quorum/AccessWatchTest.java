@@ -16,12 +16,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whose word a node that has just started takes for what has been revoked. */
 class AccessWatchTest {
@@ -142,13 +143,53 @@ class AccessWatchTest {
     assertThat(peer.age()).isLessThan(Duration.ofSeconds(2));
   }
 
-  @Test
-  @ExpectedToFail("S3: for some seconds, a peer that nobody waits for still takes a revoked token")
-  void aPeerThatIsCutOffKnowsOfARevocationOnceTheListedNodesDo() {
-    AccessWatch peer = watchThrough(Role.TRANSACTOR);
-    rig.world.network().partition(List.of("peer"), List.of("s1", "s2", "s3"));
+  @ParameterizedTest
+  @EnumSource(names = {"TRANSACTOR", "RELAY"})
+  void aPeerThatIsCutOffKnowsOfARevocationBeforeItShowsANewerFact(Role role) {
+    AccessWatch peer = watchThrough(role);
+    AtomicLong t = new AtomicLong(1);
+    peer.guard(t::get);
+    rig.run(1000);
+    List<String> others = List.of("s1", "s2", "s3", "between");
+    rig.world.network().partition(List.of("peer"), others);
     revoke();
+    rig.run(AccessWatch.TAKES_HOLD.toMillis() - 1000);
+    assertThat(peer.vouch()).as("older facts").isDone();
+    assertThat(peer.isRecent()).isFalse();
+
+    rig.world.network().heal();
+    rig.world.network().partition(List.of("peer"), others.subList(0, 3));
+    t.set(2);
+    rig.await(peer.vouch());
     assertThat(peer.revocations()).isEqualTo(REVOKED);
+    assertThat(peer.isRevoked("00")).isTrue();
+    assertThat(peer.vouch()).isDone();
+  }
+
+  @Test
+  void aPeerThatReachesNobodyGoesOnReading() {
+    AccessWatch peer = watchThrough(Role.TRANSACTOR);
+    AtomicLong t = new AtomicLong(1);
+    peer.guard(t::get);
+    rig.world.network().isolate("peer");
+    rig.run(5000);
+    t.set(2);
+    rig.run(4000);
+    assertThat(peer.vouch()).isDone();
+  }
+
+  @Test
+  void aNodeConfirmsAChangeOnlyOnceItHasSettled() {
+    Host host = rig.world.host("writer", Role.TRANSACTOR);
+    CompletableFuture<Object> settled = new CompletableFuture<>();
+    AccessWatch watch = watch(host);
+    watch.confirmAfter(() -> settled);
+    revoke();
+    rig.await(watch.refresh());
+    assertThat(watch.isRevoked("00")).isTrue();
+    assertThat(host.metrics().values()).containsEntry("access_version", 0.0);
+    settled.complete(true);
+    assertThat(host.metrics().values()).containsEntry("access_version", 1.0);
   }
 
   @Test

@@ -2,11 +2,12 @@ package dev.varve.server;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * The tokens that a node accepts: the cluster's, less any that its own files revoke. Its file of
  * tokens counts only while the cluster has no list, as after an upgrade. Thread-safe.
  */
-public final class AcceptedTokens implements Supplier<List<TokenFile.Token>> {
+public final class AcceptedTokens implements TokenSource {
   /** A node acts on a change to its files within this time. */
   public static final Duration RELOAD = Duration.ofMillis(250);
 
@@ -24,7 +25,8 @@ public final class AcceptedTokens implements Supplier<List<TokenFile.Token>> {
 
   private static final Logger LOG = LoggerFactory.getLogger(AcceptedTokens.class);
 
-  private record Copy(long readNs, @Nullable AccessList shared, List<TokenFile.Token> tokens) {}
+  private record Copy(
+      long readNs, @Nullable AccessList shared, AccessList heard, List<TokenFile.Token> tokens) {}
 
   private final AccessWatch cluster;
   private final Duration lease;
@@ -38,7 +40,7 @@ public final class AcceptedTokens implements Supplier<List<TokenFile.Token>> {
     this.cluster = cluster;
     this.initial = initial;
     this.revoked = revoked;
-    this.copy = new Copy(System.nanoTime(), null, read(null));
+    this.copy = new Copy(System.nanoTime(), null, cluster.revocations(), read(null));
   }
 
   @Override
@@ -58,17 +60,25 @@ public final class AcceptedTokens implements Supplier<List<TokenFile.Token>> {
     Copy current = copy;
     AccessList shared = cluster.list();
     long nowNs = System.nanoTime();
-    if (shared != current.shared() || nowNs - current.readNs() >= RELOAD.toNanos()) {
+    AccessList heard = cluster.revocations();
+    if (shared != current.shared()
+        || heard != current.heard()
+        || nowNs - current.readNs() >= RELOAD.toNanos()) {
       try {
-        current = new Copy(nowNs, shared, read(shared));
+        current = new Copy(nowNs, shared, heard, read(shared));
       } catch (RuntimeException e) {
         // The unreadable version may be the one that revokes a token.
         LOG.error("Refusing every token: {}", e.getMessage());
-        current = new Copy(nowNs, shared, List.of());
+        current = new Copy(nowNs, shared, heard, List.of());
       }
       copy = current;
     }
     return current.tokens();
+  }
+
+  @Override
+  public CompletableFuture<Unit> vouch() {
+    return cluster.vouch();
   }
 
   private List<TokenFile.Token> read(@Nullable AccessList shared) {

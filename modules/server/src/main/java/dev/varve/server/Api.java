@@ -123,14 +123,28 @@ final class Api {
     long attempt = request.number("attempt", 0, (1L << 53) - 2, 0);
     try {
       Sender sender =
-          new Sender(name, null, database, request.age(), attempt, request.connectionAge());
+          new Sender(
+              name,
+              null,
+              database,
+              request.age(),
+              attempt,
+              request.connectionAge(),
+              request.client().tokenHash());
       return await(connection.transactFor(sender, transaction, request.timeout()), request);
     } catch (CompletionException refusal) {
       if (secret == null || VarveException.from(refusal).code() != ErrorCode.FORBIDDEN) {
         throw refusal;
       }
       Sender admin =
-          new Sender(name, secret, database, request.age(), attempt, request.connectionAge());
+          new Sender(
+              name,
+              secret,
+              database,
+              request.age(),
+              attempt,
+              request.connectionAge(),
+              request.client().tokenHash());
       return await(connection.transactFor(admin, transaction, request.timeLeft()), request);
     }
   }

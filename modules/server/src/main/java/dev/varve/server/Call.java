@@ -34,6 +34,7 @@ final class Call {
   private int bodyBytes;
   private int values;
   private int charged;
+  private boolean vouched;
   private volatile @Nullable Request request;
 
   Call(
@@ -86,8 +87,30 @@ final class Call {
     }
   }
 
+  /**
+   * Waits until {@link #checkToken} knows of any revocation that is older than the facts which a
+   * read has found. All parts of a reply have one basis, so once is enough.
+   */
+  void awaitRevocations() {
+    if (client != null && route.kind() == Route.Kind.READ && !vouched) {
+      client.vouch().get().join();
+      vouched = true;
+    }
+  }
+
+  /** Tells, without waiting, that the token may see all the facts that this node has. */
+  boolean isVouchedFor() {
+    try {
+      boolean known = client == null || client.vouch().get().isDone();
+      checkToken();
+      return known;
+    } catch (VarveException _) {
+      return false;
+    }
+  }
+
   boolean isWorthHurrying() {
-    return route.hurried() && bodyBytes <= MAX_HURRIED_BODY_BYTES;
+    return route.hurried() && bodyBytes <= MAX_HURRIED_BODY_BYTES && isVouchedFor();
   }
 
   /** Reads the fields, once. */

@@ -61,6 +61,10 @@ final class Calls {
     long startNs = System.nanoTime();
     Response response =
         call.isWorthHurrying() ? Hurry.attempt(() -> run(call, startNs, null)) : null;
+    if (response != null && !call.isVouchedFor()) {
+      response.body().close();
+      return null;
+    }
     if (response != null) {
       Objects.requireNonNull(shares.get(call.route.kind()))
           .timer()
@@ -87,6 +91,7 @@ final class Calls {
         share.slots().release();
       }
       share.timer().accept(System.nanoTime() - startNs);
+      call.awaitRevocations();
       outlet.last(response);
     });
   }
@@ -137,7 +142,7 @@ final class Calls {
     try {
       Response part = first;
       while (!rows.hasEnded()) {
-        outlet.part(part);
+        send(call, part, outlet);
         part = encode(call, rows);
       }
       return part;
@@ -151,10 +156,15 @@ final class Calls {
       throw tooManyStreams();
     }
     try {
-      return reply.send(call.replyFormat, () -> buffer(call), outlet::part);
+      return reply.send(call.replyFormat, () -> buffer(call), part -> send(call, part, outlet));
     } finally {
       streams.release();
     }
+  }
+
+  private static void send(Call call, Response part, Outlet outlet) {
+    call.awaitRevocations();
+    outlet.part(part);
   }
 
   private VarveException tooManyStreams() {

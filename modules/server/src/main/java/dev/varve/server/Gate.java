@@ -4,8 +4,8 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens against those that the node accepts at the moment. */
@@ -15,9 +15,9 @@ final class Gate {
   private record Known(
       byte[] header, List<TokenFile.Token> among, TokenFile.Token token, Client client) {}
 
-  private final Supplier<List<TokenFile.Token>> accepted;
+  private final TokenSource accepted;
 
-  Gate(Supplier<List<TokenFile.Token>> accepted) {
+  Gate(TokenSource accepted) {
     this.accepted = accepted;
   }
 
@@ -52,7 +52,12 @@ final class Gate {
               }
             };
         Client client =
-            new Client(token.name(), token.access() == Access.ADMIN ? secret : null, standing);
+            new Client(
+                token.name(),
+                token.access() == Access.ADMIN ? secret : null,
+                HexFormat.of().formatHex(token.hash()),
+                standing,
+                accepted::vouch);
         known = new Known(given, tokens, token, client);
       }
       check(known.token(), needed);

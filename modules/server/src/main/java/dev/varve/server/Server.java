@@ -91,7 +91,7 @@ public final class Server implements AutoCloseable {
       Node node,
       Address listen,
       Supplier<SslContext> tls,
-      Supplier<List<TokenFile.Token>> tokens,
+      TokenSource tokens,
       @Nullable ReadsCall reads,
       ServerConfig config) {
     return new Server(node, listen, tls, tokens, reads, config);
@@ -112,7 +112,7 @@ public final class Server implements AutoCloseable {
       Node node,
       Address listen,
       Supplier<SslContext> tls,
-      Supplier<List<TokenFile.Token>> tokens,
+      TokenSource tokens,
       @Nullable ReadsCall reads,
       ServerConfig config) {
     this.calls = new Calls(config, node.metrics());

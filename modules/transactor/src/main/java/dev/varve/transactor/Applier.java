@@ -13,6 +13,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.access.RevokedTokens;
 import dev.varve.tx.Draft;
 import dev.varve.tx.KeyIsSaved;
 import dev.varve.tx.Plan;
@@ -56,6 +57,7 @@ final class Applier implements AutoCloseable {
   private final Committer committer;
   private final Retries retries;
   private final Tickets tickets;
+  private final RevokedTokens tokens;
   private final TransactorConfig config;
   private final Consumer<Throwable> fail;
   private final Loop loop;
@@ -79,6 +81,7 @@ final class Applier implements AutoCloseable {
       Committer committer,
       Retries retries,
       Tickets tickets,
+      RevokedTokens tokens,
       TransactorConfig config,
       Consumer<Throwable> fail) {
     this.host = host;
@@ -88,6 +91,7 @@ final class Applier implements AutoCloseable {
     this.committer = committer;
     this.retries = retries;
     this.tickets = tickets;
+    this.tokens = tokens;
     this.config = config;
     this.fail = fail;
     this.position = committer.committed();
@@ -134,6 +138,11 @@ final class Applier implements AutoCloseable {
       settle();
       committer.confirm(then);
     });
+  }
+
+  /** As {@link Committer#confirm}, behind the transactions that this stage has in hand. */
+  void confirm(Consumer<Position> then) {
+    run(() -> committer.confirm(then));
   }
 
   /**
@@ -345,6 +354,7 @@ final class Applier implements AutoCloseable {
       outcome = applyRules(db, attempt, after);
     } catch (VarveException e) {
       if (TxRules.isVerdict(e)) {
+        requireToken(attempt);
         tickets.repeatRefusal(attempt);
       }
       if (e.code() == ErrorCode.FORBIDDEN && attempt.origin.by() != Long.MAX_VALUE) {
@@ -356,10 +366,26 @@ final class Applier implements AutoCloseable {
       }
       throw e;
     }
+    requireToken(attempt);
     tickets.repeatRefusal(attempt);
     tickets.requireNoRefusalSince(attempt);
     requireRoom(outcome.frame(), after);
     return outcome;
+  }
+
+  /** Its key has been looked up by now. A verdict needs the token too, since it quotes facts. */
+  private void requireToken(Attempt attempt) {
+    if (attempt.tokenHash == null) {
+      return;
+    }
+    boolean isRecent = tokens.isRecent();
+    if (tokens.isRevoked(attempt.tokenHash)) {
+      throw new VarveException(ErrorCode.UNAUTHORIZED, "the token has been revoked");
+    }
+    if (!isRecent) {
+      attempt.fate = Attempt.Fate.HANDED_BACK;
+      throw new VarveException(ErrorCode.UNAVAILABLE, "its token may have been revoked");
+    }
   }
 
   /**
@@ -406,6 +432,7 @@ final class Applier implements AutoCloseable {
         || attempt.fate != Attempt.Fate.PLAIN
         || e.getCause() instanceof ClassNotFoundException
         || e.code() == ErrorCode.OVERLOADED
+        || e.code() == ErrorCode.UNAUTHORIZED
         || e.code() == ErrorCode.INTERNAL) {
       return e;
     }

@@ -19,7 +19,7 @@ final class Attempt implements Applier.Work {
   enum Fate {
     /** Its error says it all. */
     PLAIN,
-    /** Its ticket, or that of an attempt which it names, was too old. */
+    /** Its ticket, that of an attempt which it names, or the list of tokens was too old. */
     HANDED_BACK,
     /** An attempt that it names met a passing failure. */
     FOLLOWING,
@@ -63,6 +63,9 @@ final class Attempt implements Applier.Work {
 
   /** The answer, unless the key turns out to be saved. */
   @Nullable VarveException refusal;
+
+  /** That of the token with which it came, if any. */
+  @Nullable String tokenHash;
 
   Fate fate = Fate.PLAIN;
 

@@ -149,6 +149,7 @@ final class Term {
             author,
             tickets.origin(
                 offer.ticket(), offer.waitedNs(), call.relayed().attempt(), call.openNs()),
+            call.tokenHash(),
             cleared);
     return attempt.released.handle((result, failure) ->
         failure == null
@@ -167,7 +168,7 @@ final class Term {
   }
 
   CompletableFuture<TxResult> transact(EncodedRequest request, Author author) {
-    return admit(request, author, Tickets.Origin.UNKNOWN, Unit.done()).released;
+    return admit(request, author, Tickets.Origin.UNKNOWN, null, Unit.done()).released;
   }
 
   CompletableFuture<TxProtocol.Ticket> ticket() {
@@ -175,7 +176,11 @@ final class Term {
   }
 
   private Attempt admit(
-      EncodedRequest request, Author author, Tickets.Origin origin, CompletableFuture<?> cleared) {
+      EncodedRequest request,
+      Author author,
+      Tickets.Origin origin,
+      @Nullable String tokenHash,
+      CompletableFuture<?> cleared) {
     long arrivedNs = host.nowNs();
     String key = request.key();
     Admission.Verdict verdict =
@@ -195,6 +200,7 @@ final class Term {
           case Admission.Drop _ ->
               throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
         };
+    attempt.tokenHash = tokenHash;
     enter(attempt);
     attempt.judged.thenAccept(refusal -> {
       returns.note(key, refusal.map(e -> returnOf(attempt, e)).orElse(null));
@@ -286,6 +292,13 @@ final class Term {
   CompletableFuture<Position> sync() {
     CompletableFuture<Position> reply = expect(Term::unavailable);
     committer.confirm(reply::complete);
+    return reply;
+  }
+
+  /** Completes once all that the serial stage has begun to judge is committed or refused. */
+  CompletableFuture<Position> settled() {
+    CompletableFuture<Position> reply = expect(Term::unavailable);
+    applier.confirm(reply::complete);
     return reply;
   }
 

@@ -22,6 +22,7 @@ import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
+import dev.varve.storage.access.RevokedTokens;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.AdminProtocol;
 import dev.varve.tx.Author;
@@ -73,6 +74,7 @@ public final class Transactor implements AutoCloseable {
   private final LogStore log;
   private final Refs refs;
   private final StoredDatabase stored;
+  private final RevokedTokens tokens;
   private final TransactorConfig config;
   private final FeedServer feed;
   private final Retries retries;
@@ -102,7 +104,9 @@ public final class Transactor implements AutoCloseable {
       LogStore log,
       Refs refs,
       StoredDatabase stored,
+      RevokedTokens tokens,
       TransactorConfig config) {
+    this.tokens = tokens;
     this.refs = refs;
     this.host = host;
     this.cluster = cluster;
@@ -123,7 +127,20 @@ public final class Transactor implements AutoCloseable {
       Refs refs,
       StoredDatabase stored,
       TransactorConfig config) {
-    Transactor transactor = new Transactor(host, cluster, log, refs, stored, config);
+    return start(host, cluster, log, refs, stored, RevokedTokens.NONE, config);
+  }
+
+  /** Starts one that saves nothing for a revoked token. */
+  public static Transactor start(
+      Host host,
+      Cluster cluster,
+      LogStore log,
+      Refs refs,
+      StoredDatabase stored,
+      RevokedTokens tokens,
+      TransactorConfig config) {
+    Transactor transactor = new Transactor(host, cluster, log, refs, stored, tokens, config);
+    tokens.confirmAfter(transactor::settled);
     transactor.serve();
     transactor.exportGauges();
     host.spawn(transactor::followVerdicts);
@@ -147,7 +164,8 @@ public final class Transactor implements AutoCloseable {
     Network network = host.network();
     network.serve(TxProtocol.OFFER, (caller, offer) -> offer(caller, direct(offer, null)));
     network.serve(
-        TxProtocol.RELAYED, (caller, asked) -> offer(caller, new TxProtocol.Forwarded(asked, 0)));
+        TxProtocol.RELAYED,
+        (caller, asked) -> offer(caller, new TxProtocol.Forwarded(asked, 0, null)));
     network.serve(TxProtocol.FORWARDED, this::offer);
     network.serve(
         TxProtocol.TRANSACT,
@@ -176,6 +194,11 @@ public final class Transactor implements AutoCloseable {
     metrics.gauge("t", "The last committed transaction", () -> committed.get().t());
     metrics.gauge("indexed_t", "The last indexed transaction", () -> measure(LiveDb::indexedT));
     metrics.gauge("unindexed_facts", "Facts not yet indexed", () -> measure(LiveDb::noveltyDatoms));
+  }
+
+  private CompletableFuture<?> settled() {
+    Term writing = term;
+    return writing == null ? Unit.done() : writing.settled();
   }
 
   private boolean isWarm() {
@@ -216,7 +239,7 @@ public final class Transactor implements AutoCloseable {
 
   private static TxProtocol.Forwarded direct(TxProtocol.Offer offer, @Nullable String adminToken) {
     return new TxProtocol.Forwarded(
-        new TxProtocol.Relayed(offer, Tickets.Origin.DIRECT, adminToken), 0);
+        new TxProtocol.Relayed(offer, Tickets.Origin.DIRECT, adminToken), 0, null);
   }
 
   /** The peer's word for a token is not taken, or any peer's credentials would be an admin's. */
@@ -225,10 +248,12 @@ public final class Transactor implements AutoCloseable {
     TxProtocol.Submit submit = call.relayed().offer().submit();
     String adminToken = call.relayed().adminToken();
     Author author = author(caller, submit.onBehalfOf());
-    if (adminToken == null) {
-      return writing(submit).offer(call, author, Unit.done());
-    }
     Term writing = writing(submit);
+    CompletableFuture<Unit> informed =
+        call.tokenHash() == null || tokens.isRecent() ? Unit.done() : tokens.refresh();
+    if (adminToken == null) {
+      return writing.offer(call, author, informed);
+    }
     CompletableFuture<?> cleared =
         new TailClient(host, cluster)
             .peek(AccessList.REF)
@@ -238,7 +263,8 @@ public final class Transactor implements AutoCloseable {
                     ErrorCode.FORBIDDEN,
                     "the cluster has no such admin token. After an upgrade, run \"varve token sync\"");
               }
-            });
+            })
+            .thenCompose(_ -> informed);
     // It takes its place among the arrivals now, since the next may name its key.
     CompletableFuture<TxProtocol.Answer> answer =
         writing.offer(call, new Author(author.name(), true), cleared);
@@ -387,7 +413,8 @@ public final class Transactor implements AutoCloseable {
         DatabaseInfo database = opened.root().database();
         try (Applier applier =
                 new Applier(
-                    host, database, live, rules, committer, retries, tickets, config, fail);
+                    host, database, live, rules, committer, retries, tickets, tokens, config,
+                    fail);
             SlowAnswers slow = new SlowAnswers(host, this::background, LOG::warn)) {
           return write(
               new Term(

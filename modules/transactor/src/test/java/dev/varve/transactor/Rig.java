@@ -24,11 +24,13 @@ import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
+import dev.varve.storage.access.RevokedTokens;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Two transactors, a and b, over storage in memory. It starts with a writing and a schema at t = 1.
@@ -42,11 +44,43 @@ final class Rig {
       {:db/ident :claim/notes :db/valueType :ref :db/cardinality :many :db/isComponent true}
       """;
 
+  /** The hash of the token that forwarded requests come with. */
+  static final String TOKEN = "0a";
+
+  /** What one transactor knows of that token. */
+  static final class Tokens implements RevokedTokens {
+    boolean revoked;
+    boolean recent = true;
+    CompletableFuture<Unit> refreshed = new CompletableFuture<>();
+    Supplier<CompletableFuture<?>> settled = Unit::done;
+
+    @Override
+    public boolean isRevoked(String hash) {
+      return revoked && hash.equals(TOKEN);
+    }
+
+    @Override
+    public boolean isRecent() {
+      return recent;
+    }
+
+    @Override
+    public CompletableFuture<Unit> refresh() {
+      return refreshed;
+    }
+
+    @Override
+    public void confirmAfter(Supplier<CompletableFuture<?>> hasSettled) {
+      settled = hasSettled;
+    }
+  }
+
   /** One life of one transactor. */
   final class Node {
     final SimHost host;
     final DistantLog link;
     final Transactor transactor;
+    final Tokens tokens = new Tokens();
     private final Address address;
 
     Node(String name) {
@@ -54,7 +88,7 @@ final class Rig {
       host = world.host(cluster.node(name));
       link = new DistantLog(host, peer, log);
       StoredReader stored = new StoredReader(host, log, refs, segments, RunConfig.defaults());
-      transactor = Transactor.start(host, cluster, link, refs, stored, config);
+      transactor = Transactor.start(host, cluster, link, refs, stored, tokens, config);
     }
 
     CompletableFuture<TxResult> send(String key, String operations) {
@@ -118,7 +152,8 @@ final class Rig {
           .thenCompose(ticket -> {
             TxProtocol.Relayed relayed =
                 new TxProtocol.Relayed(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
-            TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, connectionAge.toNanos());
+            TxProtocol.Forwarded call =
+                new TxProtocol.Forwarded(relayed, connectionAge.toNanos(), TOKEN);
             return peer.network().call(address, TxProtocol.FORWARDED, call, limit);
           })
           .thenApply(answer -> {

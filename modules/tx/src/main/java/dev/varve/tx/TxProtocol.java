@@ -70,8 +70,10 @@ public final class TxProtocol {
    * A relayed offer, with what else the writer must know to judge it.
    *
    * @param openNs how long before its call may have begun its connection was opened
+   * @param tokenHash that of the token which its client showed, in hex. If that has been revoked
+   *     and the key is not saved, the offer is {@code UNAUTHORIZED}
    */
-  public record Forwarded(Relayed relayed, long openNs) {}
+  public record Forwarded(Relayed relayed, long openNs, @Nullable String tokenHash) {}
 
   /**
    * The reply to an {@link Offer}. With neither a result nor a refusal, the offer's ticket was too

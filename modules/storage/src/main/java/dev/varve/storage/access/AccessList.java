@@ -72,7 +72,7 @@ public record AccessList(
     return tokens.stream().anyMatch(token -> token.endsWith(ending));
   }
 
-  private static String hash(String token) {
+  static String hash(String token) {
     return token.substring(token.lastIndexOf(' ') + 1);
   }
 

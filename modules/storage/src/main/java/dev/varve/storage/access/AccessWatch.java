@@ -14,14 +14,25 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one node's copy of the {@link AccessList} current, for as long as it runs. Thread-safe. */
-public final class AccessWatch {
+/**
+ * Keeps one node's copy of the {@link AccessList} current, for as long as it runs. Thread-safe.
+ *
+ * <p>Nobody can wait for every node, so a revocation is announced only after {@link #TAKES_HOLD}. A
+ * copy that is younger than that lacks none that has been. A node with an older one asks again
+ * before it lets a token save anything, or see anything new.
+ */
+public final class AccessWatch implements RevokedTokens {
   /** How often a node asks the log group. */
   public static final Duration PACE = Duration.ofSeconds(1);
 
@@ -30,6 +41,9 @@ public final class AccessWatch {
 
   /** After this long without the log group, a node asks those that bring it news as well. */
   private static final Duration SILENCE = PACE.multipliedBy(2);
+
+  /** How long after a change no node acts on a copy from before. A member may hear of it late. */
+  public static final Duration TAKES_HOLD = SILENCE.plus(PACE);
 
   private static final int RELAYS_PER_ROUND = 2;
   private static final Rpc<Unit, AccessList> REVOKED =
@@ -45,11 +59,23 @@ public final class AccessWatch {
   private volatile long recoveries;
   private volatile long currentNs;
   private final AtomicReference<AccessList> revocations = new AtomicReference<>(AccessList.EMPTY);
+  private final Set<String> revokedHashes = ConcurrentHashMap.newKeySet();
+  private volatile long heardNs;
+  private volatile long confirmedVersion;
+  private volatile Supplier<CompletableFuture<?>> settled = Unit::done;
+  private volatile LongSupplier newestT = () -> 0;
+
+  /** The facts up to here are older than any announced revocation that this node lacks. */
+  private volatile long vouchedT;
+
+  private final Rounds refreshes = new Rounds(this::glanceBriefly);
+  private final Rounds inquiries = new Rounds(this::inquire);
 
   private AccessWatch(Host host, Cluster cluster, Revocations revoked) {
     this.host = host;
     this.cluster = cluster;
     this.currentNs = host.nowNs();
+    this.heardNs = currentNs - TAKES_HOLD.toNanos();
     this.tail = new TailClient(host, cluster);
     this.revoked = revoked;
   }
@@ -61,7 +87,7 @@ public final class AccessWatch {
         .gauge(
             "access_version",
             "The version of the tokens and revocations that this node has",
-            () -> (double) watch.version);
+            () -> (double) watch.confirmedVersion);
     watch.ask();
     watch.askOthers(0);
     return watch;
@@ -92,10 +118,84 @@ public final class AccessWatch {
     return list;
   }
 
-  private void ask() {
+  @Override
+  public boolean isRevoked(String hash) {
+    return revokedHashes.contains(hash);
+  }
+
+  @Override
+  public boolean isRecent() {
+    return host.nowNs() - heardNs <= SILENCE.toNanos();
+  }
+
+  @Override
+  public CompletableFuture<Unit> refresh() {
+    return refreshes.next();
+  }
+
+  @Override
+  public void confirmAfter(Supplier<CompletableFuture<?>> hasSettled) {
+    settled = hasSettled;
+  }
+
+  /** Takes the last transaction that this node can show to a token. */
+  public void guard(LongSupplier t) {
+    newestT = t;
+  }
+
+  /**
+   * Completes once this node has looked for every revocation that was announced before its newest
+   * facts were saved. That takes seconds at most, and it never fails.
+   */
+  public CompletableFuture<Unit> vouch() {
+    return isCurrent() || newestT.getAsLong() <= vouchedT ? Unit.done() : inquiries.next();
+  }
+
+  private boolean isCurrent() {
+    return answered.isDone() && host.nowNs() - currentNs <= SILENCE.toNanos();
+  }
+
+  /**
+   * Facts come from the log group, a transactor or a relay. If none of them answers, reads go on as
+   * they would in any outage.
+   */
+  private CompletableFuture<Unit> inquire() {
+    long t = newestT.getAsLong();
+    CompletableFuture<Unit> group = glanceBriefly();
+    List<CompletableFuture<Boolean>> others =
+        Stream.concat(cluster.nodes(Role.TRANSACTOR).stream(), cluster.nodes(Role.RELAY).stream())
+            .map(this::ask)
+            .toList();
+    CompletableFuture<Unit> all = Unit.all(others);
+    return CompletableFuture.anyOf(
+            group.thenCompose(_ -> isCurrent() ? Unit.done() : all),
+            all.thenCompose(_ -> others.stream().anyMatch(CompletableFuture::join) ? all : group))
+        .thenApply(_ -> {
+          vouchedT = t;
+          return Unit.UNIT;
+        });
+  }
+
+  private CompletableFuture<Unit> glanceBriefly() {
+    return CompletableFuture.anyOf(glance(), host.delay(SILENCE)).handle((_, _) -> Unit.UNIT);
+  }
+
+  private CompletableFuture<?> glance() {
     long askedNs = host.nowNs();
-    tail.glance(AccessList.REF, version)
-        .thenAccept(answers -> hear(answers, askedNs))
+    long known = version;
+    return tail.glance(AccessList.REF, known).thenAccept(answers -> hear(answers, known, askedNs));
+  }
+
+  /** Tells whether a node has answered. */
+  private CompletableFuture<Boolean> ask(Cluster.Node node) {
+    return host.network()
+        .call(node.address(), REVOKED, Unit.UNIT, SILENCE)
+        .thenAccept(this::revoke)
+        .handle((_, failure) -> failure == null);
+  }
+
+  private void ask() {
+    glance()
         .whenComplete((_, failure) -> {
           if (failure != null) {
             LOG.debug("Cannot read the access list: {}", VarveException.from(failure).getMessage());
@@ -112,30 +212,36 @@ public final class AccessWatch {
       for (int i = 0; i < Math.min(RELAYS_PER_ROUND, relays.size()); i++) {
         asked.add(relays.get(Math.floorMod(round * RELAYS_PER_ROUND + i, relays.size())));
       }
-      for (Cluster.Node node : asked) {
-        host.network().call(node.address(), REVOKED, Unit.UNIT, SILENCE).thenAccept(this::revoke);
-      }
+      asked.forEach(this::ask);
     }
     host.schedule(PACE, () -> askOthers(round + 1));
+    // So that an outage finds the facts that are here vouched for.
+    long t = newestT.getAsLong();
+    if (isCurrent()) {
+      vouchedT = t;
+    } else {
+      vouch();
+    }
   }
 
   private void revoke(AccessList heard) {
     revoked.addAll(heard.revokedCertificates());
+    heard.revokedTokens().forEach(token -> revokedHashes.add(AccessList.hash(token)));
     revocations.accumulateAndGet(
         new AccessList(List.of(), heard.revokedTokens(), heard.revokedCertificates()),
         AccessList::merge);
   }
 
-  private void hear(List<Glanced> answers, long askedNs) {
+  private synchronized void hear(List<Glanced> answers, long known, long askedNs) {
     long now = answers.stream().mapToLong(answer -> answer.group().recoveries()).max().orElse(0);
     if (now > recoveries) {
       // The ref may have gone back, and its versions will be given again.
       recoveries = now;
-      boolean askedPastIt = version > 0;
       version = 0;
-      if (askedPastIt) {
-        return;
-      }
+      confirmedVersion = 0;
+    }
+    if (known > version) {
+      return;
     }
     for (Glanced answer : answers) {
       RefReader.Ref newer = answer.newer();
@@ -150,10 +256,15 @@ public final class AccessWatch {
         version = newer.version();
       }
     }
+    heardNs = askedNs - heardNs > 0 ? askedNs : heardNs;
     if (isReliable(answers)) {
-      currentNs = askedNs;
+      currentNs = askedNs - currentNs > 0 ? askedNs : currentNs;
       revoked.complete();
       answered.complete(Unit.UNIT);
+    }
+    long held = version;
+    if (held != confirmedVersion) {
+      settled.get().thenRun(() -> confirmedVersion = held);
     }
   }
 

@@ -1,0 +1,31 @@
+package dev.varve.storage.access;
+
+import dev.varve.runtime.Unit;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What a writer asks about the tokens of the calls that it commits. Thread-safe. */
+public interface RevokedTokens {
+  /** Those of a cluster that has no tokens. */
+  RevokedTokens NONE = _ -> false;
+
+  /** Takes a token's hash in hex. */
+  boolean isRevoked(String hash);
+
+  /** Tells whether the log group has been heard so lately that no operator can know of more. */
+  default boolean isRecent() {
+    return true;
+  }
+
+  /** Asks the log group now. It completes within seconds, and never fails. */
+  default CompletableFuture<Unit> refresh() {
+    return Unit.done();
+  }
+
+  /**
+   * Has this node confirm a change only once whatever it let through before has taken effect.
+   *
+   * @param settled completes when that is so of all until it was called
+   */
+  default void confirmAfter(Supplier<CompletableFuture<?>> settled) {}
+}
