@@ -39,7 +39,6 @@ ROWS = {
     "CLAIM": "whole claim",
     "NEWEST": "  newest",
     "OWN_WRITE": "  own write",
-    "OWN_WRITE_AT_READER": "    at its reader",
     "BY_DATE": "  by date",
     "BY_NUMBER": "  by number",
     "FIRST_READ": "  new to the peer",

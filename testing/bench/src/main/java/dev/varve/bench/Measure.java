@@ -5,8 +5,6 @@ enum Measure {
   CLAIM("whole claim"),
   NEWEST("  newest"),
   OWN_WRITE("  own write on another peer"),
-  /** From the request's arrival to the result. These reads count as whole claims only above. */
-  OWN_WRITE_AT_READER("    as its reader sees it"),
   BY_DATE("  past, by date"),
   BY_NUMBER("  past, by number"),
   FIRST_READ("  new to this peer"),

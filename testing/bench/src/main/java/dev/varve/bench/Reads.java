@@ -88,7 +88,6 @@ final class Reads {
    * @param done told whether there was an answer, before that is checked
    */
   void ownWrite(Write write, long t, long askedNs, Consumer<Boolean> done) {
-    long heardNs = seat.clock().nowNs();
     ownWrites.start(() -> {
       Basis basis = Basis.NEWEST.atLeast(t);
       markSeen(write.claim());
@@ -96,17 +95,14 @@ final class Reads {
       turns.acquireUninterruptibly();
       try {
         answer = seat.target().pull(write.claim(), basis);
-        long waitedNs = seat.clock().nowNs() - heardNs;
         done.accept(true);
-        seat.tally().waited(askedNs, askedNs + waitedNs, Measure.OWN_WRITE_AT_READER);
         if (checker.checkClaim(write.claim(), basis, answer) < write.version()) {
           throw new WrongAnswer("%s is missing at t = %d", write, answer.t());
         }
       } catch (RuntimeException e) {
         if (answer == null) {
           done.accept(false);
-          seat.tally()
-              .failed(askedNs, e, Measure.CLAIM, Measure.OWN_WRITE, Measure.OWN_WRITE_AT_READER);
+          seat.tally().failed(askedNs, e, Measure.CLAIM, Measure.OWN_WRITE);
         } else {
           seat.tally().failed(seat.clock().nowNs(), e);
         }
