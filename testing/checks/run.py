@@ -20,7 +20,7 @@ CHECKS = Path(__file__).resolve().parent
 LOGS = Path("target/checks")
 LONGEST_S = 480
 ISSUE = re.compile(r"^\| ([LWCS]\d+) \|.*\| `([\w.]*)` \|$", re.MULTILINE)
-UNSOUND = re.compile(r"FAILED control|could not finish|^varve \S+ failed|does not compile|^stopped$")
+UNSOUND = re.compile(r"FAILED control|could not finish|^varve \S+ failed|does not compile|^stopped$", re.MULTILINE)
 
 # Scripts of fixed bugs that only real processes can show. These must pass.
 MUST_HOLD: tuple[str, ...] = ("crl_refresh",)
@@ -58,10 +58,11 @@ def run(check: Check, cores: list[int]) -> tuple[str, str]:
         code = subprocess.run(
             [*command, CHECKS / check.script], stdin=subprocess.DEVNULL, stdout=output, stderr=output, check=False
         ).returncode
-    last = (log.read_text(errors="replace").strip().splitlines() or [""])[-1]
+    printed = log.read_text(errors="replace").strip()
+    last = (printed.splitlines() or [""])[-1]
     if check.bug is None:
         return "holds" if code == 0 else "FAILS", last
-    return "shown" if code == 1 and not UNSOUND.search(last) else "not shown", last
+    return "shown" if code == 1 and not UNSOUND.search(printed) else "not shown", last
 
 
 def main() -> None:
