@@ -60,7 +60,7 @@ final class Model {
         AT_MOST_ONCE, write.savedT == 0, "%s is saved as %d and %d", write, write.savedT, t);
     referee.require(
         REFUSED_MEANS_NOT_SAVED,
-        write.callsInDoubt > 0,
+        !write.maySave.isEmpty(),
         "%s was refused, and is saved as %d",
         write,
         t);

@@ -120,7 +120,10 @@ final class Readers {
       case 9 -> {
         long fromT = random.nextLong(1, shownT + 1);
         long toT = fromT + random.nextInt(30);
-        // An end that the peer has not reached would be waited for, so that read is left open.
+        if (toT > client.t() && toT <= shownT) {
+          awaitLog(client, fromT, toT);
+        }
+        // What the peer holds must be read whatever became of that wait, so this end is left open.
         attempt("log", () -> readLog(client, fromT, toT > client.t() ? Long.MAX_VALUE : toT));
       }
       default -> attempt("held value", () -> check(client, Chance.among(random, held), question));
@@ -195,6 +198,16 @@ final class Readers {
         db.t(),
         answer,
         expected);
+  }
+
+  /** Reads up to an end that the peer has yet to reach, which faults may keep it from. */
+  private void awaitLog(Rig.Client client, long fromT, long toT) {
+    try {
+      readLog(client, fromT, toT);
+      referee.count("read log, waited for");
+    } catch (VarveException e) {
+      failed("log, waited for", e);
+    }
   }
 
   void readLog(Rig.Client client, long fromT, long toT) {

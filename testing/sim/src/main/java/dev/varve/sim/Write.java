@@ -1,6 +1,8 @@
 package dev.varve.sim;
 
 import dev.varve.model.TxRequest;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** One request, and what its senders have been told. Its user field names it in the log. */
 final class Write {
@@ -9,7 +11,15 @@ final class Write {
   /** The highest t that had been shown when it was made. */
   final long afterT;
 
-  /** Calls that are under way, or ended with an unknown outcome that no conflict has settled. */
+  /**
+   * The calls that may save it, numbered in the order in which they began. One leaves when it is
+   * refused, or when a later one is told of a conflict.
+   */
+  final NavigableSet<Integer> maySave = new TreeSet<>();
+
+  int calls;
+
+  /** Calls that a client would count as unsettled. It is sent again only while there is one. */
   int callsInDoubt;
 
   /** Calls that have ended with an unknown outcome. */

@@ -125,6 +125,8 @@ final class Writers {
 
     int unknownBefore = write.unknownCalls;
     write.callsInDoubt++;
+    int call = write.calls++;
+    write.maySave.add(call);
     try {
       TxResult result =
           client
@@ -154,6 +156,7 @@ final class Writers {
         }
         case CONFLICT -> {
           rig.model.conflicted(write, fromT, rig.ledger.proposedT());
+          write.maySave.headSet(call).clear();
           // A late conflict may be heard after a call that was made anew has saved the key.
           write.settle(write.savedT == 0 ? unknownBefore : 0);
         }
@@ -164,9 +167,10 @@ final class Writers {
         default -> referee.require(NO_INTERNAL_ERROR, false, "%s failed: %s", write, e);
       }
       write.callsInDoubt--;
+      write.maySave.remove(call);
       referee.require(
           REFUSED_MEANS_NOT_SAVED,
-          write.savedT == 0 || write.callsInDoubt > 0,
+          write.savedT == 0 || !write.maySave.isEmpty(),
           "%s is saved as %d, and was refused: %s",
           write,
           write.savedT,
