@@ -34,13 +34,14 @@ final class Disks {
     return names == null ? Set.of() : Set.copyOf(List.of(names));
   }
 
-  /** Inverts one byte in each of a few files of a directory, and returns how many. */
-  static int flipBytes(Path dir, int most, Dice dice) throws IOException {
+  /** Inverts one byte in each of a few files of a directory, and returns their names. */
+  static List<String> flipBytes(Path dir, int most, Dice dice) throws IOException {
     List<Path> files = new ArrayList<>(tree(dir));
     files.removeIf(file -> !Files.isRegularFile(file) || file.toFile().length() == 0);
-    int flipped = 0;
-    for (; flipped < most && !files.isEmpty(); flipped++) {
+    List<String> flipped = new ArrayList<>();
+    while (flipped.size() < most && !files.isEmpty()) {
       Path path = files.remove(dice.index(files.size()));
+      flipped.add(path.getFileName().toString());
       try (FileChannel file =
           FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
         long place = dice.below(file.size());

@@ -237,6 +237,20 @@ final class LocalCluster implements Closeable {
     return succeeded ? Optional.of(printed()) : Optional.empty();
   }
 
+  /** Runs a command that prints its findings, and returns them if it fails. */
+  Optional<List<String>> findings(String... words) throws IOException {
+    Path found = dir.resolve("logs/findings.log");
+    Process process =
+        new ProcessBuilder(varve("command", words))
+            .directory(dir.toFile())
+            .redirectOutput(found.toFile())
+            .redirectError(dir.resolve("logs/command.log").toFile())
+            .start();
+    return process.onExit().join().exitValue() == 0
+        ? Optional.empty()
+        : Optional.of(Files.readAllLines(found));
+  }
+
   /** Returns what the last command printed. */
   String printed() throws IOException {
     return Files.readString(dir.resolve("logs/command.log"));

@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,14 +53,15 @@ final class LocalRun {
     try (LocalCluster cluster = new LocalCluster(dir)) {
       cluster.boot();
       List<String> failures = new ArrayList<>();
+      Nemesis nemesis;
       try (Workload workload = new Workload(dir, pace, record(dir))) {
-        Nemesis nemesis = new Nemesis(cluster, workload, pace.seed, longest);
+        nemesis = new Nemesis(cluster, workload, pace.seed, longest);
         for (int i = 0; i < rounds && failures.isEmpty() && cluster.exits().isEmpty(); i++) {
           failures.addAll(faults == Checker.Faults.ANY ? nemesis.round() : nemesis.relayRound());
         }
         failures.addAll(workload.finish());
       }
-      failures.addAll(verify(cluster, record(dir)));
+      failures.addAll(verify(cluster, nemesis, record(dir)));
       return Audit.of(dir, record(dir), faults).with(failures).with(cluster.exits());
     }
   }
@@ -127,21 +129,25 @@ final class LocalRun {
 
   /**
    * Verifies every disk, and the checkpoints that were kept. A node mends a damaged segment when it
-   * is shown one, so the command may fail at first.
+   * is shown one, so the first run may name the files that were damaged, and nothing else.
    */
-  private static List<String> verify(LocalCluster cluster, Path record) throws IOException {
+  private static List<String> verify(LocalCluster cluster, Nemesis nemesis, Path record)
+      throws IOException {
     List<String> kept = Auditor.checkpoints(record);
     if (kept.isEmpty()) {
       return List.of("no checkpoint was signed");
     }
     String[] command =
         Stream.concat(Stream.of("verify", "--checkpoint"), kept.stream()).toArray(String[]::new);
-    long deadlineNs = System.nanoTime() + Workload.RECOVERY.toNanos();
-    while (cluster.command(command).isEmpty()) {
-      LOG.info("varve verify failed: {}", cluster.printed());
-      if (System.nanoTime() - deadlineNs > 0) {
-        return List.of("varve verify keeps failing: see logs/command.log");
-      }
+    Optional<List<String>> found = cluster.findings(command);
+    if (found
+        .filter(lines -> !lines.isEmpty() && lines.stream().allMatch(nemesis::caused))
+        .isPresent()) {
+      LOG.info("varve verify found the damage: {}", found.get());
+      found = cluster.findings(command);
+    }
+    if (found.isPresent()) {
+      return List.of("varve verify failed: %s %s".formatted(found.get(), cluster.printed()));
     }
     LOG.info("varve verify found nothing, with {} kept checkpoints", kept.size());
     return List.of();

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,7 @@ final class Nemesis {
   private final Workload workload;
   private final Dice dice;
   private final Duration longest;
+  private final List<String> flipped = new ArrayList<>();
 
   /** The storage node whose disk is at risk. */
   private String weak;
@@ -82,6 +84,12 @@ final class Nemesis {
       faults.add(() -> killAndPause(victim(killed), victim(paused)));
     }
     return inflict(faults);
+  }
+
+  /** Says whether a finding of {@code varve verify} is about a file that was damaged on purpose. */
+  boolean caused(String finding) {
+    return flipped.stream()
+        .anyMatch(file -> finding.matches(".*\\b" + Pattern.quote(file) + "\\b.*"));
   }
 
   /** As {@link #round}, but hurts only relays and the writer. */
@@ -306,11 +314,10 @@ final class Nemesis {
       throw new IOException(weak + " has no segment to damage");
     }
     cluster.kill(List.of(weak));
-    LOG.info(
-        "Flipped a byte in {} segments and {} log files of {}",
-        Disks.flipBytes(segments, FLIPPED_SEGMENTS, dice),
-        Disks.flipBytes(cluster.data(weak).resolve("log"), 1, dice),
-        weak);
+    List<String> files = new ArrayList<>(Disks.flipBytes(segments, FLIPPED_SEGMENTS, dice));
+    files.addAll(Disks.flipBytes(cluster.data(weak).resolve("log"), 1, dice));
+    LOG.info("Flipped a byte in {} of {}", files, weak);
+    flipped.addAll(files);
     startWeakAndLoseWriter();
   }
 

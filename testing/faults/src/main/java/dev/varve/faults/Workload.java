@@ -126,12 +126,23 @@ final class Workload implements AutoCloseable {
     return first.status().writer();
   }
 
-  /** Waits until every peer takes a write and answers a sync read, and lists those that do not. */
+  /** Waits until every peer passes the {@link Probes}, and lists those that do not. */
   List<String> awaitRecovery() {
-    return targets.stream()
-        .filter(target -> !eventually(() -> clients.works(target)))
-        .map(target -> target.name() + " does not take writes and sync reads")
-        .toList();
+    Probes probes = new Probes();
+    eventually(() -> {
+      for (Target target : targets) {
+        long fromNs = nowNs();
+        if (probes.complaint(target.name()).isPresent() && clients.works(target)) {
+          probes.passed(target.name(), nowNs() - fromNs);
+        }
+      }
+      return complaints(probes).isEmpty();
+    });
+    return complaints(probes);
+  }
+
+  private List<String> complaints(Probes probes) {
+    return targets.stream().flatMap(target -> probes.complaint(target.name()).stream()).toList();
   }
 
   /**

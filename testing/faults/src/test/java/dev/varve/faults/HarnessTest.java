@@ -49,6 +49,20 @@ class HarnessTest {
   }
 
   @Test
+  void aPeerThatStaysSlowHasNotRecovered() {
+    Probes probes = new Probes();
+    probes.passed("slow", Duration.ofMillis(900).toNanos());
+    probes.passed("quick", Duration.ofMillis(400).toNanos());
+    assertThat(probes.complaint("silent")).isPresent();
+    assertThat(probes.complaint("slow")).as("while all are slow").isEmpty();
+
+    probes.passed("quick", Duration.ofMillis(10).toNanos());
+    assertThat(probes.complaint("slow")).isPresent();
+    probes.passed("slow", Duration.ofMillis(290).toNanos());
+    assertThat(probes.complaint("slow")).isEmpty();
+  }
+
+  @Test
   void aWorklistMustHaveTheRightClaimsInOrderWithTheirValues() {
     List<List<Object>> rows = new ArrayList<>();
     for (String number : load.reports().worklist(0, load.reports().after(TICKS))) {

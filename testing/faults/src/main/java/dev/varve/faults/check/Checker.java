@@ -71,8 +71,8 @@ public final class Checker {
   /** For each key, the first attempt that was not refused. */
   private final Map<String, Call.Swap> firstAttempts = new HashMap<>();
 
-  /** For each key, when the last attempt that was not refused ended. */
-  private final Map<String, Long> lastAttemptsDoneNs = new HashMap<>();
+  /** For each saved key, when the last attempt that can have saved it was sent. */
+  private final Map<String, Long> lastSaversSentNs = new HashMap<>();
 
   private final Map<String, Call.Swap> refusals = new HashMap<>();
   private final Map<Question, Call.Read> firstAnswers = new HashMap<>();
@@ -119,8 +119,11 @@ public final class Checker {
       case Call.Swap swap -> {
         (isRefusal(swap.outcome()) ? refusals : firstAttempts)
             .merge(swap.key(), swap, (a, b) -> a.sentNs() <= b.sentNs() ? a : b);
-        if (!isRefusal(swap.outcome())) {
-          lastAttemptsDoneNs.put(swap.key(), swap.doneNs());
+        Entry entry = log.withKey(swap.key());
+        if (!isRefusal(swap.outcome())
+            && entry != null
+            && entry.t() > shown.highestBefore(swap.sentNs())) {
+          lastSaversSentNs.merge(swap.key(), swap.sentNs(), Math::max);
         }
       }
     }
@@ -168,7 +171,7 @@ public final class Checker {
         long toT = sent.firstAbove(swap.doneNs()) - 1;
         if (entry != null && firstAttempts.containsKey(swap.key()) && !isSentAnew(swap, entry)) {
           report(Kind.REFUSED_BUT_SAVED, swap, "is in the log as " + entry);
-        } else if (actual == swap.from() || !log.heldBetween(swap.subject(), actual, fromT, toT)) {
+        } else if (actual == swap.from() || log.firstHeld(swap.subject(), actual, fromT) > toT) {
           report(Kind.FALSE_CONFLICT, swap, "between " + fromT + " and " + toT);
         }
       }
@@ -181,14 +184,15 @@ public final class Checker {
   }
 
   /**
-   * Tells whether a key that was told of a conflict was saved by an attempt that may have come
-   * later. The number that the conflict reported must have been held in between.
+   * Tells whether a key that was told of a conflict was saved by an attempt that can have begun
+   * after the verdict. That came no sooner than the refused call, nor than the number it reported.
    */
   private boolean isSentAnew(Call.Swap refused, Entry entry) {
     long actual = ((Outcome.Conflict) refused.outcome()).actual();
-    long fromT = shown.highestBefore(refused.sentNs());
-    return lastAttemptsDoneNs.getOrDefault(refused.key(), Long.MIN_VALUE) > refused.sentNs()
-        && log.heldBetween(refused.subject(), actual, fromT, entry.t() - 1);
+    long causeT = log.firstHeld(refused.subject(), actual, shown.highestBefore(refused.sentNs()));
+    return causeT < entry.t()
+        && lastSaversSentNs.getOrDefault(refused.key(), Long.MIN_VALUE)
+            > Math.max(refused.sentNs(), sent.highestBefore(causeT + 1));
   }
 
   private void checkRead(Call.Read read) {

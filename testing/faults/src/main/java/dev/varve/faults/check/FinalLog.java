@@ -69,13 +69,17 @@ final class FinalLog {
     return count == 0 ? 0 : changes.get(count - 1).to();
   }
 
-  /** Says whether a subject held a number at any basis from one to another, both included. */
-  boolean heldBetween(String subject, long value, long fromT, long toT) {
+  /** Returns the first basis from one on at which a subject held a number, or the greatest long. */
+  long firstHeld(String subject, long value, long fromT) {
+    if (valueAt(subject, fromT) == value) {
+      return fromT;
+    }
     List<Entry> changes = bySubject.getOrDefault(subject, List.of());
-    return fromT <= toT
-        && (valueAt(subject, fromT) == value
-            || changes.subList(countUpTo(changes, fromT), countUpTo(changes, toT)).stream()
-                .anyMatch(change -> change.to() == value));
+    return changes.subList(countUpTo(changes, fromT), changes.size()).stream()
+        .filter(change -> change.to() == value)
+        .mapToLong(Entry::t)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static int countUpTo(List<Entry> changes, long t) {

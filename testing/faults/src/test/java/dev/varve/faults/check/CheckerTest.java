@@ -90,8 +90,24 @@ class CheckerTest {
     calls.add(new Call.Swap("p", 70, 80, "back", "a", 2, 1, 7, new Outcome.Saved(4, 400)));
     assertThat(broken()).containsExactly(Kind.REFUSED_BUT_SAVED);
 
+    calls.add(swap(45, 92, 1, 9, new Outcome.Saved(5, 500)));
+    assertThat(broken()).as("by a call that began before").containsExactly(Kind.REFUSED_BUT_SAVED);
+
+    calls.add(swap(93, 95, 1, 9, new Outcome.Saved(5, 500)));
+    assertThat(broken()).as("if a later call only repeats").containsExactly(Kind.REFUSED_BUT_SAVED);
+
     calls.add(swap(90, 95, 1, 9, new Outcome.Saved(5, 500)));
     assertThat(broken()).as("once it is sent anew").isEmpty();
+  }
+
+  @Test
+  void catchesAnAttemptThatBeganBeforeTheCauseOfItsKeysConflict() {
+    log.add(new Entry(4, 400, "back", "a", 2, 1, 7));
+    log.add(new Entry(5, 500, "a9", "a", 1, 9, 7));
+    calls.add(swap(22, 60, 1, 9, new Outcome.Conflict(2)));
+    calls.add(swap(25, 90, 1, 9, new Outcome.Saved(5, 500)));
+    calls.add(new Call.Swap("p", 70, 80, "back", "a", 2, 1, 7, new Outcome.Saved(4, 400)));
+    assertThat(broken()).containsExactly(Kind.REFUSED_BUT_SAVED);
   }
 
   @Test
