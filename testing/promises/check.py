@@ -442,14 +442,21 @@ class Checker:
             self.found.add("REFUSED_BUT_SAVED", f"t={t} came from {about['author']}", calls[0])
 
     def _check_conflict(self, call: Call, saved_t: int | None, same: list[Call]) -> None:
-        """Some state between the call's ends, before its key was saved, must give that conflict."""
+        """Some state between the call's ends, before its key was saved, must give that conflict.
+
+        Over HTTP it may be the refusal of an earlier call with that attempt, told again.
+        """
         error = call.reply["error"]
-        first = self.known.before(call.sent)
+        refusable = (c for c in same if c.attempt == call.attempt and (c.status == 409 or c.is_open))
+        judged = call.sent if is_embedded(call.peer) else min(c.sent for c in refusable)
+        first = self.known.before(judged)
         last = min(self._possible_by(call.done), (saved_t or 2**62) - 1)
         cause = error["reason"], error["actual"]
         states = range(first, last + 1)
         if not any(cause in Effect(self.model, call.body["data"], t).conflicts for t in states):
             self.found.add("FALSE_CONFLICT", f"no t in {first}..{last} gives it", call)
+        elif saved_t and saved_t <= self.known.before(call.sent):
+            self.found.add("FALSE_CONFLICT", f"its key was known to be saved as t={saved_t}", call)
         elif saved_t and not any(self._may_follow(c, call, saved_t) for c in same):
             story = [(c.peer, round(c.sent, 3), round(c.done, 3), c.code, c.tags.get("late")) for c in same]
             self.found.add("CONFLICT_NOT_FINAL", f"saved later as t={saved_t}; attempts {story}", call)
@@ -459,6 +466,8 @@ class Checker:
         tags = attempt.tags
         began = attempt.sent if "late" in tags else tags.get("wrote", attempt.sent)
         if "retry" in conflict.tags and "anew" not in tags:
+            return False
+        if not is_embedded(attempt.peer) and attempt.attempt <= conflict.attempt:
             return False
         possible = attempt.status == 200 or attempt.is_open
         return possible and began >= conflict.sent and saved_t > self.known.before(attempt.sent)

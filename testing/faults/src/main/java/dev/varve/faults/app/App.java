@@ -65,6 +65,7 @@ public final class App {
           .enable(DeserializationFeature.USE_LONG_FOR_INTS)
           .addModule(
               new SimpleModule()
+                  .addKeySerializer(Keyword.class, new KeywordAsName())
                   .addSerializer(Keyword.class, asText(Keyword::text))
                   .addSerializer(Instant.class, asText(Instants::format))
                   .addSerializer(BigDecimal.class, asText(BigDecimal::toPlainString)))
@@ -353,6 +354,13 @@ public final class App {
 
   private static String json(Object value) {
     return JSON.writeValueAsString(value);
+  }
+
+  private static final class KeywordAsName extends ValueSerializer<Keyword> {
+    @Override
+    public void serialize(Keyword key, JsonGenerator out, SerializationContext context) {
+      out.writeName(key.text());
+    }
   }
 
   private static <T> ValueSerializer<T> asText(Function<T, String> text) {
