@@ -232,7 +232,7 @@ final class Stage implements Rows.Sink {
 
   /**
    * Guesses how many rows one row becomes: as many as its most selective pattern finds or, if none
-   * selects anything, as its largest has.
+   * selects anything, as its largest has. There is no guess if a recursion could select instead.
    */
   OptionalDouble guessRows(List<@Nullable Object[]> sample) {
     List<Step.Estimate> estimates =
@@ -241,7 +241,18 @@ final class Stage implements Rows.Sink {
             .map(clause -> step(clause).estimate(sample))
             .toList();
     DoubleStream rows = estimates.stream().mapToDouble(Step.Estimate::rows);
-    return estimates.stream().allMatch(Step.Estimate::whole) ? rows.max() : rows.min();
+    if (!estimates.stream().allMatch(Step.Estimate::whole)) {
+      return rows.min();
+    }
+    return left.stream().anyMatch(this::recursFromKnown) ? OptionalDouble.empty() : rows.max();
+  }
+
+  private boolean recursFromKnown(Clause clause) {
+    return clause instanceof Clause.Use use
+        && !use.negated()
+        && use.slots().intersects(bound)
+        && use.rule().isRecursive()
+        && use.canRun(bound);
   }
 
   private @Nullable Choice choose(List<@Nullable Object[]> rows) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.db.DbConfig;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackwardRecursionTest {
   private static final int DESKS = 600;
@@ -16,7 +15,6 @@ class BackwardRecursionTest {
       """;
 
   @Test
-  @ExpectedToFail("C49: mutually recursive rules that are asked backwards are too-large")
   void rulesThatUseEachOtherCanBeAskedBackwards() {
     Desk desk = new Desk(1, DbConfig.defaults());
     StringBuilder tree = new StringBuilder("[{:db/id \"1\" :desk/number 1}");
