@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,9 @@ record Builtin(
    *
    * @param held as they are in the row, given or not
    * @param db the source named in the call, or else the clause's own if it is a database
+   * @param work hears of a long call's steps, as {@link Budget#work} does
    */
-  record Arguments(List<@Nullable Object> held, @Nullable Db db) {
+  record Arguments(List<@Nullable Object> held, @Nullable Db db, LongConsumer work) {
     int size() {
       return held.size();
     }
@@ -61,11 +63,15 @@ record Builtin(
     }
 
     Collection<?> items(int i) {
-      return switch (value(i)) {
+      return itemsOf(value(i));
+    }
+
+    static Collection<?> itemsOf(@Nullable Object value) {
+      return switch (value) {
         case Collection<?> items -> items;
         case Map<?, ?> map -> map.keySet();
         case null, default ->
-            throw VarveException.invalid(Coercion.describe(value(i)) + " is not a collection");
+            throw VarveException.invalid(Coercion.describe(value) + " is not a collection");
       };
     }
 

@@ -191,7 +191,7 @@ final class Builtins {
         "clojure.string/includes? .contains",
         2,
         2,
-        args -> Texts.indexOf(args.text(0), args.text(1)) >= 0);
+        args -> Texts.indexOf(args.text(0), args.text(1), args.work()) >= 0);
     define(
         "clojure.string/lower-case .toLowerCase",
         1,
@@ -205,23 +205,36 @@ final class Builtins {
     define("clojure.string/trim", 1, 1, args -> args.text(0).strip());
     define(".trim", 1, 1, args -> args.text(0).trim());
     define(".equalsIgnoreCase", 2, 2, args -> args.text(0).equalsIgnoreCase(args.text(1)));
-    define(".indexOf", 2, 2, args -> Texts.indexOf(args.text(0), args.text(1)));
+    define(".indexOf", 2, 2, args -> Texts.indexOf(args.text(0), args.text(1), args.work()));
     define(
         "clojure.string/join",
         1,
         2,
         args -> Texts.join(args.size() == 1 ? "" : args.text(0), args.items(args.size() - 1)));
-    define("clojure.string/split", 2, 2, args -> Texts.split(args.text(0), args.text(1)));
-    define(".replace", 3, 3, args -> Texts.replace(args.text(0), args.text(1), args.text(2)));
+    define(
+        "clojure.string/split", 2, 2, args -> Texts.split(args.text(0), args.text(1), args.work()));
+    define(
+        ".replace",
+        3,
+        3,
+        args -> Texts.replace(args.text(0), args.text(1), args.text(2), args.work()));
     // A regular expression is its text.
     define("re-pattern", 1, 1, args -> args.text(0));
-    define("re-find", 2, 2, args -> Texts.match(args.text(0), args.text(1), Matcher::find));
-    define("re-matches", 2, 2, args -> Texts.match(args.text(0), args.text(1), Matcher::matches));
+    define(
+        "re-find",
+        2,
+        2,
+        args -> Texts.match(args.text(0), args.text(1), Matcher::find, args.work()));
+    define(
+        "re-matches",
+        2,
+        2,
+        args -> Texts.match(args.text(0), args.text(1), Matcher::matches, args.work()));
     define(
         ".matches",
         2,
         2,
-        args -> Texts.match(args.text(1), args.text(0), Matcher::matches) != null);
+        args -> Texts.match(args.text(1), args.text(0), Matcher::matches, args.work()) != null);
     define("clojure.string/blank?", 1, 1, args -> args.value(0) == null || args.text(0).isBlank());
     define(
         "name", 1, 1, args -> args.value(0) instanceof String text ? text : args.keyword(0).name());
@@ -267,9 +280,7 @@ final class Builtins {
         3,
         args -> {
           Object found =
-              args.value(0) instanceof Map<?, ?> map
-                  ? map.get(args.value(1))
-                  : item(args, args.whole(1));
+              args.value(0) instanceof Map<?, ?> map ? get(map, args) : item(args, args.whole(1));
           return found == null && args.size() == 3 ? args.value(2) : found;
         });
     define("contains?", 2, 2, Builtins::contains);
@@ -371,11 +382,7 @@ final class Builtins {
   /** Asks about the members of a vector too, which is all that JSON can send. */
   private static boolean contains(Builtin.Arguments args) {
     Object held = args.held().getFirst();
-    Builtin.Arguments written =
-        held instanceof Given given && given.varies()
-            ? new Builtin.Arguments(List.of(given.raw()), args.db())
-            : args;
-    for (Object item : written.items(0)) {
+    for (Object item : args.items(0)) {
       if (Ordering.same(
           held instanceof Given given && item != null ? given.part(item, item) : item,
           args.held().get(1),
@@ -383,7 +390,35 @@ final class Builtins {
         return true;
       }
     }
-    return false;
+    return writtenKey(args) != null;
+  }
+
+  private static @Nullable Object get(Map<?, ?> map, Builtin.Arguments args) {
+    Object found = map.get(args.value(1));
+    Given key = found == null ? writtenKey(args) : null;
+    if (key != null) {
+      for (Map.Entry<?, ?> entry : map.entrySet()) {
+        if (Ordering.same(key, entry.getKey(), args.db())) {
+          return entry.getValue();
+        }
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Where keys or members meet several types, they have been given only one. Returns the one that
+   * the second argument names as it was written, or null.
+   */
+  private static @Nullable Given writtenKey(Builtin.Arguments args) {
+    if (args.held().getFirst() instanceof Given given && given.varies()) {
+      for (Object item : Builtin.Arguments.itemsOf(given.raw())) {
+        if (Ordering.same(given.part(item, item), args.held().get(1), args.db())) {
+          return given.part(item, item);
+        }
+      }
+    }
+    return null;
   }
 
   private static @Nullable Object item(Builtin.Arguments args, long index) {

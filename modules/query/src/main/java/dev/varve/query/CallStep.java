@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a function on each row, to keep or drop the row or to bind the result. */
@@ -24,6 +25,7 @@ final class CallStep implements Step {
   private final Clause.Call call;
   private final Term[] args;
   private final Failures failures;
+  private final LongConsumer work;
   private long rowsSeen;
   private @Nullable SingleValues bulk;
 
@@ -33,6 +35,7 @@ final class CallStep implements Step {
     this.call = call;
     this.args = call.args().toArray(new Term[0]);
     this.failures = failures;
+    this.work = context.budget()::work;
   }
 
   @Override
@@ -108,7 +111,8 @@ final class CallStep implements Step {
     Binding binding = call.binding();
     Object result;
     try {
-      result = call.function().implementation().apply(new Builtin.Arguments(arguments(row), db));
+      result =
+          call.function().implementation().apply(new Builtin.Arguments(arguments(row), db, work));
       if (binding != null && result != null && !(binding instanceof Binding.Scalar)) {
         binding.check(result, context.budget(), (_, _) -> {});
       }

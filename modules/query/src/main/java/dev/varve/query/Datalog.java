@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -150,15 +151,21 @@ public final class Datalog {
   }
 
   private Answer run(
-      Program query, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
+      Program written, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
     Context context = new Context(arguments.named(), budget, steering, new TypedBodies());
-    Find find = query.find();
-    int slots = query.flat().variables().size();
+    Find find = written.find();
     Map<Term, List<Given>> given = arguments.values();
-    Checks.run(context, query, given);
+    Checks.run(context, written, given);
     List<Answer.Puller> pullers = pullers(context, find);
-    TypeGraph types = new TypeGraph(context, query, given);
+    TypeGraph types = new TypeGraph(context, written, given);
     context.bodies().fill(context, types, arguments.bound());
+    Optional<Program> copied = RuleCopies.of(written, context.bodies().varying(), budget);
+    Program query = copied.orElse(written);
+    if (copied.isPresent()) {
+      types = new TypeGraph(context, query, given);
+      context.bodies().fill(context, types, arguments.bound());
+    }
+    int slots = query.flat().variables().size();
     arguments.type(types, query.flat());
 
     long start = Math.min(find.offset(), MOST_ROWS) + Math.min(limits.skip(), MOST_ROWS);

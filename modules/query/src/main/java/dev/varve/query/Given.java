@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param raw as it was written, which each data pattern reads in its own attribute and source
  * @param value what it means to functions and in the answer, once {@link Typing} has found that
  * @param namesNothing whether some name in it has no entity, and so is still a name in the value
- * @param varies whether it is a rule's constant that meets several types, as when the rule is used
- *     for several attributes. It then takes the type of a given value too
+ * @param varies whether it is a constant or a collection that meets several types, so that no one
+ *     value serves them all. It then takes the type of a given value too
  */
 record Given(Object raw, Object value, boolean namesNothing, boolean varies) {
   /** Stands in a row for a variable that is bound to nil. */

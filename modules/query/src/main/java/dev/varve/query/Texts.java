@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,8 +23,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The work behind the functions on text. A time limit cannot stop a query inside a call, so each
- * call here is bounded by a count, which is the same on every peer.
+ * The work behind the functions on text. Each call is bounded by a count, which is the same on
+ * every peer. A search also reports its work as it goes, so that the query's time limit can end it.
  */
 final class Texts {
   private static final int MAX_LENGTH = 1 << 20;
@@ -32,6 +33,10 @@ final class Texts {
   private static final int CASE_CHUNK = 1024;
   private static final int MAX_PROBES = 4 * MAX_STEPS;
   private static final int MOST_COMPILED = 128;
+  private static final int STEPS_PER_REPORT = 1024;
+
+  /** So many characters or probes take about as long as a row does. */
+  private static final int STEPS_PER_ROW = 64;
 
   private static final Cache<String, Pattern> COMPILED =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MOST_COMPILED).build();
@@ -42,27 +47,34 @@ final class Texts {
    */
   private static final class Metered implements CharSequence {
     private final String text;
+    private final LongConsumer work;
     private int steps;
     private int probes;
 
-    Metered(String text) {
+    Metered(String text, LongConsumer work) {
       this.text = text;
+      this.work = work;
     }
 
     @Override
     public char charAt(int index) {
-      if (++steps > MAX_STEPS) {
-        throw tooLong();
-      }
+      check(++steps, MAX_STEPS);
       return text.charAt(index);
     }
 
     @Override
     public int length() {
-      if (++probes > MAX_PROBES) {
+      check(++probes, MAX_PROBES);
+      return text.length();
+    }
+
+    private void check(int count, int most) {
+      if (count > most) {
         throw tooLong();
       }
-      return text.length();
+      if (count % STEPS_PER_REPORT == 0) {
+        work.accept(STEPS_PER_REPORT / STEPS_PER_ROW);
+      }
     }
 
     @Override
@@ -100,11 +112,11 @@ final class Texts {
   }
 
   /** Returns -1 if the part is not there. */
-  static long indexOf(String text, String part) {
+  static long indexOf(String text, String part, LongConsumer work) {
     if ((long) text.length() * part.length() <= MAX_STEPS) {
       return text.indexOf(part);
     }
-    CharSequence metered = new Metered(text);
+    CharSequence metered = new Metered(text, work);
     for (int start = 0; start + part.length() <= text.length(); start++) {
       int matched = 0;
       while (matched < part.length() && metered.charAt(start + matched) == part.charAt(matched)) {
@@ -132,10 +144,12 @@ final class Texts {
   }
 
   /** Returns null, the match, or the match and its groups if the pattern has any. */
-  static @Nullable Object match(String regex, String text, Predicate<Matcher> attempt) {
+  static @Nullable Object match(
+      String regex, String text, Predicate<Matcher> attempt, LongConsumer work) {
     return Texts.<@Nullable Object>search(
         regex,
         text,
+        work,
         found -> {
           if (!attempt.test(found)) {
             return null;
@@ -154,10 +168,11 @@ final class Texts {
   }
 
   /** As {@link Pattern#split}, whose own matcher would not count the probes. */
-  static List<String> split(String text, String regex) {
+  static List<String> split(String text, String regex, LongConsumer work) {
     return search(
         regex,
         text,
+        work,
         found -> {
           List<String> parts = new ArrayList<>();
           int start = 0;
@@ -178,18 +193,19 @@ final class Texts {
         });
   }
 
-  static String replace(String text, String part, String replacement) {
+  static String replace(String text, String part, String replacement, LongConsumer work) {
     if (part.isEmpty()) {
       throw VarveException.invalid("the text to replace is empty");
     }
     return search(
         Pattern.quote(part),
         text,
-        found -> join(replacement, List.of(found.pattern().split(new Metered(text), -1))));
+        work,
+        found -> join(replacement, List.of(found.pattern().split(new Metered(text, work), -1))));
   }
 
   private static <T extends @Nullable Object> T search(
-      String regex, String text, Function<Matcher, T> use) {
+      String regex, String text, LongConsumer work, Function<Matcher, T> use) {
     if (regex.length() > MAX_PATTERN_LENGTH) {
       throw VarveException.invalid("a pattern has at most " + MAX_PATTERN_LENGTH + " characters");
     }
@@ -197,7 +213,7 @@ final class Texts {
       return use.apply(
           COMPILED
               .get(regex, Regex::compile)
-              .matcher(new Metered(text))
+              .matcher(new Metered(text, work))
               .useTransparentBounds(true));
     } catch (StackOverflowError e) {
       // Not INVALID: the depth depends on the thread, so no other clause may excuse this row.

@@ -29,8 +29,12 @@ final class TypedBodies {
   /** The variables of a rule's use that a data pattern beside it will spell, whichever is first. */
   private final IdentityHashMap<Clause, BitSet> spelledByPatterns = new IdentityHashMap<>();
 
+  private final Set<Given> varying = Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** Takes the variables of the query's own body that hold arguments. */
   void fill(Context context, TypeGraph graph, BitSet arguments) {
+    spellingsRead.clear();
+    spelledByPatterns.clear();
     BitSet given = arguments;
     for (Body body : graph.bodies()) {
       List<Clause> typed = new ArrayList<>(body.clauses().size());
@@ -45,6 +49,11 @@ final class TypedBodies {
 
   List<Clause> of(Body body) {
     return Objects.requireNonNull(clauses.get(body));
+  }
+
+  /** Returns the constants, as they were written, that meet several types. */
+  Set<Given> varying() {
+    return varying;
   }
 
   /**
@@ -66,18 +75,22 @@ final class TypedBodies {
         : value;
   }
 
-  private static Clause typed(Context context, TypeGraph graph, Body body, Clause clause) {
+  private Clause typed(Context context, TypeGraph graph, Body body, Clause clause) {
     if (clause instanceof Clause.Pattern pattern) {
       return context.source(pattern.source()) instanceof Source.Tuples tuples
           ? ofTypedTuples(context, graph, body, pattern, tuples)
           : pattern;
     }
-    return clause.renamed(term ->
-        term instanceof Term.Constant(Given given)
-            ? new Term.Constant(
-                Typing.of(
-                    graph, graph.node(body, term), given, graph.isOfRule(body), context.budget()))
-            : term);
+    return clause.renamed(term -> {
+      if (!(term instanceof Term.Constant(Given given))) {
+        return term;
+      }
+      Given typed = Typing.of(graph, graph.node(body, term), given, true, context.budget());
+      if (typed.varies()) {
+        varying.add(given);
+      }
+      return new Term.Constant(typed);
+    });
   }
 
   /**

@@ -34,6 +34,7 @@ final class Typing {
   /** Whether the value stays given in rows, so that a data pattern still reads what was written. */
   private final boolean staysGiven;
 
+  private boolean mustFit = true;
   private boolean namesNothing;
   private boolean meetsSeveralTypes;
 
@@ -44,11 +45,13 @@ final class Typing {
     this.staysGiven = staysGiven;
   }
 
-  /** Types an argument or a constant. */
-  static Given of(TypeGraph graph, Node node, Given given, boolean inRule, Budget budget) {
+  /** Types an argument or a constant. One that varies already is of {@link RuleCopies}. */
+  static Given of(TypeGraph graph, Node node, Given given, boolean isConstant, Budget budget) {
     Typing typing = new Typing(graph, node, budget, true);
+    typing.mustFit = !given.varies();
     Object value = Objects.requireNonNull(typing.meaning(given.raw(), List.of()));
-    return new Given(given.raw(), value, typing.namesNothing, inRule && typing.meetsSeveralTypes);
+    boolean mayVary = isConstant || value instanceof Collection || value instanceof Map;
+    return new Given(given.raw(), value, typing.namesNothing, mayVary && typing.meetsSeveralTypes);
   }
 
   /** Types a value of a source that is a list of tuples. */
@@ -65,7 +68,7 @@ final class Typing {
     if (staysGiven && met.stream().allMatch(Typing::onlySelectsAttribute)) {
       return parts(raw, path);
     }
-    meetsSeveralTypes |= staysGiven && !(raw instanceof Number) && areOfSeveralTypes(met);
+    meetsSeveralTypes |= staysGiven && areOfSeveralTypes(met, raw);
     Met nearest = null;
     Object best = null;
     VarveException misfit = null;
@@ -96,6 +99,7 @@ final class Typing {
       return best instanceof Nothing ? raw : best;
     }
     if (misfit != null
+        && mustFit
         && !(raw instanceof Number)
         && !mayMeetItsLike(raw, met)
         && !graph.isNamedKey(raw, path)) {
@@ -114,10 +118,11 @@ final class Typing {
     return value instanceof Nothing ? 0 : Given.typeOf(value) == Given.typeOf(raw) ? 2 : 1;
   }
 
-  private static boolean areOfSeveralTypes(List<Met> met) {
+  private static boolean areOfSeveralTypes(List<Met> met, Object raw) {
     ValueType first = null;
     for (Met one : met) {
-      if (one.type() instanceof TypeGraph.Stored stored) {
+      if (one.type() instanceof TypeGraph.Stored stored
+          && !(raw instanceof Number && one.compared())) {
         if (first != null && first != stored.type()) {
           return true;
         }

@@ -56,6 +56,6 @@ class DatesTest {
   }
 
   private static String dateOf(String instant, String zone) {
-    return Dates.of(new Builtin.Arguments(Arrays.asList(instant, zone), null)).toString();
+    return Dates.of(new Builtin.Arguments(Arrays.asList(instant, zone), null, _ -> {})).toString();
   }
 }

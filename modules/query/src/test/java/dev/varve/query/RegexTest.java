@@ -34,7 +34,7 @@ class RegexTest {
   @MethodSource("endless")
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void workThatReadsNothingIsCountedToo(String regex) {
-    assertThatThrownBy(() -> Texts.split("claim", regex)).hasMessageContaining("steps");
+    assertThatThrownBy(() -> Texts.split("claim", regex, _ -> {})).hasMessageContaining("steps");
   }
 
   @Test
@@ -54,7 +54,7 @@ class RegexTest {
       assertThat(matches(Regex.compile(regex.toString()).matcher(text)))
           .as("%s", regex)
           .isEqualTo(matches(plain.matcher(text)));
-      assertThat(Texts.split(text, regex.toString()))
+      assertThat(Texts.split(text, regex.toString(), _ -> {}))
           .as("%s", regex)
           .isEqualTo(List.of(plain.split(text, 0)));
       compared++;

@@ -128,6 +128,10 @@ class TypingTest {
           [(= ?w "any")]              | "open" "any" | [[1]]
           [(= ?w "any")]              | "shut" "any" | []
           [(contains? #{"any"} ?w)]   | "any" "any"  | [[1]]
+          [(get {"open" 1 "USD" 2} ?v)]      | "x" "y" | [[1]]
+          [(ground ["open" "USD"]) [?v ...]] | "x" "y" | [[1]]
+          [(tuple "any") ?t] [(first ?t) ?w] | "any" "any" | [[1]]
+          [(max ?v "a") ?v]                  | "x" "USD"   | [[1]]
           """)
   void aRulesConstantTakesTheTypeOfEachUse(String wildcard, String args, String answer) {
     String rules = "[[(fits ?v ?w) [(= ?v ?w)]] [(fits ?v ?w) " + wildcard + "]]";
@@ -144,6 +148,39 @@ class TypingTest {
                 """,
                 arguments))
         .isEqualTo(answer);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?s ?u :in $ % :where (usual ?s) (usual ?u) [?c :claim/status ?s] [?c :claim/unit ?u]      |                    | [[:open "USD"]]
+          ?s ?u :in $ % :where (both ?s ?u) [?c :claim/status ?s] [?c :claim/unit ?u]               |                    | [[:open "USD"]]
+          ?s ?u :in $ % :where (even ?s) (odd ?u) [?c :claim/status ?s] [?c :claim/unit ?u]         |                    | [[:open "USD"]]
+          ?s ?u :in $ % :where [?c :claim/status ?s] [?c :claim/unit ?u] (both ?x ?y) [(= ?x ?s)] [(= ?y ?u)] |          | [[:open "USD"]]
+          ?s ?u :in $ % :where (listed ?s) (listed ?u) [?c :claim/status ?s] [?c :claim/unit ?u]    |                    | [[:open "USD"]]
+          ?n ?r :in $ % :where (one ?n) (one ?r) [?c :claim/number ?n] [?c :claim/reserve ?r]       |                    | [[1 1M]]
+          ?r :in $ % :where [?c :claim/unit ?u] [?c :claim/reserve ?r] (stated ?u) (stated ?r)      |                    | [[1M]]
+          ?a ?b :in $ % ?m :where [?c :claim/status ?s] [?c :claim/unit ?u] [(get ?m ?s) ?a] [(get ?m ?u) ?b] | {"open" 1 "USD" 2} | [[1 2]]
+          ?a ?b :in $ % ?m :where [?c :claim/status ?s] [?c :claim/unit ?u] [(identity ?u) ?v] [(get ?m ?s) ?a] [(get ?m ?v) ?b] | {"open" 1 "USD" 2} | [[1 2]]
+          ?u :in $ % ?m :where [?c :claim/status ?s] [?c :claim/unit ?u] [(identity ?u) ?v] [(contains? ?m ?s)] [(contains? ?m ?v)] | ["open" "USD"] | [["USD"]]
+          """)
+  void whatIsUsedForTwoTypesServesBoth(String query, @Nullable String args, String answer) {
+    String rules =
+        """
+        [[(usual ?v) [(ground "open") ?v]] [(usual ?v) [(ground "USD") ?v]]
+         [(both ?a ?b) (usual ?a) (usual ?b)] [(both ?a ?b) (usual ?b) (usual ?a)]
+         [(even ?v) (usual ?v)] [(even ?v) (odd ?v)] [(odd ?v) (even ?v)]
+         [(listed ?v) [(ground ["open" "USD"]) [?v ...]]] [(one ?v) [(ground 1) ?v]]
+         [(stated ?v) [(!= ?v "not known")]]]
+        """;
+    desk.transact("[{:db/ident :claim/unit :db/valueType \"string\" :db/cardinality \"one\"}]");
+    desk.transact("[{:claim/number 1 :claim/unit \"USD\" :claim/reserve 1M}]");
+    List<Object> arguments = new ArrayList<>(List.of(facts(desk.live.latest()), rules));
+    arguments.addAll(Edn.parseAll(args == null ? "" : args));
+
+    assertThat(ask(query, arguments)).isEqualTo(answer);
   }
 
   @ParameterizedTest
