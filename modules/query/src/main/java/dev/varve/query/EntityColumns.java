@@ -1,6 +1,5 @@
 package dev.varve.query;
 
-import dev.varve.model.ValueType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,12 +45,11 @@ final class EntityColumns {
   private boolean meetsEntities(Place place) {
     Term variable = query.find().columns().get(place.column()).variable();
     try (Budget rest = budget.rest()) {
-      return graph.met(graph.node(query.flat(), variable), place.path(), rest).stream()
-          .map(TypeGraph.Met::type)
-          .anyMatch(type ->
-              type instanceof TypeGraph.Stored stored
-                  ? stored.type() == ValueType.REF
-                  : !(type instanceof TypeGraph.Other));
+      TypeGraph.Node node = graph.node(query.flat(), variable);
+      return graph.met(node, place.path(), rest).stream()
+              .map(TypeGraph.Met::type)
+              .anyMatch(type -> TypeGraph.isEntity(type) || type instanceof TypeGraph.AnyFact)
+          && !TypeGraph.isPlain(node, place.path(), rest);
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,6 +66,11 @@ final class TypeGraph {
     private final List<Type> types = new ArrayList<>(1);
     private final List<Edge> edges = new ArrayList<>(1);
     private boolean isArgument;
+    private boolean isVariable;
+    private boolean isConstant;
+
+    /** Whether a function makes the value, and does not only pass it on. */
+    private boolean isComputed;
 
     List<Type> ownTypes() {
       return types;
@@ -80,7 +86,13 @@ final class TypeGraph {
     OUT_OF_RULE
   }
 
-  private record Edge(Way way, Node to, int place, @Nullable Caller caller) {}
+  /**
+   * One way from a node.
+   *
+   * @param place in a whole, or among a rule's parameters
+   * @param upstream whether the node may get its value from the one that this leads to
+   */
+  private record Edge(Way way, Node to, int place, @Nullable Caller caller, boolean upstream) {}
 
   /** One use of a rule, in the body of another or, with null, of the query. */
   private static final class Caller {
@@ -91,6 +103,13 @@ final class TypeGraph {
     Caller(@Nullable Rule within, Clause.Use use) {
       this.within = within;
       this.use = use;
+    }
+
+    boolean canBind(int parameter) {
+      BitSet others = new BitSet();
+      others.set(0, use.args().size());
+      others.clear(parameter);
+      return !use.negated() && use.rule().obstacle(others) == null;
     }
 
     /** Tells whether a value that came in by this use can be returned to another. */
@@ -142,20 +161,19 @@ final class TypeGraph {
     return bodies;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  boolean isOfRule(Body body) {
-    return body != bodies.getFirst();
-  }
-
   Node node(Body body, Term term) {
-    return switch (term) {
-      case Term.Variable _ ->
-          variables
-              .computeIfAbsent(body, _ -> new HashMap<>())
-              .computeIfAbsent(term, _ -> new Node());
-      case Term.Constant(Given given) -> constants.computeIfAbsent(given, _ -> new Node());
-      default -> new Node();
-    };
+    Node node =
+        switch (term) {
+          case Term.Variable _ ->
+              variables
+                  .computeIfAbsent(body, _ -> new HashMap<>())
+                  .computeIfAbsent(term, _ -> new Node());
+          case Term.Constant(Given given) -> constants.computeIfAbsent(given, _ -> new Node());
+          default -> new Node();
+        };
+    node.isVariable = term instanceof Term.Variable;
+    node.isConstant = term instanceof Term.Constant;
+    return node;
   }
 
   /** Extends a path. The places that no clause names are all alike. */
@@ -180,6 +198,59 @@ final class TypeGraph {
     return path.size() > DEEPEST_PATH
         ? List.of()
         : found.computeIfAbsent(new Origin(node, path), origin -> search(origin, budget));
+  }
+
+  /**
+   * Tells whether a value, or a part of it, surely comes from attributes that are not refs or from
+   * functions. What it is then compared or joined with does not make it an entity.
+   */
+  static boolean isPlain(Node node, List<Integer> path, Budget budget) {
+    boolean plain = false;
+    Set<Visit> seen = new HashSet<>();
+    Deque<Visit> waiting = new ArrayDeque<>(List.of(new Visit(node, path, false, true, null)));
+    for (Visit visit = waiting.poll(); visit != null; visit = waiting.poll()) {
+      Node at = visit.node();
+      if (at.isConstant || !seen.add(visit)) {
+        continue;
+      }
+      budget.hold((1L + at.edges.size()) * STEP_BYTES);
+      List<Type> types = visit.path().isEmpty() ? at.types : List.of();
+      if (types.stream().anyMatch(TypeGraph::isEntity)) {
+        return false;
+      }
+      boolean known = at.isComputed || types.stream().anyMatch(Stored.class::isInstance);
+      plain |= known;
+      // A variable fits all of its clauses, and a function's result is any one of its sources.
+      if (known && at.isVariable) {
+        continue;
+      }
+      List<Edge> sources = at.edges.stream().filter(TypeGraph::givesValue).toList();
+      boolean anyFact = at.types.stream().anyMatch(AnyFact.class::isInstance);
+      if (sources.isEmpty() && !anyFact) {
+        sources = at.edges.stream().filter(edge -> edge.way() == Way.OUT_OF_RULE).toList();
+      }
+      if ((sources.isEmpty() && !known) || (anyFact && !at.isVariable)) {
+        return false;
+      }
+      for (Edge edge : sources) {
+        Visit next = follow(visit, edge);
+        if (next != null) {
+          waiting.add(next);
+        } else if (edge.way() == Way.TO_WHOLE) {
+          return false;
+        }
+      }
+    }
+    return plain;
+  }
+
+  static boolean isEntity(Type type) {
+    return type instanceof AttributeName
+        || (type instanceof Stored stored && stored.type() == ValueType.REF);
+  }
+
+  private static boolean givesValue(Edge edge) {
+    return edge.upstream() && (edge.caller() == null || edge.caller().canBind(edge.place()));
   }
 
   private static List<Met> search(Origin origin, Budget budget) {
@@ -271,8 +342,8 @@ final class TypeGraph {
       for (int i = 0; i < inner.head().size(); i++) {
         Node argument = node(body, caller.use.args().get(i));
         Node parameter = node(inner, inner.head().get(i));
-        argument.edges.add(new Edge(Way.INTO_RULE, parameter, 0, caller));
-        parameter.edges.add(new Edge(Way.OUT_OF_RULE, argument, 0, caller));
+        argument.edges.add(new Edge(Way.INTO_RULE, parameter, i, caller, true));
+        parameter.edges.add(new Edge(Way.OUT_OF_RULE, argument, i, caller, false));
       }
     }
   }
@@ -304,9 +375,9 @@ final class TypeGraph {
     } else {
       List<ValueType> slots = attribute.tupleTypes();
       for (int i = 0; i < slots.size(); i++) {
-        part(value, slots.size() == 1 ? ITEM : i).types.add(new Stored(slots.get(i), db));
+        slot(value, slots.size() == 1 ? ITEM : i).types.add(new Stored(slots.get(i), db));
       }
-      part(value, LAST).types.add(new Stored(slots.getLast(), db));
+      slot(value, LAST).types.add(new Stored(slots.getLast(), db));
     }
   }
 
@@ -322,38 +393,38 @@ final class TypeGraph {
     }
     switch (call.function().name()) {
       case "=", "!=", "==", "<", "<=", ">", ">=", "compare" ->
-          args.stream().skip(1).forEach(other -> join(Way.COMPARED, args.getFirst(), other));
-      case "min", "max" -> args.forEach(arg -> join(Way.COMPARED, result, arg));
+          args.stream().skip(1).forEach(other -> compare(args.getFirst(), other));
+      case "min", "max" -> args.forEach(arg -> join(Way.COMPARED, result, arg, true));
       case "contains?" -> {
-        join(Way.COMPARED, part(args.getFirst(), ITEM), args.get(1));
-        join(Way.COMPARED, part(args.getFirst(), KEY), args.get(1));
+        compare(part(args.getFirst(), ITEM), args.get(1));
+        compare(part(args.getFirst(), KEY), args.get(1));
       }
       case "ground" -> {
-        join(Way.SAME, result, args.getFirst());
+        pass(result, args.getFirst());
         if (inRule) {
           result.types.add(other(call.args().getFirst()));
         }
       }
       case "tuple" -> {
         for (int i = 0; i < args.size(); i++) {
-          join(Way.SAME, part(result, i), args.get(i));
+          pass(slot(result, i), args.get(i));
         }
         if (!args.isEmpty()) {
-          join(Way.SAME, part(result, LAST), args.getLast());
+          pass(slot(result, LAST), args.getLast());
         }
       }
-      case "first" -> join(Way.SAME, result, part(args.getFirst(), 0));
-      case "second" -> join(Way.SAME, result, part(args.getFirst(), 1));
-      case "last" -> join(Way.SAME, result, part(args.getFirst(), LAST));
+      case "first" -> pass(result, part(args.getFirst(), 0));
+      case "second" -> pass(result, part(args.getFirst(), 1));
+      case "last" -> pass(result, part(args.getFirst(), LAST));
       case "nth", "get" -> {
         Term key = inRule ? call.args().get(1) : asConstant(body, call.args().get(1));
         Object index = key instanceof Term.Constant(Given given) ? given.raw() : null;
         if (index == null || index instanceof Long) {
           int place = index instanceof Long at ? Math.clamp(at, 0, Short.MAX_VALUE) : ITEM;
-          join(Way.SAME, result, part(args.getFirst(), place));
+          pass(result, part(args.getFirst(), place));
         }
-        join(Way.SAME, result, part(args.getFirst(), valueUnder(key)));
-        join(Way.COMPARED, args.get(1), part(args.getFirst(), KEY));
+        pass(result, part(args.getFirst(), valueUnder(key)));
+        compare(args.get(1), part(args.getFirst(), KEY));
         if (args.size() == 3) {
           addDefault(result, args.getLast(), call.args().getLast());
         }
@@ -364,12 +435,15 @@ final class TypeGraph {
       }
       case "get-some" -> {
         Db read = context.database(source(call));
-        part(result, 0).types.add(new AttributeName(read));
-        call.args().stream().skip(2).forEach(name -> addValue(part(result, 1), read, name, inRule));
+        slot(result, 0).types.add(new AttributeName(read));
+        call.args().stream().skip(2).forEach(name -> addValue(slot(result, 1), read, name, inRule));
       }
       case "entid", "t->tx" -> result.types.add(new Stored(ValueType.REF, db));
       case "ident", "keyword" -> result.types.add(new Stored(ValueType.KEYWORD, db));
-      default -> result.types.add(new Other(null));
+      default -> {
+        result.types.add(new Other(null));
+        result.isComputed = true;
+      }
     }
   }
 
@@ -391,13 +465,13 @@ final class TypeGraph {
   }
 
   private static void addDefault(Node result, Node fallback, Term term) {
-    join(Way.SAME, result, fallback);
+    pass(result, fallback);
     result.types.add(other(term));
   }
 
   private void bind(Body body, Node value, Binding binding) {
     switch (binding) {
-      case Binding.Scalar(Term term) -> join(Way.SAME, value, node(body, term));
+      case Binding.Scalar(Term term) -> pass(node(body, term), value);
       case Binding.Each(Binding each) -> bind(body, part(value, ITEM), each);
       case Binding.Tuple(List<Binding> parts) -> {
         for (int i = 0; i < parts.size(); i++) {
@@ -407,17 +481,35 @@ final class TypeGraph {
     }
   }
 
+  /** Returns a part that is taken from a whole. */
   private Node part(Node whole, int place) {
+    return part(whole, place, true);
+  }
+
+  /** Returns a part that goes to make a whole. */
+  private Node slot(Node whole, int place) {
+    return part(whole, place, false);
+  }
+
+  private Node part(Node whole, int place, boolean taken) {
     Node part = new Node();
     places = Math.max(places, place + 1);
-    whole.edges.add(new Edge(Way.TO_PART, part, place, null));
-    part.edges.add(new Edge(Way.TO_WHOLE, whole, place, null));
+    whole.edges.add(new Edge(Way.TO_PART, part, place, null, !taken));
+    part.edges.add(new Edge(Way.TO_WHOLE, whole, place, null, taken));
     return part;
   }
 
-  private static void join(Way way, Node one, Node other) {
-    one.edges.add(new Edge(way, other, 0, null));
-    other.edges.add(new Edge(way, one, 0, null));
+  private static void pass(Node to, Node from) {
+    join(Way.SAME, to, from, true);
+  }
+
+  private static void compare(Node one, Node other) {
+    join(Way.COMPARED, one, other, false);
+  }
+
+  private static void join(Way way, Node one, Node other, boolean takesOther) {
+    one.edges.add(new Edge(way, other, 0, null, takesOther));
+    other.edges.add(new Edge(way, one, 0, null, false));
   }
 
   private int valueUnder(Term key) {

@@ -1,13 +1,17 @@
 package dev.varve.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Connection;
+import dev.varve.api.Query;
 import dev.varve.node.Embedded;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +81,19 @@ class QueryCallTest {
           [?x ?n] :where [?c :claim/share ?s] [(untuple ?s) [?x ?n]]             | [1048576,'5']
           [?x (count ?c)] :where [(entid $ ?c) ?x]                               | [1048576,'1']
           [(distinct ?c) (distinct ?n)] :where [?c :claim/count ?n]              | [[1048576],['2']]
+          ?n . :where [?c :claim/count ?n] [(< ?n ?c)]                           | '2'
+          ?n . :where [?c :claim/count ?n] [?f ?a ?n]                            | '2'
+          ?n . :where [?c :claim/count ?n] (not-join [?n] [_ :claim/twin ?t] [(= ?t ?n)]) | '2'
+          ?m . :where [?c :claim/count ?n] [(inc ?n) ?m] [?f ?a ?m]              | '3'
+          ?n . :where [(get-else $ ?c :claim/count 0) ?n] [(!= ?n ?c)]           | '2'
+          ?n . :where (or-join [?c ?n] [?c :claim/count ?n] [(ground 7) ?n]) [?f ?a ?n] | '2'
+          ?m . :where [?c :claim/count ?n] [(< ?n ?c)] (or-join [?n ?m] [(identity ?n) ?m] [(inc ?n) ?m]) | '2'
+          [?x ?n] :where [?c :claim/share ?s] [(nth ?s 0) ?x] [(nth ?s 1) ?n] [(< ?n ?x)] | [1048576,'5']
+          ?t . :where [?c :claim/count ?n] [(< ?n ?c)] [(tuple ?n ?c) ?t]        | ['2',1048576]
+          ?x . :where [?c :claim/count ?n] [(max ?n ?c) ?x]                      | 1048576
+          ?x . :where [(+ ?c 0) ?x] [?x :claim/count]                            | 1048576
+          ?x . :where [(ground 1048576) ?x] [(= ?x ?c)]                          | 1048576
+          ?x . :where [?c ?a ?x] [?a :db/ident :claim/twin] (or-join [?x] [(number? ?x)] [_ :claim/count ?x]) | 1048576
           """)
   void anIdStaysANumberHoweverItIsRead(String query, String result) {
     http.ok(
@@ -126,6 +143,18 @@ class QueryCallTest {
                     + rules
                     + "]']"))
         .endsWith("'result':[['2'],['3']]}");
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void manySlowSearchesOfShortTextsEndWithTheQuerysTime() {
+    Query query =
+        Query.of(
+            "[:find ?i :in ?pattern :where [(range 4000) [?i ...]] [(str ?i) ?t] [(re-find ?pattern ?t)]]",
+            "(?:(?:){3000}){3000}b");
+
+    assertThatThrownBy(() -> connection.db().query(query.within(Duration.ofMillis(500))))
+        .hasMessageContaining("the query was stopped");
   }
 
   @Test
