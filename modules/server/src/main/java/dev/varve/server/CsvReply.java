@@ -3,6 +3,7 @@ package dev.varve.server;
 import dev.varve.api.QueryResult;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
+import dev.varve.model.codec.ValueCodec;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -130,6 +131,7 @@ final class CsvReply implements StreamedReply {
   }
 
   private void quote(String string, boolean guarded) {
-    text.append(guarded ? "\"'" : "\"").append(string.replace("\"", "\"\"")).append('"');
+    String escaped = ValueCodec.wellFormed(string).replace("\"", "\"\"");
+    text.append(guarded ? "\"'" : "\"").append(escaped).append('"');
   }
 }

@@ -119,6 +119,16 @@ class CsvTest {
     }
   }
 
+  @Test
+  void halfASurrogatePairIsRefusedAndNotChanged() {
+    String query = "[:find ?part :in ?text ?end :where [(subs ?text 0 ?end) ?part]]";
+    String half = "{'csv': true, 'query': '" + query + "', 'args': ['a😀', 2]}";
+
+    assertThat(csv(query, "'a😀', 3")).endsWith("\"a😀\"");
+    assertThat(http.post("query", half).outcome()).isEqualTo("400 invalid");
+    assertThat(http.post("query", half).text()).contains("half a surrogate pair");
+  }
+
   private static String[] csv(String query, String args) {
     String text =
         http.ok("query", "{'csv': true, 'query': '" + query + "', 'args': [" + args + "]}").text();

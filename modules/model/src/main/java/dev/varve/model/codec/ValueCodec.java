@@ -128,7 +128,7 @@ public final class ValueCodec {
   }
 
   /** UTF-8 has no form for half a surrogate pair, and would store a question mark in its place. */
-  private static String wellFormed(String text) {
+  public static String wellFormed(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))
           && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
