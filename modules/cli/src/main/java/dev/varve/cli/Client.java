@@ -348,6 +348,13 @@ final class Client {
       }
     }
     boolean ok = http.getResponseCode() == HttpURLConnection.HTTP_OK;
+    // The JDK takes a head that breaks off for that of an empty body.
+    if (ok
+        && http.getContentLengthLong() < 0
+        && !"chunked".equalsIgnoreCase(http.getHeaderField("Transfer-Encoding"))) {
+      http.disconnect();
+      throw new IOException("its reply broke off");
+    }
     try (InputStream in = ok ? http.getInputStream() : http.getErrorStream()) {
       if (ok) {
         return new Answer(reply, reader.read(in));
