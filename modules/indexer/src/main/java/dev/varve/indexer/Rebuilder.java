@@ -152,11 +152,16 @@ final class Rebuilder {
     workedNs = host.nowNs();
   }
 
-  /** Writes frames as unpublished runs of a flush's size, which bounds the memory taken. */
+  /**
+   * Writes frames as unpublished runs of a flush's size, and merges those a few at a time. Both
+   * bound the memory taken.
+   */
   private final class Flushes {
+    private final int fanIn = config.runTiers().fanIn() * config.runTiers().fanIn();
     private final List<RunRef> runs = new ArrayList<>();
     private final List<Frame> frames = new ArrayList<>();
     private long bytes;
+    private long flushed;
     private Schema schema;
 
     Flushes(Schema before) {
@@ -176,10 +181,10 @@ final class Rebuilder {
       if (!frames.isEmpty()) {
         flush();
       }
-      return runs.size() == 1
-          ? runs.getFirst()
-          : writer.merge(
-              begin(Term.Kind.RUN), runs, schema, Workshop.hurried(Rebuilder.this::worked));
+      while (runs.size() > 1) {
+        mergeNewest();
+      }
+      return runs.getFirst();
     }
 
     private void flush() {
@@ -187,6 +192,25 @@ final class Rebuilder {
       worked(bytes);
       frames.clear();
       bytes = 0;
+      for (long made = ++flushed; made % fanIn == 0; made /= fanIn) {
+        mergeNewest();
+      }
+    }
+
+    private void mergeNewest() {
+      List<RunRef> newest = runs.subList(Math.max(0, runs.size() - fanIn), runs.size());
+      RunRef merged =
+          writer.merge(
+              begin(Term.Kind.RUN),
+              List.copyOf(newest),
+              schema,
+              Workshop.hurried(Rebuilder.this::worked));
+      for (RunRef piece : newest) {
+        jobs.remove(piece.job());
+        term.finish(piece.job());
+      }
+      newest.clear();
+      runs.add(merged);
     }
   }
 }

@@ -144,6 +144,17 @@ class IndexerRaceTest {
     assertThat(second.indexer().active()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneWhoseFlushesAreCorruptOrFailInside(boolean corrupt) {
+    rig.damage =
+        (id, blocks) ->
+            id.job().epoch() > 1 ? blocks : blocks.subList(0, corrupt ? blocks.size() - 1 : -1);
+    rig.write(20);
+    rig.settleAndCheck();
+    assertThat(second.indexer().active()).isTrue();
+  }
+
   @Test
   void aSlowFlushCausesNoFailover() {
     rig.putTime = () -> Duration.ofSeconds(15);

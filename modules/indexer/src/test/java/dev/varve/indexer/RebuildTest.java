@@ -7,6 +7,8 @@ import dev.varve.index.run.RunRef;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.SegmentId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,42 @@ class RebuildTest {
     assertThat(figure(host, "indexer_rebuilt")).isEqualTo(1);
     assertThat(figure(host, "indexer_lost")).isZero();
     assertThat(rig.catalog().root().runs().getFirst().digest()).isEqualTo(largest.digest());
+  }
+
+  @Test
+  void aLargeRunIsMadeAgainFromAFewPiecesAtATime() {
+    SimHost first = rig.start("a").host();
+    trickle(60);
+    rig.settleAndCheck();
+    first.kill();
+    RunRef largest = rig.catalog().root().runs().getFirst();
+    IndexerConfig tiny = rig.config;
+    rig.config =
+        new IndexerConfig(
+            tiny.flushAfterFacts(),
+            tiny.timing(),
+            new IndexerConfig.Limits(512, 128, 3, 1 << 20),
+            tiny.runTiers(),
+            tiny.logTiers(),
+            tiny.runs(),
+            tiny.stretches());
+    List<Long> readTogether = new ArrayList<>();
+    rig.jobsRead.clear();
+    rig.damage =
+        (id, blocks) -> {
+          readTogether.add(
+              rig.jobsRead.stream().filter(job -> job.epoch() == id.job().epoch()).count());
+          rig.jobsRead.clear();
+          return blocks;
+        };
+
+    lose(id -> id.job().equals(largest.job()));
+    SimHost host = rig.start("b").host();
+    rig.world.runUntil(() -> !rig.listed().contains(largest.job()), Duration.ofMinutes(5));
+    rig.settleAndCheck();
+
+    assertThat(figure(host, "indexer_rebuilt")).isEqualTo(1);
+    assertThat(Collections.max(readTogether)).isBetween(2L, 10L);
   }
 
   @Test

@@ -79,6 +79,7 @@ final class RemoteStorage implements LogStore, Refs, SegmentStore {
   @Override
   public CompletableFuture<List<BlockRequest.Reply>> read(
       List<BlockRequest> requests, Priority priority) {
+    requests.forEach(request -> rig.jobsRead.add(request.segment().job()));
     return call("blocks", () -> rig.segments.read(requests, priority));
   }
 

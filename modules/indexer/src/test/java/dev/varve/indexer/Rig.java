@@ -34,8 +34,10 @@ import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -57,6 +59,7 @@ final class Rig {
   final MemoryRefs refs = new MemoryRefs();
   final MemorySegments segments = new MemorySegments();
   final List<Supplier<CompletableFuture<?>>> calls = new ArrayList<>();
+  final Set<SegmentId.Job> jobsRead = new HashSet<>();
   final StoredReader reader;
   final LogWriter writer = log.acquire("writer", true).join();
   IndexerConfig config = IndexerConfig.tiny();
