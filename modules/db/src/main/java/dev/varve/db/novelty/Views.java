@@ -1,5 +1,7 @@
 package dev.varve.db.novelty;
 
+import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.cursors.LongCursor;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.varve.db.Datoms;
@@ -60,6 +62,7 @@ public final class Views {
   /** A frame of so many datoms is worth a stream of its own. */
   private static final int LONG_FRAME = 256;
 
+  private static final int MOST_LINKED = 1 << 15;
   private static final int LEAST_PART_BYTES = 1024;
 
   private final Cache<Name, View> views;
@@ -136,21 +139,7 @@ public final class Views {
       List<Iterator<Datom>> out) {
     boolean byEntity = scan.index() == Index.EAVT;
     if (byEntity && (scan.firstE() == scan.lastE() || isWithinFamily(scan))) {
-      Key key =
-          scan.firstE() == scan.lastE() ? Key.entity(scan.firstE()) : Key.holding(scan.firstE());
-      List<Datom> linked = new ArrayList<>();
-      now.novelty()
-          .visit(
-              key.link(),
-              () -> scan,
-              afterT,
-              upToT,
-              datom -> {
-                buffered.accept(datom);
-                return linked.add(datom);
-              });
-      linked.sort(Index.EAVT.historyOrder());
-      out.add(linked.iterator());
+      openLinked(now.novelty(), scan, afterT, upToT, buffered, out);
       return;
     }
     long roomBytes = scanBytes;
@@ -177,6 +166,42 @@ public final class Views {
     if (!unsorted.isEmpty()) {
       openUnsorted(unsorted, scan, now.schema(), out);
     }
+  }
+
+  /** Sorts what the links lead to. Once that is much, a frame that has many more is streamed. */
+  private static void openLinked(
+      Novelty novelty,
+      Scan scan,
+      long afterT,
+      long upToT,
+      Consumer<Datom> buffered,
+      List<Iterator<Datom>> out) {
+    Key key =
+        scan.firstE() == scan.lastE() ? Key.entity(scan.firstE()) : Key.holding(scan.firstE());
+    List<Datom> linked = new ArrayList<>();
+    LongHashSet streamed = new LongHashSet(0);
+    novelty.visit(
+        key.link(),
+        () -> scan,
+        afterT,
+        upToT,
+        datom -> {
+          if (linked.size() >= MOST_LINKED
+              && linked.get(linked.size() - LONG_FRAME).t() == datom.t()) {
+            streamed.add(datom.t());
+            return true;
+          }
+          buffered.accept(datom);
+          return linked.add(datom);
+        });
+    for (LongCursor t : streamed) {
+      for (Chunk chunk : novelty.chunks()) {
+        chunk.frames(t.value - 1, t.value).forEach(frame -> out.add(within(frame, scan)));
+      }
+    }
+    linked.removeIf(datom -> streamed.contains(datom.t()));
+    linked.sort(Index.EAVT.historyOrder());
+    out.add(linked.iterator());
   }
 
   /** One attribute of a frame is in AEVT order already. */
@@ -289,7 +314,10 @@ public final class Views {
       public @Nullable Datom advance() {
         while (at.next() && at.e() <= scan.lastE()) {
           if (at.e() >= scan.firstE() && (scan.a() == Scan.ANY || at.a() == scan.a())) {
-            return at.datom();
+            Datom datom = at.datom();
+            if (scan.contains(datom)) {
+              return datom;
+            }
           }
         }
         return null;
