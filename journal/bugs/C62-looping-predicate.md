@@ -1,5 +1,4 @@
 # C62. A predicate that never returns stops all writes for 30 s at each call
-Status: open
 
 **Found by** a model that tested the fixes of the writer. It is what C10's fix leaves.
 
@@ -7,6 +6,8 @@ Status: open
 
 **Cause.** Predicates run only in the serial stage, which waits out the whole limit on calls. A looping function is caught in preparation.
 
-**Fix.** Not tried. Predicates could run in the rehearsal too.
+**Fix.** Predicates run in the rehearsal too, on a frame with a stand-in for its author and instant. One that overruns there refuses its transaction, which then never runs in the serial stage. As with a function, one that loops only on a state that the rehearsal did not see still holds that stage for 30 s. So does one whose rehearsal ends early: at a refusal that later goes, or at a large retraction. `db/ensure` is not tried ahead beside a change to the schema.
 
-**Tests.** The check `looping_predicate`, which is expected to fail.
+**Cost.** Each predicate runs twice. Not measured.
+
+**Tests.** `FunctionTest.aPredicateThatNeverReturnsHoldsUpNobody`. The check `looping_predicate`.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.db.Db;
 import dev.varve.model.TxResult;
 import dev.varve.runtime.Host;
+import dev.varve.tx.AttributePredicate;
+import dev.varve.tx.EntityPredicate;
 import dev.varve.tx.TxFunction;
 import java.time.Duration;
 import java.util.List;
@@ -12,8 +14,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Its nested class is listed in META-INF/services. */
+/** Its nested classes are listed in META-INF/services. */
 public class FunctionTest {
   /** Reads for ever. Its pauses stand for the time that this takes. */
   public static final class Endless implements TxFunction {
@@ -32,7 +36,47 @@ public class FunctionTest {
     }
   }
 
+  /** Waits for ever on the host that a claim's text, or a value, names. */
+  public static final class Stuck implements EntityPredicate, AttributePredicate {
+    @Override
+    public String name() {
+      return "test/stuck";
+    }
+
+    @Override
+    public boolean test(Db after, long entity) {
+      return test(after.facts(entity, after.attribute("claim/text").id()).getFirst().v());
+    }
+
+    @Override
+    public boolean test(Object value) {
+      Host host = Objects.requireNonNull(SlowIncrement.HOSTS.get(value));
+      host.await(host.delay(Duration.ofHours(1)));
+      return true;
+    }
+  }
+
   private final Rig rig = new Rig();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{:claim/text \"stuck\" :db/ensure :claim/valid}", "{:claim/checked \"stuck\"}"})
+  void aPredicateThatNeverReturnsHoldsUpNobody(String request) {
+    SlowIncrement.HOSTS.put("stuck", rig.a.host);
+    rig.a.commit(
+        "rules",
+        """
+        {:db/ident :claim/valid :db.entity/preds test/stuck}
+        {:db/ident :claim/checked :db/valueType :string :db/cardinality :one :db.attr/preds test/stuck}
+        """);
+    rig.a.send("k", request);
+    for (int second = 0; second < 40; second++) {
+      CompletableFuture<TxResult> later = rig.a.send("plain-" + second, "");
+      rig.run(1000);
+      assertThat(later).isCompleted();
+    }
+    assertThat(rig.a.figure("transactor_queued_bytes")).isZero();
+  }
 
   @Test
   void oneThatNeverReturnsIsRefusedOnceAndHoldsUpNobody() {

@@ -54,6 +54,7 @@ public final class TxRules {
   private final @Nullable Present present;
   private final IdRanges ranges;
   private final Minder minder;
+  private final @Nullable Host host;
   private volatile Composites recentComposites = new Composites(Schema.BUILT_IN);
 
   /** Finds the transaction functions and predicates on the class path. */
@@ -76,6 +77,7 @@ public final class TxRules {
       @Nullable Present present, IdRanges ranges, @Nullable Host host, Consumer<String> missing) {
     this.extensions = new Extensions(missing);
     this.minder = new Minder(extensions, host);
+    this.host = host;
     this.ranges = ranges;
     this.present = present;
   }
@@ -213,6 +215,7 @@ public final class TxRules {
       return;
     }
     List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
+    tryPredicates(db, plan, resolver, changes, toSchema.isEmpty());
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions);
       rules.check(toSchema);
@@ -230,6 +233,28 @@ public final class TxRules {
               tempids(plan, resolver),
               plan.digest);
       plan.draft = new Draft(db, plan, changes, frame);
+    }
+  }
+
+  /**
+   * Finds a predicate that runs too long here, where nobody waits behind it. What they say counts
+   * only in the serial stage, which may still use the rest of this rehearsal.
+   *
+   * @param keepsSchema if not, there is no database after it until the schema's rules have passed
+   */
+  private void tryPredicates(
+      Db db, Plan plan, Resolver resolver, List<Change> changes, boolean keepsSchema) {
+    try {
+      Checks.values(minder, db, changes);
+      if (keepsSchema && !plan.ensures.isEmpty()) {
+        long now = host == null ? 0 : host.wallMicros();
+        long instant = plan.instant == null ? now : plan.instant.micros();
+        ensure(db, frame(plan, changes, db.t() + 1, instant, "", Map.of()), plan, resolver);
+      }
+    } catch (VarveException e) {
+      if (!isVerdict(e) || isOverrun(e)) {
+        throw e;
+      }
     }
   }
 
@@ -264,22 +289,7 @@ public final class TxRules {
       }
     }
     Checks.values(minder, db, changes);
-    Map<String, Long> tempids = tempids(plan, resolver);
-    // Data may describe its own transaction, and those facts sort among the built-in ones.
-    long own = Ids.transaction(t);
-    int about = changes.size();
-    while (about > 0 && changes.get(about - 1).e() == own) {
-      about--;
-    }
-    Frame frame =
-        frame(
-            body(changes.subList(0, about)),
-            datoms(changes.subList(about, changes.size()), t),
-            plan,
-            t,
-            instant,
-            stamp.checkedAuthor(),
-            tempids);
+    Frame frame = frame(plan, changes, t, instant, stamp.checkedAuthor(), tempids(plan, resolver));
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions);
       SchemaRights.check(db, toSchema, stamp.author());
@@ -293,13 +303,17 @@ public final class TxRules {
       }
     }
     if (!plan.ensures.isEmpty()) {
-      minder.run(calls -> {
-        Checks.entities(calls, db.with(frame), plan.ensures, resolver);
-        return Unit.UNIT;
-      });
+      ensure(db, frame, plan, resolver);
     }
     recent.changed(RecentChanges.hashes(changes, plan.key, Long.MAX_VALUE), t);
     return new Outcome(frame, !toSchema.isEmpty(), false);
+  }
+
+  private void ensure(Db db, Frame frame, Plan plan, Resolver resolver) {
+    minder.run(calls -> {
+      Checks.entities(calls, db.with(frame), plan.ensures, resolver);
+      return Unit.UNIT;
+    });
   }
 
   private static boolean namesNewIds(Db db, List<Change> changes) {
@@ -326,18 +340,23 @@ public final class TxRules {
 
   /** Adds the built-in facts to those about the transaction itself, and completes its frame. */
   private static Frame frame(
-      Frame.Body body,
-      List<Datom> own,
       Plan plan,
+      List<Change> changes,
       long t,
       long instant,
       String author,
       Map<String, Long> tempids) {
+    // Data may describe its own transaction, and those facts sort among the built-in ones.
+    int about = changes.size();
+    while (about > 0 && changes.get(about - 1).e() == Ids.transaction(t)) {
+      about--;
+    }
+    List<Datom> own = datoms(changes.subList(about, changes.size()), t);
     describe(own, t, BuiltIns.TX_INSTANT, Instants.ofMicros(instant));
     describe(own, t, BuiltIns.TX_AUTHOR, author);
     own.addAll(described(plan, t));
     own.sort(Index.EAVT.historyOrder());
-    Frame frame = body.frame(t, instant, own, tempids, plan.digest);
+    Frame frame = body(changes.subList(0, about)).frame(t, instant, own, tempids, plan.digest);
     Limits.check(frame);
     return frame;
   }
