@@ -20,6 +20,7 @@ import dev.varve.tx.Plan;
 import dev.varve.tx.RecentChanges;
 import dev.varve.tx.Stamp;
 import dev.varve.tx.TxRules;
+import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -44,6 +45,9 @@ final class Applier implements AutoCloseable {
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
 
+  /** After this long it commits what it has, and turns to others. One transaction may run over. */
+  private static final long TURN_NS = 50_000_000;
+
   /** The table takes 4 MiB, and ten thousand changes in flight spoil one note in a thousand. */
   private static final int RECENT_BITS = 18;
 
@@ -64,6 +68,7 @@ final class Applier implements AutoCloseable {
   private final LongAdder busyNs;
   private final LongAdder rejudged;
   private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
+  private final Queue<Load.Slice> slices = new ArrayDeque<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
   private final RecentChanges recent = new RecentChanges(RECENT_BITS);
   private final VarveException behind = Admission.writerIsBehind();
@@ -71,6 +76,7 @@ final class Applier implements AutoCloseable {
   private volatile long rulesT;
   private boolean broken;
   private boolean overloaded;
+  private long slicesDueNs;
   private volatile long lastTickNs;
 
   Applier(
@@ -96,6 +102,7 @@ final class Applier implements AutoCloseable {
     this.fail = fail;
     this.position = committer.committed();
     this.lastTickNs = host.nowNs();
+    this.slicesDueNs = lastTickNs;
     this.busyNs =
         host.metrics().counter("transactor_apply_nanoseconds", "Time spent in the serial stage");
     this.rejudged =
@@ -209,7 +216,7 @@ final class Applier implements AutoCloseable {
   private void drain() {
     long startNs = host.nowNs();
     Group group = new Group(position);
-    for (int left = BURST; left > 0 && !isFull(group); left--) {
+    for (int left = BURST; left > 0 && !isFull(group) && !isOver(startNs); left--) {
       Work work = ready.poll();
       if (work instanceof Attempt attempt) {
         refuseIfAbandoned(attempt);
@@ -217,21 +224,45 @@ final class Applier implements AutoCloseable {
         attempt.judgedNs = OptionalLong.of(host.nowNs());
         attempt.judged.complete(refusal);
       } else if (work instanceof Load.Slice slice) {
-        group = apply(slice, group);
-        // That starts several tasks, and waking a thread for each is slow.
-        host.spawn(() -> slice.judged.complete(Unit.UNIT));
+        slices.add(slice);
       } else {
         break;
       }
     }
     overloaded &= !ready.isEmpty();
+    if (!slices.isEmpty() && (ready.isEmpty() || host.nowNs() - slicesDueNs >= 0)) {
+      // Those before it must not wait for it.
+      committer.commit(group);
+      group = applySlices(new Group(group.end));
+    }
     position = group.end;
     busyNs.add(host.nowNs() - startNs);
     committer.commit(group);
     drainIsDue.set(false);
-    if (!ready.isEmpty()) {
+    if (!ready.isEmpty() || !slices.isEmpty()) {
       scheduleDrain();
     }
+  }
+
+  private boolean isOver(long turnNs) {
+    return host.nowNs() - turnNs > TURN_NS;
+  }
+
+  /** Gives imports a turn. If that runs over, other writes get as much time before the next. */
+  private Group applySlices(Group open) {
+    long startNs = host.nowNs();
+    Group group = open;
+    while (!slices.isEmpty() && !isOver(startNs)) {
+      Load.Slice slice = slices.element();
+      group = apply(slice, group, startNs);
+      if (slice.attempts.isEmpty()) {
+        slices.remove();
+        // That starts several tasks, and waking a thread for each is slow.
+        host.spawn(() -> slice.judged.complete(Unit.UNIT));
+      }
+    }
+    slicesDueNs = isOver(startNs) ? 2 * host.nowNs() - startNs : startNs;
+    return group;
   }
 
   /**
@@ -278,10 +309,17 @@ final class Applier implements AutoCloseable {
     return group.bytes >= config.groupBytes() / 4;
   }
 
-  /** Returns the group that is open afterwards: short requests can become long frames. */
-  private Group apply(Load.Slice slice, Group open) {
+  /**
+   * Takes attempts from a slice until the turn is over. Returns the group that is open afterwards:
+   * short requests can become long frames.
+   */
+  private Group apply(Load.Slice slice, Group open, long turnNs) {
     Group group = open;
-    for (Attempt attempt : slice.attempts) {
+    while (!slice.attempts.isEmpty()) {
+      if (isOver(turnNs)) {
+        return group;
+      }
+      Attempt attempt = slice.attempts.removeFirst();
       if (isFull(group)) {
         Group full = group;
         group = new Group(full.end);

@@ -16,6 +16,7 @@ import dev.varve.simhost.SimNetwork;
 import dev.varve.tx.TxProtocol;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,22 @@ class ImportTest {
     assertThat(rig.logged(BuiltIns.TX_KEY).stream().skip(1))
         .containsExactlyElementsOf(
             IntStream.rangeClosed(1, length).mapToObj(i -> "f/" + i).toList());
+  }
+
+  @Test
+  void oneWhoseTransactionsAreSlowInTheSerialStageLetsOtherWritesGoOn() {
+    SlowIncrement.HOSTS.put("slow", rig.a.host);
+    rig.a.commit("open", "{:claim/number \"slow\" :claim/count 0}");
+    CompletableFuture<Import.Progress> loading =
+        start(rig, rig.peer, job(Collections.nCopies(60, "[test/slowIncrement \"slow\"]")));
+    int others = 0;
+    for (; !loading.isDone(); others++) {
+      CompletableFuture<?> other = rig.a.send("other-" + others, "");
+      rig.run(500);
+      assertThat(other).isCompleted();
+    }
+    assertThat(rig.world.await(loading).t()).isGreaterThan(62);
+    rig.a.commit("all", "[:db/cas [:claim/number \"slow\"] :claim/count 60 0]");
   }
 
   @Test
