@@ -2,12 +2,15 @@ package dev.varve.tx;
 
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
 import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
+import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -37,6 +40,8 @@ final class Changes {
 
   /** The identity values of tempids, by root, once a check has needed them. */
   private final Map<Integer, List<Scan>> identities = new HashMap<>();
+
+  private final Map<Integer, Long> lastComponentT = new HashMap<>();
 
   private Changes(Reads reads, Plan plan, Resolver resolver) {
     this.db = reads.db;
@@ -103,7 +108,7 @@ final class Changes {
     }
     List<Scan> watched =
         existed(check.entity())
-            ? withComponents(resolver.id(check.entity()), seen).stream()
+            ? withComponents(resolver.id(check.entity()), check.t(), seen).stream()
                 .map(e -> Scan.entity(e, Scan.ANY))
                 .toList()
             : identities(check);
@@ -153,20 +158,38 @@ final class Changes {
   }
 
   /** Returns an entity and its components at any depth, leaving out those already seen. */
-  private List<Long> withComponents(long top, Set<Long> seen) {
+  private List<Long> withComponents(long top, long sinceT, Set<Long> seen) {
     List<Long> entities = new ArrayList<>();
     if (seen.add(top)) {
       entities.add(top);
     }
     for (int i = 0; i < entities.size(); i++) {
       for (Datom fact : db.facts(entities.get(i))) {
-        if (db.schema().attributeOf(fact.a()).component() && seen.add((Long) fact.v())) {
+        if (holdsComponents(fact.a(), sinceT) && seen.add((Long) fact.v())) {
           entities.add((Long) fact.v());
         }
       }
       Limits.check("the number of components", entities.size(), Limits.FACTS);
     }
     return entities;
+  }
+
+  /** A sender may have read a part under an attribute that has since ceased to be a component's. */
+  private boolean holdsComponents(int a, long sinceT) {
+    Attribute attribute = db.schema().attributeOf(a);
+    return attribute.component()
+        || (attribute.isRef() && lastComponentT.computeIfAbsent(a, this::lastComponentT) > sinceT);
+  }
+
+  /** Returns the last transaction that made an attribute cease to be a component's, or 0. */
+  private long lastComponentT(int a) {
+    long last = 0;
+    Iterator<Datom> flags = db.history(Scan.entity(a, BuiltIns.IS_COMPONENT), 0);
+    while (flags.hasNext()) {
+      Datom flag = flags.next();
+      last = flag.v().equals(true) ? Math.max(last, flag.t()) : last;
+    }
+    return last;
   }
 
   private void expand(Minder minder) {
@@ -261,8 +284,7 @@ final class Changes {
     for (Change change : field) {
       onlyAddsNew &= change.newValue();
     }
-    List<Datom> held =
-        first.newEntity() || onlyAddsNew ? List.of() : reads.facts(first.e(), first.a());
+    List<Datom> held = first.newEntity() || onlyAddsNew ? List.of() : held(field);
     Change previous = null;
     Change asserted = null;
     boolean retracted = false;
@@ -298,6 +320,19 @@ final class Changes {
       if (Values.compare(old, asserted.v()) != 0) {
         net.add(Change.retraction(first.e(), first.attribute(), old, asserted.place()));
       }
+    }
+  }
+
+  /** Returns what a field holds, or if no read can take that, which of the asked values it does. */
+  private List<Datom> held(List<Change> field) {
+    Change first = field.getFirst();
+    try {
+      return reads.facts(first.e(), first.a());
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.TOO_LARGE || !first.attribute().many()) {
+        throw e;
+      }
+      return reads.among(first.e(), first.a(), field.stream().map(Change::v).toList());
     }
   }
 

@@ -6,12 +6,15 @@ import dev.varve.model.Datom;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
+import dev.varve.model.Values;
 import dev.varve.tx.present.Present;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,6 +213,17 @@ final class Reads {
       note(field, facts);
     }
     return facts;
+  }
+
+  /** Returns which of some values a list holds, by value, in one pass that keeps no others. */
+  List<Datom> among(long e, int a, List<Object> values) {
+    TreeMap<Object, Optional<Datom>> last = new TreeMap<>(Values::compare);
+    values.forEach(v -> last.put(v, Optional.empty()));
+    db.history(Scan.entity(e, a), 0)
+        .forEachRemaining(
+            datom -> last.replace(datom.v(), Optional.of(datom).filter(Datom::added)));
+    notes.unkept.add(new Field(e, a));
+    return last.values().stream().flatMap(Optional::stream).toList();
   }
 
   private void note(Field field, List<Datom> facts) {

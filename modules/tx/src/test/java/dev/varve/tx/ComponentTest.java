@@ -89,6 +89,16 @@ class ComponentTest {
   }
 
   @Test
+  void unchangedSinceCoversWhatWasAComponentThen() {
+    ledger.tx("[:db/add :claim/notes :db/isComponent false]");
+    long ceasedT = ledger.db().t();
+    ledger.tx("[:db/add 1048578 :note/body \"edited\"]");
+    assertThat(ledger.refusal("[:db/unchangedSince 1048576 " + (ceasedT - 1) + "]"))
+        .startsWith("changed");
+    assertThat(ledger.tx("[:db/unchangedSince 1048576 " + ceasedT + "]")).isEmpty();
+  }
+
+  @Test
   void unchangedSinceCoversComponentsButNotIncomingRefs() {
     ledger.tx("[:db/retract 2097152 :claim/related 1048576]");
     assertThat(ledger.tx("[:db/unchangedSince 1048576 2]")).isEmpty();

@@ -183,6 +183,13 @@ public class ExtensionTest {
   }
 
   @Test
+  void twoCallsThatRetractOneEntityConflictThoughAllItsAttributesAreManyValued() {
+    ledger.tx("{:claim/tags \"only\"}");
+    assertThat(ledger.refusal("[does [:db/retractEntity 2097152]]".repeat(2)))
+        .contains("is changed by a second call or swap");
+  }
+
+  @Test
   void callsMayShareAnEntityAndAManyValuedAttribute() {
     String tag = "[does {:claim/number \"C-1\" :claim/tags \"b\"}]";
     assertThat(ledger.tx(tag + tag + "[claim/raise 1048576 5] [:db/add 1048576 :claim/amount 15]"))

@@ -108,6 +108,18 @@ public final class Snapshot {
     return reach(e, facts, datom -> definition(datom).component());
   }
 
+  /** As {@link #tree}, through every attribute that has been a component's at or after some t. */
+  Set<Long> treeSince(long e, long t) {
+    Set<String> ceased = new LinkedHashSet<>();
+    for (Datom flag : history) {
+      if (flag.t() > t && flag.a().equals("db/isComponent") && flag.v().equals(true)) {
+        ceased.add(
+            Objects.requireNonNull(attribute((String) values(flag.e(), IDENT).getFirst())).first());
+      }
+    }
+    return reach(e, facts, datom -> definition(datom).component() || ceased.contains(datom.a()));
+  }
+
   List<Datom> about(long e) {
     return facts.stream().filter(fact -> fact.e() == e).toList();
   }

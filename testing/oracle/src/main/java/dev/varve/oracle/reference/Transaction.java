@@ -117,8 +117,8 @@ final class Transaction {
         }
       }
       case "db/unchangedSince" -> {
-        Set<Long> tree = before.tree(e);
         long since = (Long) Objects.requireNonNull(op.operand());
+        Set<Long> tree = before.treeSince(e, since);
         if (before.history().stream()
             .anyMatch(datom -> datom.t() > since && tree.contains(datom.e()))) {
           causes.add("changed");
