@@ -80,6 +80,11 @@ export function parseExactly(text, keep) {
   return JSON.parse(text, revive);
 }
 
+/** Parses JSON that is to be sent, so that its numbers go digit for digit. @param {string} text */
+export function parseToSend(text) {
+  return parseExactly(text, Reflect.get(JSON, "rawJSON"));
+}
+
 /**
  * Returns the body of a successful reply. A frozen peer keeps its connections open, so only a
  * limit on its silence shows that it has stopped.

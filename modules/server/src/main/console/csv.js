@@ -73,7 +73,8 @@ function cell(value) {
 
 /** The byte order mark tells spreadsheets that this is UTF-8. @param {Cell[][]} rows */
 export function csv(rows) {
-  const lines = rows.map((row) => `${row.map(cell).join(",")}\r\n`);
+  // Readers skip a blank line, so a lone empty cell is quoted.
+  const lines = rows.map((row) => `${row.map(cell).join(",") || '""'}\r\n`);
   return new Blob(["\uFEFF", ...lines], { type: "text/csv" });
 }
 

@@ -2,7 +2,7 @@
 
 /** @import { Basis } from "./api.js" */
 /** @import { SharedValue } from "./holders.js" */
-import { attributeById, basis, send } from "./api.js";
+import { attributeById, basis, parseExactly, parseToSend, send } from "./api.js";
 import { count, h, problem, saveButton } from "./dom.js";
 import { holdersNotice, holds, sharedValues, tenureBy, tenures } from "./holders.js";
 import { parseMoment } from "./moments.js";
@@ -54,8 +54,8 @@ export async function entityPage(view, params, left) {
   const known = sought
     ? {
         ident: sought,
-        value: JSON.parse(is),
-        tenures: await tenures(sought, JSON.parse(is), newest),
+        value: parseExactly(is, String),
+        tenures: await tenures(sought, parseToSend(is), newest),
       }
     : shared.find(({ ident }) => ident === titled);
   const subject = { story, newest, shared, known, name: title.slice(0, 80) };

@@ -1,7 +1,7 @@
 // Finds an entity by a unique value, past or present, and lists the latest transactions.
 
 /** @import { Attribute, Basis, Change, Fact, Stamp } from "./api.js" */
-import { attributeById, basis, call, parseExactly, Refusal } from "./api.js";
+import { attributeById, basis, call, parseToSend, Refusal } from "./api.js";
 import { count, form, h, labelled, problem, table } from "./dom.js";
 import { tenureBy, tenures } from "./holders.js";
 import { go, link } from "./place.js";
@@ -11,6 +11,7 @@ import { entityLink, names, text, when, who } from "./values.js";
 const LATEST = 15;
 const ENTITIES_SHOWN = 4;
 const ID = "db/id";
+const NOT_TEXT = ["ref", "tuple", "boolean", "double", "float"];
 
 /** @param {Record<string, string>} params @param {AbortSignal} left */
 export async function findPage({ q = "", a = "", at, db }, left) {
@@ -138,7 +139,7 @@ async function holder(ident, type, typed, newest, t) {
 
 /** @param {string} type @param {string} typed */
 function typedAs(type, typed) {
-  return ["ref", "tuple", "boolean"].includes(type) ? parseExactly(typed, String) : typed;
+  return NOT_TEXT.includes(type) ? parseToSend(typed) : typed;
 }
 
 /** @param {Basis} newest */

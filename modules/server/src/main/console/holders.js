@@ -1,11 +1,11 @@
 // Which records have held a unique value, and when. A number can be given again once it is free.
 
-/** @import { Basis, Value } from "./api.js" */
+/** @import { Basis, Fact, Value } from "./api.js" */
 /** @import { Story } from "./record.js" */
-import { call } from "./api.js";
+import { call, parseExactly, parseToSend, send } from "./api.js";
 import { h } from "./dom.js";
 import { link } from "./place.js";
-import { asText, text, when } from "./values.js";
+import { asText, FIRST_TRANSACTION, text, when } from "./values.js";
 
 /**
  * @typedef {{t: number, instant: string}} Moment
@@ -61,16 +61,33 @@ export async function sharedValues({ e, changes }, newest) {
   const latest = new Map(
     changes
       .filter((change) => change.e === e && change.added && newest.attributes.get(change.a)?.unique)
-      .map(({ a, v }) => [a, v]),
+      .map((change) => [change.a, change]),
   );
   const all = await Promise.all(
-    [...latest].map(async ([ident, value]) => ({
+    [...latest].map(async ([ident, change]) => ({
       ident,
-      value,
-      tenures: await tenures(ident, value, newest),
+      value: change.v,
+      tenures: await tenures(ident, await asSent(change, newest), newest),
     })),
   );
   return all.filter((shared) => shared.tenures.some((tenure) => tenure.e !== e));
+}
+
+/**
+ * Reads a fact's value again, in a form that can be sent. As it is shown, a double looks like a decimal.
+ * @param {Fact} fact @param {Basis} newest
+ */
+async function asSent({ e, a, v, t }, newest) {
+  const reply = await send("v1/query", {
+    query: "[:find [?v ...] :in $ ?e ?a ?tx :where [?e ?a ?v ?tx true]]",
+    args: [e, a, FIRST_TRANSACTION + t],
+    history: true,
+    asOf: newest.t,
+    db: newest.db,
+  });
+  const json = await reply.text();
+  const place = parseExactly(json, String).result.map(asText).indexOf(asText(v));
+  return parseToSend(json).result[place];
 }
 
 /** Lists every record that has held a value. @param {SharedValue} shared @param {number} shown */

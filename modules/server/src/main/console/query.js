@@ -2,7 +2,7 @@
 
 /** @import { Basis, Tree, Value } from "./api.js" */
 /** @import { Names } from "./values.js" */
-import { allRows, basis, call, parseExactly } from "./api.js";
+import { allRows, basis, call, parseToSend } from "./api.js";
 import { csv, Time } from "./csv.js";
 import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
 import { formatExactly } from "./moments.js";
@@ -197,7 +197,7 @@ function isTree(value) {
 /** Numbers go to the peer digit for digit. @param {string} typed */
 function parseArguments(typed) {
   try {
-    return parseExactly(`[${typed}]`, Reflect.get(JSON, "rawJSON"));
+    return parseToSend(`[${typed}]`);
   } catch (cause) {
     throw new Error(
       'The arguments are not JSON. Put text and dates in double quotes, with commas between: "C-1001", 5000, "2024-05-20T00:00:00Z"',

@@ -34,33 +34,37 @@ export function batches(entities) {
 }
 
 /**
- * Makes the CSV of some changes. Each row names a record as it was called then, or last before.
+ * Makes the CSV of some changes. Each row names a record as it was called then, or until then.
  * @param {Change[]} changes @param {Basis} basis
  */
 export async function namedChangesCsv(changes, basis) {
   const ids = naming(basis).map((a) => a.id);
   const refs = changes.filter(({ a }) => basis.attributes.get(a)?.type === "ref");
-  /** @type {Map<number, {rank: number, t: number, text: string}[]>} */
+  /** @type {Map<number, {rank: number, t: number, text: string, added: boolean}[]>} */
   const given = new Map();
   for (const batch of batches([...changes.map(({ e }) => e), ...refs.map(({ v }) => Number(v))])) {
-    /** @type {[number, number, Value, number][]} */
+    /** @type {[number, number, Value, number, boolean][]} */
     const rows = await allPages("v1/query", {
-      query: "[:find ?e ?a ?v ?tx :in $ [?e ...] [?a ...] :where [?e ?a ?v ?tx true]]",
+      query: "[:find ?e ?a ?v ?tx ?added :in $ [?e ...] [?a ...] :where [?e ?a ?v ?tx ?added]]",
       args: [batch, ids],
       history: true,
       asOf: basis.t,
       db: basis.db,
     });
-    for (const [e, a, v, tx] of rows) {
-      const name = { rank: ids.indexOf(a), t: tx - FIRST_TRANSACTION, text: asText(v) };
+    for (const [e, a, v, tx, added] of rows) {
+      const name = { rank: ids.indexOf(a), t: tx - FIRST_TRANSACTION, text: asText(v), added };
       given.set(e, [...(given.get(e) ?? []), name]);
     }
   }
   for (const all of given.values()) {
-    all.sort((x, y) => x.rank - y.rank || y.t - x.t);
+    all.sort((x, y) => x.rank - y.rank || y.t - x.t || +y.added - +x.added);
   }
-  const nameAt = (/** @type {number} */ e, /** @type {number} */ t) =>
-    given.get(e)?.find((name) => name.t <= t)?.text;
+  /** @param {number} e @param {number} t */
+  function nameAt(e, t) {
+    const past = given.get(e)?.filter((name) => name.t <= t) ?? [];
+    const latest = past.filter((name, i) => name.rank !== past[i - 1]?.rank);
+    return latest.find((name) => name.added || name.t === t)?.text;
+  }
   return changesCsv(changes, basis.attributes, nameAt, zone());
 }
 

@@ -391,6 +391,40 @@ test("a value that came with its part says so", async () => {
   assert.equal(await page.locator(".move").count(), 1);
 });
 
+test("a CSV row does not name a record by a number that it had given up", async () => {
+  const { tempids } = await transact({ data: [{ "db/id": "a", "claim/number": "G-1" }] });
+  await transact({ data: [["db/retract", tempids.a, "claim/number", "G-1"]] });
+  await transact({ data: [{ "claim/number": "G-1" }, ["db/add", tempids.a, "claim/reserve", 9]] });
+  await page.goto(new URL(`#/timeline?e=${tempids.a}`, start).href);
+  await see(`entity ${tempids.a}`);
+  const lines = readFileSync(await saved("History as CSV"), "utf8")
+    .trim()
+    .split("\r\n");
+  assert.deepEqual(
+    lines.slice(1).map((line) => line.split(",")[2]),
+    ['"G-1"', '"G-1"', String(tempids.a)],
+  );
+});
+
+test("a unique double finds its record, and a tuple that holds one is followed", async () => {
+  const one = { "db/cardinality": "one", "db/unique": "identity" };
+  await transact({
+    data: [
+      { "db/ident": "site/mile", "db/valueType": "double", ...one },
+      { "db/ident": "site/place", "db/valueType": "tuple", "db/tupleType": "double", ...one },
+    ],
+  });
+  const site = { "site/mile": 51.5, "site/place": [0.25, 1.5] };
+  await transact({ data: [site] });
+  await transact({ data: [["db/retractEntity", ["site/mile", 51.5]]] });
+  await transact({ data: [site] });
+  for (const value of ["51.5", "[0.25, 1.5]"]) {
+    await find(value);
+    await see("of more than one record");
+    assert.equal(await page.locator(".holders li").count(), 4);
+  }
+});
+
 test("a slow search does not override a later one", async () => {
   let release = () => {};
   const held = new Promise((resolve) => {

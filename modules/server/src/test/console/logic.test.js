@@ -80,6 +80,10 @@ test("CSV keeps numbers exact and lets no formula start a cell", async () => {
   );
 });
 
+test("a CSV row of one nil is no blank line", async () => {
+  assert.equal(await csv([["a"], [null]]).text(), '"a"\r\n""\r\n');
+});
+
 test("CSV guards the text that a spreadsheet would turn into something else, and no other", async () => {
   const written = async (/** @type {string} */ text) => (await csv([[text]]).text()).trim();
   const altered = "0012345|1.50|12E3|1-2|3/4|(5)|50%|$5|1,000|9:30 pm|MAR1|2 June|true|#N/A";
