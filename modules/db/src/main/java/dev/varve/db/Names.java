@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 public final class Names {
   private final Db db;
   private final ToLongFunction<Keyword> idents;
+  private final boolean laterAttributes;
 
-  private Names(Db db, ToLongFunction<Keyword> idents) {
+  private Names(Db db, ToLongFunction<Keyword> idents, boolean laterAttributes) {
     this.db = db;
     this.idents = idents;
+    this.laterAttributes = laterAttributes;
   }
 
   /** Finds an attribute in a schema by name or id, or returns null. */
@@ -51,11 +53,36 @@ public final class Names {
    * Reads each ident as {@link Db#entity} does, for a caller to whom an unknown one is a mistake.
    */
   public static Names known(Db db) {
-    return new Names(db, db::entity);
+    return new Names(db, db::entity, true);
+  }
+
+  /**
+   * Refuses every name that the basis lacks, even one that has been given since. It is for a caller
+   * that goes on after a refusal, whose answer must not change when the name is given.
+   */
+  public static Names knownThen(Db db) {
+    return new Names(
+        db,
+        ident -> {
+          long e = db.schema().entity(ident);
+          if (e == Ids.NONE) {
+            throw VarveException.invalid("unknown ident " + ident);
+          }
+          return e;
+        },
+        false);
   }
 
   private static Names asOfBasis(Db db) {
-    return new Names(db, ident -> db.schema().entity(ident));
+    return new Names(db, ident -> db.schema().entity(ident), true);
+  }
+
+  /** As {@link Db#attribute}. */
+  public @Nullable Attribute attribute(Object name) {
+    if (!laterAttributes && attribute(db.schema(), name) == null) {
+      throw VarveException.invalid("unknown attribute " + Coercion.describe(name));
+    }
+    return db.attribute(name);
   }
 
   /** As {@link Db#resolve}. */
@@ -95,7 +122,7 @@ public final class Names {
   }
 
   private long lookup(Object name, Object given) {
-    Attribute attribute = db.attribute(name);
+    Attribute attribute = attribute(name);
     if (attribute == null) {
       return Ids.NONE;
     }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -381,21 +382,12 @@ final class Builtins {
 
   /** Asks about the members of a vector too, which is all that JSON can send. */
   private static boolean contains(Builtin.Arguments args) {
-    Object held = args.held().getFirst();
-    for (Object item : args.items(0)) {
-      if (Ordering.same(
-          held instanceof Given given && item != null ? given.part(item, item) : item,
-          args.held().get(1),
-          args.db())) {
-        return true;
-      }
-    }
-    return writtenKey(args) != null;
+    return member(args) != null;
   }
 
   private static @Nullable Object get(Map<?, ?> map, Builtin.Arguments args) {
     Object found = map.get(args.value(1));
-    Given key = found == null ? writtenKey(args) : null;
+    Object key = found == null ? member(args) : null;
     if (key != null) {
       for (Map.Entry<?, ?> entry : map.entrySet()) {
         if (Ordering.same(key, entry.getKey(), args.db())) {
@@ -407,14 +399,24 @@ final class Builtins {
   }
 
   /**
-   * Where keys or members meet several types, they have been given only one. Returns the one that
-   * the second argument names as it was written, or null.
+   * Finds the key or member of the first argument that equals the second, or returns null. Those
+   * that meet several types have been given only one, so they are also tried as they were written.
    */
-  private static @Nullable Given writtenKey(Builtin.Arguments args) {
-    if (args.held().getFirst() instanceof Given given && given.varies()) {
-      for (Object item : Builtin.Arguments.itemsOf(given.raw())) {
-        if (Ordering.same(given.part(item, item), args.held().get(1), args.db())) {
-          return given.part(item, item);
+  private static @Nullable Object member(Builtin.Arguments args) {
+    Object held = args.held().getFirst();
+    // No function makes a map or a set, so the caller wrote it.
+    Given given =
+        held instanceof Given whole
+            ? whole
+            : held instanceof Map || held instanceof Set ? new Given(held) : null;
+    for (Object items :
+        given != null && given.varies()
+            ? List.of(given.value(), given.raw())
+            : List.of(args.items(0))) {
+      for (Object item : Builtin.Arguments.itemsOf(items)) {
+        Object member = given != null && item != null ? given.part(item, item) : item;
+        if (Ordering.same(member, args.held().get(1), args.db())) {
+          return Objects.requireNonNullElse(member, Given.Nil.NIL);
         }
       }
     }

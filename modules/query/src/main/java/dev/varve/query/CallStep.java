@@ -26,6 +26,7 @@ final class CallStep implements Step {
   private final Term[] args;
   private final Failures failures;
   private final LongConsumer work;
+  private final @Nullable Defaults defaults;
   private long rowsSeen;
   private @Nullable SingleValues bulk;
 
@@ -36,6 +37,7 @@ final class CallStep implements Step {
     this.args = call.args().toArray(new Term[0]);
     this.failures = failures;
     this.work = context.budget()::work;
+    this.defaults = call.function().name().equals("get-else") ? new Defaults() : null;
   }
 
   @Override
@@ -167,6 +169,9 @@ final class CallStep implements Step {
       }
     }
     context.budget().read(made);
+    if (defaults != null) {
+      held[3] = defaults.of(Objects.requireNonNull(context.database(call)), held[2], held[3]);
+    }
     return Arrays.asList(held);
   }
 }

@@ -41,15 +41,17 @@ import org.jspecify.annotations.Nullable;
  * @param namesNothing whether some name in it has no entity, and so is still a name in the value
  * @param varies whether it is a constant or a collection that meets several types, so that no one
  *     value serves them all. It then takes the type of a given value too
+ * @param isCell whether it is from a list of tuples. It matches nothing in an attribute that it
+ *     does not fit
  */
-record Given(Object raw, Object value, boolean namesNothing, boolean varies) {
+record Given(Object raw, Object value, boolean namesNothing, boolean varies, boolean isCell) {
   /** Stands in a row for a variable that is bound to nil. */
   enum Nil {
     NIL
   }
 
   Given(Object raw) {
-    this(raw, raw, false, false);
+    this(raw, raw, false, false, false);
   }
 
   static Given of(@Nullable Object written) {
@@ -62,7 +64,8 @@ record Given(Object raw, Object value, boolean namesNothing, boolean varies) {
         Objects.requireNonNull(Values.spelling(raw)),
         Objects.requireNonNull(Values.spelling(value)),
         namesNothing,
-        varies);
+        varies,
+        isCell);
   }
 
   /** Returns what a row holds as a plain value. */
@@ -135,7 +138,8 @@ record Given(Object raw, Object value, boolean namesNothing, boolean varies) {
         Objects.requireNonNullElse(written, Nil.NIL),
         Objects.requireNonNullElse(meant, Nil.NIL),
         namesNothing,
-        varies);
+        varies,
+        isCell);
   }
 
   static boolean namesEntity(Object raw) {

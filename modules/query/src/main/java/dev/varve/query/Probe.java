@@ -68,7 +68,13 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
     Object value = pattern.at(V).in(row);
     if (name != null) {
       Attribute attribute = attribute(db, name);
-      Object v = attribute == null || value == null ? null : value(db, attribute, value);
+      // Another plan would have tried the value on every attribute, unless this one is given.
+      Object v =
+          attribute == null || value == null
+              ? null
+              : name instanceof Given
+                  ? value(db, attribute, value)
+                  : valueIfItFits(db, attribute, value);
       if (attribute != null && (value == null || v != null)) {
         out.add(new Probe(row, e, attribute, v));
       }
@@ -102,16 +108,21 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
   /** Returns something in a row as a value of an attribute, or null if no datom can have it. */
   static @Nullable Object value(Db db, Attribute attribute, Object held) {
     if (held instanceof Given given) {
-      return Names.known(db).coerce(attribute, given.raw());
+      return given.isCell()
+          ? valueIfItFits(db, attribute, held)
+          : Names.known(db).coerce(attribute, given.raw());
     }
     return Given.typeOf(held) == (attribute.isRef() ? ValueType.LONG : attribute.type())
         ? held
         : null;
   }
 
+  /** As {@link #value}, with null for a mistake too. Only the names of the basis count. */
   static @Nullable Object valueIfItFits(Db db, Attribute attribute, Object held) {
     try {
-      return value(db, attribute, held);
+      return held instanceof Given given
+          ? Names.knownThen(db).coerce(attribute, given.raw())
+          : value(db, attribute, held);
     } catch (VarveException e) {
       if (e.code() == ErrorCode.INVALID) {
         return null;

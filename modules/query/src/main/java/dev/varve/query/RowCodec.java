@@ -103,6 +103,7 @@ final class RowCodec {
         writeValue(out.writeByte(GIVEN), given.raw());
         writeValue(out, given.isNameOfNothing() ? null : given.value());
         out.writeByte(given.namesNothing() ? 1 : 0).writeByte(given.varies() ? 1 : 0);
+        out.writeByte(given.isCell() ? 1 : 0);
       }
       case Given.Nil _ -> out.writeByte(NIL);
       case Collection<?> items -> writeAll(out.writeByte(items instanceof Set ? SET : LIST), items);
@@ -139,6 +140,7 @@ final class RowCodec {
         yield new Given(
             raw,
             Objects.requireNonNullElse(readValue(in), raw),
+            in.readByte() != 0,
             in.readByte() != 0,
             in.readByte() != 0);
       }

@@ -1,5 +1,6 @@
 package dev.varve.query;
 
+import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Symbol;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class SingleValues {
   private final Budget budget;
   private final Clause.Call call;
   private final PatternJoin join;
+  private final Db db;
 
   /** The memory of the last results. */
   private long heldBytes;
@@ -29,6 +31,7 @@ final class SingleValues {
         new Clause.Pattern(call.text(), source, List.of(ENTITY, call.args().get(2), VALUE));
     this.budget = context.budget();
     this.call = call;
+    this.db = context.database(source);
     this.join =
         new PatternJoin(
             context,
@@ -56,6 +59,11 @@ final class SingleValues {
   /** Returns the function's result for each row, or null if some row has no plain entity id. */
   @Nullable Object @Nullable [] results(List<@Nullable Object[]> rows) {
     boolean missing = call.args().size() == 3;
+    @Nullable Object[] any = rows.getFirst();
+    Object otherwise =
+        missing
+            ? null
+            : new Defaults().of(db, call.args().get(2).in(any), call.args().get(3).in(any));
     List<@Nullable Object[]> questions = new ArrayList<>(rows.size());
     @Nullable Object[] results = new Object[rows.size()];
     for (int i = 0; i < results.length; i++) {
@@ -63,7 +71,7 @@ final class SingleValues {
         return null;
       }
       questions.add(new Object[] {e, null, (long) i});
-      results[i] = missing ? (Object) true : Given.plain(call.args().get(3).in(rows.get(i)));
+      results[i] = missing ? (Object) true : otherwise;
     }
     Rows.Out out =
         new Rows.Out(

@@ -314,7 +314,9 @@ final class Stage implements Rows.Sink {
       case Clause.Pattern pattern ->
           switch (context.source(pattern.source())) {
             case Source.Facts facts -> new PatternJoin(context, facts, pattern, left, bound, plan);
-            case Source.Tuples tuples -> new TupleJoin(context.budget(), tuples, pattern);
+            case Source.Tuples tuples ->
+                new TupleJoin(
+                    context.budget(), tuples, pattern, context.bodies().givenCells(pattern));
           };
       case Clause.Call call ->
           new CallStep(plan, call, (row, failure) -> doubt(call, row, failure));

@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import dev.varve.model.Values;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,22 +12,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins rows with the tuples of a source that the caller gave. They have been typed, and like a
- * database's values they keep those types.
+ * database's values they keep those types, but for the columns that stay given.
  */
 final class TupleJoin implements Step {
   private final Budget budget;
   private final List<List<?>> tuples;
   private final List<Term> terms;
+  private final BitSet givenSlots;
 
   /** A column whose variable came from the database or a function, or -1. */
   private int keyColumn = -1;
 
   private final Map<Object, List<List<?>>> byKey = new HashMap<>();
 
-  TupleJoin(Budget budget, Source.Tuples source, Clause.Pattern pattern) {
+  TupleJoin(Budget budget, Source.Tuples source, Clause.Pattern pattern, BitSet givenSlots) {
     this.budget = budget;
     this.tuples = source.tuples();
     this.terms = pattern.terms();
+    this.givenSlots = givenSlots;
   }
 
   @Override
@@ -69,7 +72,8 @@ final class TupleJoin implements Step {
             .filter(tuple -> tuple.size() > keyColumn)
             .forEach(tuple ->
                 byKey
-                    .computeIfAbsent(Values.key(cell(tuple, keyColumn)), _ -> new ArrayList<>(1))
+                    .computeIfAbsent(
+                        keyOf(cell(tuple, keyColumn), keyColumn), _ -> new ArrayList<>(1))
                     .add(tuple));
       }
     }
@@ -79,7 +83,21 @@ final class TupleJoin implements Step {
 
   private @Nullable Object key(@Nullable Object[] row, int column) {
     Object held = terms.get(column).in(row);
-    return held == null || held instanceof Given ? null : Values.key(held);
+    return held == null || (held instanceof Given && !staysGiven(column))
+        ? null
+        : keyOf(held, column);
+  }
+
+  /** Given numbers are equal by value, whatever their types. */
+  private Object keyOf(Object held, int column) {
+    Object value = held instanceof Given given ? given.value() : held;
+    return value instanceof Number number && staysGiven(column)
+        ? (Object) number.doubleValue()
+        : Values.key(value);
+  }
+
+  private boolean staysGiven(int column) {
+    return terms.get(column) instanceof Term.Variable variable && givenSlots.get(variable.slot());
   }
 
   private static Object cell(List<?> tuple, int column) {

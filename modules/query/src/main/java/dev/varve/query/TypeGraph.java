@@ -49,7 +49,13 @@ final class TypeGraph {
   /** The values of any attribute, refs too. */
   record AnyFact() implements Type {}
 
-  /** Whatever some function or other branch gives: one known constant, or with null anything. */
+  /** Whatever a function makes, as opposed to what it passes on. */
+  record Computed() implements Type {}
+
+  /**
+   * Whatever some default, list of tuples or other branch gives: one known constant, or with null
+   * anything.
+   */
   record Other(@Nullable Object constant) implements Type {}
 
   /**
@@ -59,8 +65,9 @@ final class TypeGraph {
    * @param compared whether one of those calls only compares the value, outside any tuple
    * @param direct false if the value is only compared with an argument that goes on to meet the
    *     type. It then takes the type if it can, but need not
+   * @param passedOn whether a function passes the value on first, after which it is no longer given
    */
-  record Met(Type type, int distance, boolean compared, boolean direct) {}
+  record Met(Type type, int distance, boolean compared, boolean direct, boolean passedOn) {}
 
   static final class Node {
     private final List<Type> types = new ArrayList<>(1);
@@ -68,9 +75,6 @@ final class TypeGraph {
     private boolean isArgument;
     private boolean isVariable;
     private boolean isConstant;
-
-    /** Whether a function makes the value, and does not only pass it on. */
-    private boolean isComputed;
 
     List<Type> ownTypes() {
       return types;
@@ -122,7 +126,16 @@ final class TypeGraph {
 
   /** The caller is the outermost one by which the value has come into a rule. */
   private record Visit(
-      Node node, List<Integer> path, boolean compared, boolean direct, @Nullable Caller caller) {}
+      Node node,
+      List<Integer> path,
+      boolean compared,
+      boolean direct,
+      boolean passedOn,
+      @Nullable Caller caller) {
+    Visit(Node node, List<Integer> path) {
+      this(node, path, false, true, false, null);
+    }
+  }
 
   private record Reached(Visit visit, int distance) {}
 
@@ -207,7 +220,7 @@ final class TypeGraph {
   static boolean isPlain(Node node, List<Integer> path, Budget budget) {
     boolean plain = false;
     Set<Visit> seen = new HashSet<>();
-    Deque<Visit> waiting = new ArrayDeque<>(List.of(new Visit(node, path, false, true, null)));
+    Deque<Visit> waiting = new ArrayDeque<>(List.of(new Visit(node, path)));
     for (Visit visit = waiting.poll(); visit != null; visit = waiting.poll()) {
       Node at = visit.node();
       if (at.isConstant || !seen.add(visit)) {
@@ -218,7 +231,8 @@ final class TypeGraph {
       if (types.stream().anyMatch(TypeGraph::isEntity)) {
         return false;
       }
-      boolean known = at.isComputed || types.stream().anyMatch(Stored.class::isInstance);
+      boolean known =
+          at.types.contains(new Computed()) || types.stream().anyMatch(Stored.class::isInstance);
       plain |= known;
       // A variable fits all of its clauses, and a function's result is any one of its sources.
       if (known && at.isVariable) {
@@ -257,7 +271,7 @@ final class TypeGraph {
     Set<Met> met = new LinkedHashSet<>();
     Set<Visit> seen = new HashSet<>();
     Deque<Reached> waiting = new ArrayDeque<>();
-    waiting.add(new Reached(new Visit(origin.node(), origin.path(), false, true, null), 0));
+    waiting.add(new Reached(new Visit(origin.node(), origin.path()), 0));
     long heldBytes = 0;
     for (Reached at = waiting.poll(); at != null; at = waiting.poll()) {
       Visit visit = at.visit();
@@ -269,8 +283,8 @@ final class TypeGraph {
       heldBytes += bytes;
       for (Type type : visit.node().types) {
         // What may be anything may have any parts.
-        if (visit.path().isEmpty() || type instanceof AnyFact || type instanceof Other) {
-          met.add(new Met(type, at.distance(), visit.compared(), visit.direct()));
+        if (visit.path().isEmpty() || !(type instanceof Stored || type instanceof AttributeName)) {
+          met.add(new Met(type, at.distance(), visit.compared(), visit.direct(), visit.passedOn()));
         }
       }
       for (Edge edge : visit.node().edges) {
@@ -315,7 +329,9 @@ final class TypeGraph {
     }
     boolean compared = from.compared() || (edge.way() == Way.COMPARED && path.isEmpty());
     boolean direct = from.direct() && !(from.compared() && from.node().isArgument);
-    return new Visit(edge.to(), path, compared, direct, caller);
+    boolean passedOn =
+        from.passedOn() || (!from.compared() && edge.way() == Way.SAME && !edge.upstream());
+    return new Visit(edge.to(), path, compared, direct, passedOn, caller);
   }
 
   private static boolean overlap(int place, int other) {
@@ -440,10 +456,7 @@ final class TypeGraph {
       }
       case "entid", "t->tx" -> result.types.add(new Stored(ValueType.REF, db));
       case "ident", "keyword" -> result.types.add(new Stored(ValueType.KEYWORD, db));
-      default -> {
-        result.types.add(new Other(null));
-        result.isComputed = true;
-      }
+      default -> result.types.add(new Computed());
     }
   }
 

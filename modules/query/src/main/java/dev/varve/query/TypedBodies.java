@@ -29,17 +29,22 @@ final class TypedBodies {
   /** The variables of a rule's use that a data pattern beside it will spell, whichever is first. */
   private final IdentityHashMap<Clause, BitSet> spelledByPatterns = new IdentityHashMap<>();
 
+  /** The variables that a pattern on a list of tuples binds to values that stay given. */
+  private final IdentityHashMap<Clause, BitSet> givenCells = new IdentityHashMap<>();
+
   private final Set<Given> varying = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** Takes the variables of the query's own body that hold arguments. */
+  @SuppressWarnings("ReferenceEquality")
   void fill(Context context, TypeGraph graph, BitSet arguments) {
     spellingsRead.clear();
     spelledByPatterns.clear();
     BitSet given = arguments;
     for (Body body : graph.bodies()) {
+      BitSet bound = body == graph.bodies().getFirst() ? arguments : Term.slots(body.head());
       List<Clause> typed = new ArrayList<>(body.clauses().size());
       for (Clause clause : body.clauses()) {
-        typed.add(Syntax.at(clause.text(), () -> typed(context, graph, body, clause)));
+        typed.add(Syntax.at(clause.text(), () -> typed(context, graph, body, clause, bound)));
       }
       clauses.put(body, typed);
       findSpellings(context.budget(), graph, body, given);
@@ -56,12 +61,26 @@ final class TypedBodies {
     return varying;
   }
 
+  /** Returns the variables that a pattern binds to values that stay given. */
+  BitSet givenCells(Clause pattern) {
+    return givenCells.getOrDefault(pattern, new BitSet());
+  }
+
   /**
    * Tells whether a clause has to wait for some others, since they could still give a decimal that
-   * it reads another spelling. Which of them ran first would otherwise show in the answer.
+   * it reads another spelling, or bind one of its variables as an argument would. Which of them ran
+   * first would otherwise show in the answer.
    */
   @SuppressWarnings("ReferenceEquality")
   boolean waits(Clause clause, List<Clause> left) {
+    for (Clause other : givenCells.isEmpty() ? List.<Clause>of() : left) {
+      if (other == clause && givenCells.containsKey(clause)) {
+        break;
+      }
+      if (givenCells(other).intersects(clause.slots())) {
+        return true;
+      }
+    }
     BitSet read = spellingsRead.get(clause);
     return read != null
         && left.stream().anyMatch(other -> other != clause && binds(other).intersects(read));
@@ -75,10 +94,11 @@ final class TypedBodies {
         : value;
   }
 
-  private Clause typed(Context context, TypeGraph graph, Body body, Clause clause) {
+  /** Takes the variables that come from outside the body, or may. */
+  private Clause typed(Context context, TypeGraph graph, Body body, Clause clause, BitSet outer) {
     if (clause instanceof Clause.Pattern pattern) {
       return context.source(pattern.source()) instanceof Source.Tuples tuples
-          ? ofTypedTuples(context, graph, body, pattern, tuples)
+          ? ofTypedTuples(context, graph, body, pattern, tuples, outer)
           : pattern;
     }
     return clause.renamed(term -> {
@@ -97,26 +117,48 @@ final class TypedBodies {
    * Each pattern gets a source of its own, since two may give one column different types. It has
    * only the tuples that its constants pick, and shares those that typing leaves as they are.
    */
-  private static Clause ofTypedTuples(
-      Context context, TypeGraph graph, Body body, Clause.Pattern pattern, Source.Tuples source) {
+  private Clause ofTypedTuples(
+      Context context,
+      TypeGraph graph,
+      Body body,
+      Clause.Pattern pattern,
+      Source.Tuples source,
+      BitSet outer) {
     Budget budget = context.budget();
     List<Node> columns = pattern.terms().stream().map(term -> graph.node(body, term)).toList();
+    BitSet given = new BitSet();
+    for (int i = 0; i < columns.size(); i++) {
+      int column = i;
+      Stream<?> cells =
+          source.tuples().stream().filter(all -> all.size() > column).map(all -> all.get(column));
+      if (pattern.at(i) instanceof Term.Variable variable
+          && !outer.get(variable.slot())
+          && Typing.hasNoOneType(graph, columns.get(i), cells, budget)) {
+        given.set(variable.slot());
+      }
+    }
     List<List<?>> tuples = new ArrayList<>();
     for (List<?> tuple : source.tuples()) {
       if (tuple.size() >= columns.size()) {
         List<@Nullable Object> cells = new ArrayList<>(columns.size());
-        columns.forEach(
-            column -> cells.add(Typing.ofCell(graph, column, tuple.get(cells.size()), budget)));
+        for (int i = 0; i < columns.size(); i++) {
+          boolean staysGiven = pattern.at(i) instanceof Term.Variable at && given.get(at.slot());
+          cells.add(Typing.ofCell(graph, columns.get(i), tuple.get(i), staysGiven, budget));
+        }
         if (picks(pattern, cells)) {
           boolean unchanged = cells.equals(tuple.subList(0, cells.size()));
-          budget.hold(unchanged ? 8 : 40 + 8L * cells.size());
+          budget.hold(unchanged ? 8 : 40 + 8L * cells.size() + 24L * given.cardinality());
           tuples.add(unchanged ? tuple : cells);
         }
       }
     }
     Symbol name = new Symbol(pattern.source() + " " + context.named().size());
     context.named().put(name, new Source.Tuples(tuples));
-    return new Clause.Pattern(pattern.text(), name, pattern.terms());
+    Clause typed = new Clause.Pattern(pattern.text(), name, pattern.terms());
+    if (!given.isEmpty()) {
+      givenCells.put(typed, given);
+    }
+    return typed;
   }
 
   private static boolean picks(Clause.Pattern pattern, List<@Nullable Object> cells) {

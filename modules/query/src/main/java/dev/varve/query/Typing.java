@@ -1,15 +1,18 @@
 package dev.varve.query;
 
+import static dev.varve.query.TypeGraph.isEntity;
+
 import dev.varve.db.Db;
+import dev.varve.db.Names;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
-import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.query.TypeGraph.Met;
 import dev.varve.query.TypeGraph.Node;
+import dev.varve.query.TypeGraph.Stored;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,29 +38,67 @@ final class Typing {
   /** Whether the value stays given in rows, so that a data pattern still reads what was written. */
   private final boolean staysGiven;
 
+  /** Whether it is from a list of tuples, whose values {@link Checks} does not see. */
+  private final boolean isCell;
+
   private boolean mustFit = true;
   private boolean namesNothing;
   private boolean meetsSeveralTypes;
 
-  private Typing(TypeGraph graph, Node node, Budget budget, boolean staysGiven) {
+  private Typing(TypeGraph graph, Node node, Budget budget, boolean staysGiven, boolean isCell) {
     this.graph = graph;
     this.node = node;
     this.budget = budget;
     this.staysGiven = staysGiven;
+    this.isCell = isCell;
   }
 
   /** Types an argument or a constant. One that varies already is of {@link RuleCopies}. */
   static Given of(TypeGraph graph, Node node, Given given, boolean isConstant, Budget budget) {
-    Typing typing = new Typing(graph, node, budget, true);
+    Typing typing = new Typing(graph, node, budget, true, false);
     typing.mustFit = !given.varies();
     Object value = Objects.requireNonNull(typing.meaning(given.raw(), List.of()));
     boolean mayVary = isConstant || value instanceof Collection || value instanceof Map;
-    return new Given(given.raw(), value, typing.namesNothing, mayVary && typing.meetsSeveralTypes);
+    return new Given(
+        given.raw(), value, typing.namesNothing, mayVary && typing.meetsSeveralTypes, false);
   }
 
   /** Types a value of a source that is a list of tuples. */
-  static @Nullable Object ofCell(TypeGraph graph, Node node, @Nullable Object raw, Budget budget) {
-    return new Typing(graph, node, budget, false).meaning(raw, List.of());
+  static @Nullable Object ofCell(
+      TypeGraph graph, Node node, @Nullable Object raw, boolean staysGiven, Budget budget) {
+    Typing typing = new Typing(graph, node, budget, staysGiven, true);
+    Object written = Objects.requireNonNullElse(raw, Given.Nil.NIL);
+    Object value = typing.meaning(written, List.of());
+    return staysGiven
+        ? new Given(written, Objects.requireNonNull(value), typing.namesNothing, false, true)
+        : Given.plain(value);
+  }
+
+  /**
+   * Tells whether no one type serves the values of a column in a list of tuples: they are matched
+   * with attributes of several types, or are numbers that are only compared with other kinds.
+   */
+  static boolean hasNoOneType(TypeGraph graph, Node column, Stream<?> cells, Budget budget) {
+    if (column.ownTypes().stream().anyMatch(type -> type instanceof Stored || isEntity(type))) {
+      return false;
+    }
+    List<Met> met =
+        graph.met(column, List.of(), budget).stream()
+            .filter(one -> !(one.type() instanceof TypeGraph.Other))
+            .toList();
+    List<Met> matched = met.stream().filter(one -> !one.compared()).toList();
+    if (!matched.isEmpty()) {
+      return areOfSeveralTypes(matched)
+          || matched.stream().anyMatch(one -> one.type() instanceof TypeGraph.AnyFact);
+    }
+    return cells.anyMatch(cell ->
+        cell instanceof Number && !met.stream().allMatch(one -> isOfType(cell, one.type())));
+  }
+
+  private static boolean isOfType(Object value, TypeGraph.Type type) {
+    return isEntity(type)
+        ? value instanceof Long
+        : type instanceof Stored stored && stored.type() == Given.typeOf(value);
   }
 
   private @Nullable Object meaning(@Nullable Object raw, List<Integer> path) {
@@ -68,7 +110,45 @@ final class Typing {
     if (staysGiven && met.stream().allMatch(Typing::onlySelectsAttribute)) {
       return parts(raw, path);
     }
-    meetsSeveralTypes |= staysGiven && areOfSeveralTypes(met, raw);
+    List<Met> taken = raw instanceof Number && path.isEmpty() ? takenByNumber(met) : met;
+    meetsSeveralTypes |= staysGiven && areOfSeveralTypes(taken);
+    Fit fit = fit(raw, taken, false);
+    if (fit.value() == null && fit.misfit() != null && isMistake(raw, path, met)) {
+      // A name that was given after the basis counts only here, where it was an error till then.
+      fit = fit(raw, taken, true);
+      if (fit.value() == null && fit.misfit() != null) {
+        throw fit.misfit();
+      }
+    }
+    namesNothing |= fit.value() instanceof Nothing;
+    return fit.value() == null
+        ? parts(raw, path)
+        : fit.value() instanceof Nothing ? raw : fit.value();
+  }
+
+  /**
+   * A given number is compared by value, so it keeps its type while it is given. One that is joined
+   * with a function's result keeps it too.
+   */
+  private List<Met> takenByNumber(List<Met> met) {
+    boolean joined =
+        met.stream().anyMatch(one -> !one.compared() && one.type() instanceof TypeGraph.Computed);
+    return met.stream()
+        .filter(one -> !one.compared() || (!joined && (one.passedOn() || !staysGiven)))
+        .toList();
+  }
+
+  private boolean isMistake(Object raw, List<Integer> path, List<Met> met) {
+    return mustFit
+        && (!(raw instanceof Number) || (isCell && path.isEmpty()))
+        && !mayMeetItsLike(raw, met)
+        && !graph.isNamedKey(raw, path);
+  }
+
+  /** A value in the nearest type that it fits, and why it did not fit one that it has to. */
+  private record Fit(@Nullable Object value, @Nullable VarveException misfit) {}
+
+  private Fit fit(Object raw, List<Met> met, boolean laterNames) {
     Met nearest = null;
     Object best = null;
     VarveException misfit = null;
@@ -77,12 +157,9 @@ final class Typing {
       if (nearest != null && one.distance() > nearest.distance()) {
         break;
       }
-      // Numbers are compared by value, so one that is only compared keeps its type.
-      if (raw instanceof Number && one.compared() && path.isEmpty()) {
-        continue;
-      }
       try {
-        Object value = isMarker(one, raw, met) ? null : as(one.type(), raw);
+        // What a data pattern gets as it was written has been checked against today's names.
+        Object value = as(one.type(), raw, laterNames || (!isCell && one.distance() == 0));
         if (value != null && (best == null || suits(value, raw) > suits(best, raw))) {
           nearest = one;
           best = value;
@@ -91,21 +168,11 @@ final class Typing {
         if (e.code() != ErrorCode.INVALID) {
           throw e;
         }
-        misfit = misfit == null && one.direct() ? e : misfit;
+        boolean counts = one.direct() && !(raw instanceof Number && one.compared());
+        misfit = misfit == null && counts ? e : misfit;
       }
     }
-    if (best != null) {
-      namesNothing |= best instanceof Nothing;
-      return best instanceof Nothing ? raw : best;
-    }
-    if (misfit != null
-        && mustFit
-        && !(raw instanceof Number)
-        && !mayMeetItsLike(raw, met)
-        && !graph.isNamedKey(raw, path)) {
-      throw misfit;
-    }
-    return parts(raw, path);
+    return new Fit(best, misfit);
   }
 
   /** What a name means that has no entity at the basis. */
@@ -118,11 +185,10 @@ final class Typing {
     return value instanceof Nothing ? 0 : Given.typeOf(value) == Given.typeOf(raw) ? 2 : 1;
   }
 
-  private static boolean areOfSeveralTypes(List<Met> met, Object raw) {
+  private static boolean areOfSeveralTypes(List<Met> met) {
     ValueType first = null;
     for (Met one : met) {
-      if (one.type() instanceof TypeGraph.Stored stored
-          && !(raw instanceof Number && one.compared())) {
+      if (one.type() instanceof Stored stored) {
         if (first != null && first != stored.type()) {
           return true;
         }
@@ -136,43 +202,35 @@ final class Typing {
     return met.type() instanceof TypeGraph.AttributeName && met.distance() == 0;
   }
 
-  /**
-   * A default such as {@code :none} is a mere keyword if it is no ident at the basis. It must stay
-   * one when some entity is later given that name.
-   */
-  private static boolean isMarker(Met one, Object raw, List<Met> met) {
-    return raw instanceof Keyword ident
-        && one.type() instanceof TypeGraph.Stored(ValueType type, Db db)
-        && type == ValueType.REF
-        && db != null
-        && db.resolve(ident) == Ids.NONE
-        && met.stream().anyMatch(other -> other.type().equals(new TypeGraph.Other(ident)));
-  }
-
   private static boolean mayMeetItsLike(Object raw, List<Met> met) {
     return met.stream()
         .anyMatch(one ->
             one.type() instanceof TypeGraph.AnyFact
+                || one.type() instanceof TypeGraph.Computed
                 || (one.type() instanceof TypeGraph.Other other
                     && (other.constant() == null || raw.equals(other.constant()))));
   }
 
   /** Returns null if the type says nothing of the value, and throws if the value does not fit. */
-  private static @Nullable Object as(TypeGraph.Type type, Object raw) {
+  private static @Nullable Object as(TypeGraph.Type type, Object raw, boolean laterNames) {
     if (type instanceof TypeGraph.AttributeName(Db db)) {
-      Attribute attribute = raw instanceof Long ? null : db.attribute(raw);
+      Attribute attribute = raw instanceof Long ? null : names(db, laterNames).attribute(raw);
       return raw instanceof Long
           ? raw
           : attribute == null ? Nothing.NOTHING : (Object) (long) attribute.id();
     }
-    if (!(type instanceof TypeGraph.Stored stored)) {
+    if (!(type instanceof Stored stored)) {
       return null;
     }
     if (stored.type() != ValueType.REF || stored.db() == null) {
       return Coercion.to(stored.type(), raw);
     }
-    long e = Probe.entity(stored.db(), new Given(raw));
+    long e = names(stored.db(), laterNames).resolve(raw);
     return e == Ids.NONE ? Nothing.NOTHING : e;
+  }
+
+  private static Names names(Db db, boolean later) {
+    return later ? Names.known(db) : Names.knownThen(db);
   }
 
   private Object parts(Object raw, List<Integer> path) {

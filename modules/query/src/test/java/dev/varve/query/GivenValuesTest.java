@@ -1,0 +1,148 @@
+package dev.varve.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.db.Db;
+import dev.varve.db.DbConfig;
+import dev.varve.model.text.Edn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Values that the caller wrote, where no one type or entity can be known before the query runs. */
+class GivenValuesTest {
+  private static final String RULES =
+      """
+      [[(field ?c ?a ?d ?v) [(get-else $ ?c ?a ?d) ?v]] [(field ?c ?a ?d ?v) [?c :claim/parts ?p] (field ?p ?a ?d ?v)]
+       [(limit ?k) [(ground 500) ?k]]]
+      """;
+
+  private final Desk desk = new Desk(1, DbConfig.defaults());
+
+  GivenValuesTest() {
+    desk.transact(
+        """
+        [{:db/ident :claim/stage :db/valueType "ref" :db/cardinality "one"}
+         {:db/ident :claim/label :db/valueType "string" :db/cardinality "one"}
+         {:db/ident :claim/score :db/valueType "double" :db/cardinality "one"}
+         {:db/ident :claim/rate :db/valueType "float" :db/cardinality "one"}
+         {:db/ident :stage/new} {:db/ident :stage/other}]
+        """);
+    desk.transact(
+        """
+        [{:claim/number 1 :claim/reserve 500.00M :claim/score 0.5 :claim/rate 0.1 :claim/status :hail :claim/label "4711" :claim/stage :stage/new}
+         {:claim/number 2 :claim/reserve 70.00M :claim/days 500 :claim/score 0.7 :claim/rate 0.2 :claim/label "hail" :claim/stage :stage/other}
+         {:claim/number 3 :claim/status :name/given}]
+        """);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [(get-else $ ?c :claim/stage ?d) ?s]                                      | ":name/given"     | :stage/other
+          [(get-else $ ?c :claim/stage ?d) ?s]                                      | :name/given       | :stage/other
+          (field ?c :claim/stage ?d ?s)                                             | :name/given       | :stage/other
+          (or-join [?c ?s ?d] [?c :claim/stage ?s] [(identity ?d) ?s])              | ":name/given"     | "new"
+          (or-join [?c ?s ?d] [?c :claim/stage ?s] [(identity ?d) ?s])              | [:name/given 1]   | :claim/number
+          [?c ?s ?d]                                                                | ":name/given"     | :stage/new
+          [?c ?s ?d]                                                                | [:name/given 1]   | :claim/number
+          [?c ?s ?v] [(= ?v ?d)]                                                    | :name/given       | :stage/new
+          (or [?c :claim/stage ?s] [?c :claim/status ?s]) [(= ?s ?d)]               | ":name/given"     | :stage/new
+          [?c :claim/stage ?t] [(get ?d ?t 0) ?s] [(get ?d :name/given) ?x]         | {:name/given 1}   | :stage/new
+          """)
+  void anAnswerStaysWhenANameInItIsGiven(String where, String argument, String holder) {
+    Db then = desk.live.latest();
+    String query = "?n ?s :in $ % ?d :where [?c :claim/number ?n] " + where;
+    String before = ask(then, query, argument);
+
+    desk.transact("[[:db/add " + holder + " :db/ident :name/given]]");
+
+    assertThat(ask(desk.live.latest().asOf(then.t()), query, argument)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [?c :claim/reserve ?r] [(= ?r ?k)]                   | [[500]]            | [[1 500]]
+          [?c :claim/reserve ?r] [(!= ?r ?k)]                  | [[500]]            | [[2 500]]
+          [?c :claim/score ?s] [(= ?s ?k)]                     | [[0.5M]]           | [[1 0.5M]]
+          [?c :claim/rate ?s] [(<= ?s ?k)]                     | [[0.1M]]           | [[1 0.1M]]
+          [?c :claim/reserve ?r] [(+ ?r 0) ?s] [(= ?s ?k)]     | [[70]]             | [[2 70]]
+          (or [?c :claim/reserve ?k] [?c :claim/days ?k])      | [[500]]            | [[1 500] [2 500]]
+          (or [?c :claim/status ?k] [?c :claim/label ?k])      | [["hail"]]         | [[1 "hail"] [2 "hail"]]
+          [?c ?a ?k]                                           | [["hail"]]         | [[1 "hail"] [2 "hail"]]
+          """)
+  void aValueInAListOfTuplesFindsWhatAnArgumentDoes(String where, String rows, String answer) {
+    Db db = desk.live.latest();
+    String clauses = " [?c :claim/number ?n] " + where;
+
+    assertThat(ask(db, "?n ?k :in $ % [[?k]] :where" + clauses, rows)).isEqualTo(answer);
+    assertThat(ask(db, "?n ?k :in $ % $t :where [$t ?k]" + clauses, rows)).isEqualTo(answer);
+    assertThat(ask(db, "?n ?k :in $ % $t $u :where [$t ?k] [$u ?k]" + clauses, rows + rows))
+        .isEqualTo(answer);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?n :in $ % $t :where [$t ?a ?k] [?c ?a ?k] [?c :claim/number ?n] | [["claim/reserve" 70] ["claim/status" "hail"]] | [[1] [2]]
+          ?n :in $ % $t :where [$t ?k] (or [?c :claim/days ?k] [?c :claim/label ?k]) [?c :claim/number ?n] | [[500] ["4711"] ["a b"]] | [[1] [2]]
+          ?n :in $ % $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/reserve ?r] [(= ?r ?k)] [?c :claim/number ?n] | [[500 70]] | [[1] [2]]
+          ?n :in $ % :where (limit ?k) [?c :claim/reserve ?r] [(= ?r ?k)] [?c :claim/number ?n] | | [[1]]
+          ?s (count ?c) :in $ % ?d :where [?c :claim/reserve] (field ?c :claim/status ?d ?s) | "hail" | [[:hail 2]]
+          ?s (count ?c) :in $ % [[?a ?d]] :where [?c :claim/reserve] [(get-else $ ?c ?a ?d) ?s] | [["claim/status" "hail"] ["claim/days" "500"]] | [[500 2] [:hail 2]]
+          ?s ?l :in $ % ?d :where [?c :claim/number 3] [(get-else $ ?c :claim/label ?d) ?l] [?o :claim/number 2] [(get-else $ ?o :claim/status ?d) ?s] | "hail" | [[:hail "hail"]]
+          ?x :in $ % ?m :where [_ :claim/number ?n] [(+ ?n 2022) ?y] [(get ?m ?y 0) ?x] | {"2023" 2 "2024" 3 "else" 4} | [[0] [2] [3]]
+          ?x :in $ % ?m :where [(get ?m "rates") ?r] [(inc 2022) ?y] [(get ?r ?y) ?x] [(contains? ?r ?y)] | {"rates" {"2023" 2}} | [[2]]
+          ?x :in $ % :where [_ :claim/reserve ?r] [(* ?r 1) ?k] [(get {70 "low"} ?k) ?x] | | [["low"]]
+          """)
+  void aGivenValueTakesTheTypeThatItMeetsInEachRow(String query, String args, String answer) {
+    assertThat(ask(desk.live.latest(), query, args == null ? "" : args)).isEqualTo(answer);
+  }
+
+  @Test
+  void aNumberInAListOfTuplesMustFitItsAttribute() {
+    String query = "?c :in $ % $t :where [$t ?k] [?c :claim/label ?k]";
+
+    assertThatThrownBy(() -> ask(desk.live.latest(), query, "[[4711]]"))
+        .hasMessageContaining("4711");
+  }
+
+  /** Also asks by random plans. */
+  private String ask(Db db, String query, String args) {
+    List<Object> arguments = new ArrayList<>(List.of(RULES));
+    arguments.addAll(Edn.parseAll(args));
+    String whole = "[:find " + query + "]";
+    String planned =
+        Edn.print(Desk.ask(desk.datalog(Steering.NONE), db, whole, arguments.toArray()).toList());
+    Random random = new Random(1);
+    Datalog forced =
+        desk.datalog(
+            new Steering() {
+              @Override
+              public int next(int clauses) {
+                return random.nextInt(clauses);
+              }
+
+              @Override
+              public boolean uses(Method method, boolean planned) {
+                return random.nextBoolean();
+              }
+            });
+    for (int i = 0; i < 20; i++) {
+      assertThat(Edn.print(Desk.ask(forced, db, whole, arguments.toArray()).toList()))
+          .isEqualTo(planned);
+    }
+    return planned;
+  }
+}
