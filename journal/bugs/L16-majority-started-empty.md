@@ -1,5 +1,4 @@
 # Two of three members that start on empty folders make the third's stale log the truth
-Status: open
 
 ## Found by
 
@@ -17,13 +16,21 @@ cluster would go on from t = 1 too.
 
 ## Fix
 
-None yet. A member must record that it began empty until it votes, and the restart rule must count that as a lost log, unless nobody holds a
-transaction. `recover` would then be the way on. That changes the journal and the rule.
+A journal that begins empty records the loss of everything, as a part of its `Damage`, until the member votes. The restart rule counts it like lost
+promises, and so does the backup of a stopped cluster. Only founders of whom none holds anything are exempt. A change of the group tells each newcomer
+that nothing rests on it. Members that wait for this reason show as damaged, and `recover` is the way on. A lone member of a group that has ever
+changed no longer votes on an empty folder either.
 
 ## Tried and failed
 
 Counting a member with no records as lost in `StoppedLog`. By then they have copied the stale log.
 
+## Cost
+
+Writes wait for the disks or an operator where they went on with a loss. One more call for each node that joins. The journal's format is the same.
+
 ## Tests
 
-The check `backup_after_empty_start`, which is expected to fail.
+`RestartTest`: `twoEmptyDisksDoNotMakeALaggingLogTheTruth`, `anOperatorGivesUpWhatTwoEmptyDisksHeld`, `aLoneMemberThatOnceHadOthersDoesNotVoteEmpty`.
+`MembershipSimulationTest.aMajorityThatStartsWithoutItsDisksLosesNothing`. The check `backup_after_empty_start`.
+`PlantedFaultTest.syncsThatDoNothing` had been caught through this very bug, so its syncs now work for a member's first half second.

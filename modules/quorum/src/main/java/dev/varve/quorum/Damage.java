@@ -13,7 +13,20 @@ import java.util.stream.Stream;
 record Damage(List<String> parts, Mark reached, long committedT) {
   static final String LOG = "the log";
   static final String PROMISES = "the promises";
+  static final String EVERYTHING = "its whole log";
   static final Damage NONE = new Damage(List.of(), Mark.ORIGIN, 0);
+
+  /** That of a member that began on an empty disk, and has not voted since. */
+  static final Damage EMPTY = NONE.with(EVERYTHING);
+
+  boolean beganEmpty() {
+    return parts.contains(EVERYTHING);
+  }
+
+  /** Returns the parts that bad bytes have cost a member whose log ends at a mark. */
+  List<String> spoilt(Mark mark) {
+    return missing(mark).stream().filter(part -> !part.equals(EVERYTHING)).toList();
+  }
 
   Damage with(String part) {
     return new Damage(

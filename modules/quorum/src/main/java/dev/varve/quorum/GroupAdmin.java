@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's calls. They block. */
@@ -60,7 +61,10 @@ final class GroupAdmin {
         writers.put(node.name, writer);
       }
     }
-    List<LogStatus.Node> nodes = probed.stream().map(GroupAdmin::describe).toList();
+    List<String> emptied =
+        RestartRule.emptied(
+            group, probed.stream().flatMap(node -> Stream.ofNullable(node.report)).toList());
+    List<LogStatus.Node> nodes = probed.stream().map(node -> describe(node, emptied)).toList();
     return new LogStatus(
         group,
         nodes.stream().mapToLong(LogStatus.Node::epoch).max().orElse(0),
@@ -86,12 +90,12 @@ final class GroupAdmin {
         .orElseThrow(() -> new VarveException(ErrorCode.UNAVAILABLE, "too few log nodes answered"));
   }
 
-  private static LogStatus.Node describe(Probed node) {
+  private static LogStatus.Node describe(Probed node, List<String> emptied) {
     Report report = node.report;
     if (report == null) {
       return new LogStatus.Node(node.name, State.UNREACHABLE, 0, 0, node.failure);
     }
-    List<String> lost = report.damage().missing(report.mark());
+    List<String> lost = report.damage().spoilt(report.mark());
     State state = report.stamp().voting() ? State.VOTING : State.RECOVERING;
     String detail = "";
     if (report.failure() != null) {
@@ -100,6 +104,9 @@ final class GroupAdmin {
     } else if (!lost.isEmpty()) {
       state = State.DAMAGED;
       detail = "bad bytes in " + String.join(", ", lost);
+    } else if (emptied.contains(node.name)) {
+      state = State.DAMAGED;
+      detail = "it began on an empty folder, and too few others know what was saved";
     }
     return new LogStatus.Node(node.name, state, report.promised(), report.committed().t(), detail);
   }
@@ -227,6 +234,7 @@ final class GroupAdmin {
     }
     checkNoneHasLeft(from, next);
     checkCanTakeOver(from, next);
+    next.stream().filter(m -> !from.includes(m.name())).forEach(m -> welcome(m, from));
     Group joint = new Group(from.generation() + 1, from.members(), next);
     RefReader.Ref last = host.await(refs.read(Protocol.GROUP_REF));
     if ((last.version() == 0
@@ -239,6 +247,17 @@ final class GroupAdmin {
       }
     }
     throw new VarveException(ErrorCode.UNAVAILABLE, "another change of the log group came first");
+  }
+
+  /** Otherwise a newcomer's empty disk would pass for one that was lost. */
+  private void welcome(Member joining, Group from) {
+    Stamp news = new Stamp(host.name(), false, from, Map.of(joining.name(), Standing.NEWCOMER));
+    try {
+      host.await(electorate.call(joining, Protocol.POLL, news));
+    } catch (VarveException e) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, joining.name() + " cannot join yet: " + e.getMessage(), e);
+    }
   }
 
   /** A lone member on an old disk would not ask such a node whether the group had grown. */

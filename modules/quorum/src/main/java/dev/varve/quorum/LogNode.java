@@ -15,6 +15,7 @@ import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -175,8 +176,9 @@ public final class LogNode implements AutoCloseable {
   }
 
   private void begin(Replay.Result disk) {
-    if (!disk.damage().parts().isEmpty()) {
-      LOG.warn("{} has damage in {}, and needs another copy", host.name(), disk.damage().parts());
+    List<String> spoilt = disk.damage().spoilt(Mark.ORIGIN);
+    if (!spoilt.isEmpty()) {
+      LOG.warn("{} has damage in {}, and needs another copy", host.name(), spoilt);
     }
     long lastFile = disk.files().isEmpty() ? 0 : disk.files().getLast();
     Journal journal = new Journal(host, loop, diskLoop, lastFile, disk.states());

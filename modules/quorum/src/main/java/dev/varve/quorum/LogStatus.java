@@ -17,7 +17,7 @@ public record LogStatus(
     VOTING,
     /** It has restarted or joined, and is catching up or waiting to hear from other members. */
     RECOVERING,
-    /** It has lost something to bad bytes, and needs another copy. */
+    /** It has lost something to bad bytes or an empty disk, and needs another copy. */
     DAMAGED,
     /** Its disk cannot be written. It keeps trying. */
     DISK_FAILED,

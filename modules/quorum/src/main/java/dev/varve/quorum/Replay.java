@@ -73,7 +73,7 @@ final class Replay {
             Mark.ORIGIN,
             0,
             Map.of(),
-            Damage.NONE);
+            Damage.EMPTY);
   }
 
   /**

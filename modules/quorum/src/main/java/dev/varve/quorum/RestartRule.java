@@ -3,6 +3,7 @@ package dev.varve.quorum;
 import dev.varve.quorum.Protocol.Report;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.Group.Member;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +17,8 @@ import java.util.function.Predicate;
  * <p>A report counts once this member has caught up with it, if its sender already knew this
  * incarnation and this generation. Enough reports are those of voting members without whom there is
  * no majority, or else those of all members. While the group changes, both of its lists need
- * enough.
+ * enough. A member that began empty is no witness of what was committed, whatever it has copied
+ * since.
  */
 final class RestartRule {
   private final Map<String, Report> owed = new TreeMap<>();
@@ -62,26 +64,57 @@ final class RestartRule {
     if (!Group.isMajority(members, vouches.negate())) {
       return true;
     }
+    if (!members.stream().allMatch(member -> heard.containsKey(member.name()))) {
+      return false;
+    }
+    List<Report> counted =
+        members.stream()
+            .filter(member -> !waived.contains(member.name()))
+            .map(member -> heard.get(member.name()))
+            .toList();
+    return counted.stream().allMatch(report -> report.damage().committedT() <= mark.t())
+        && (isNew(heard.values()) || !haveLost(members, counted, mark));
+  }
+
+  /** Tells whether these are founders with nothing yet, whose disks are rightly empty. */
+  private static boolean isNew(Collection<Report> reports) {
+    return reports.stream()
+        .allMatch(report ->
+            report.stamp().group().generation() == 0
+                && report.mark().t() == 0
+                && report.damage().spoilt(report.mark()).isEmpty()
+                && report.refs().values().stream().allMatch(ref -> ref.acceptedId() == 0));
+  }
+
+  /** Tells whether a majority may have voted for something that none of them holds any more. */
+  private static boolean haveLost(List<Member> members, Collection<Report> reports, Mark mark) {
     Map<String, Set<String>> lostBy = new TreeMap<>();
-    for (Member member : members) {
-      Report report = heard.get(member.name());
-      if (report == null) {
-        return false;
-      }
-      if (waived.contains(member.name())) {
-        continue;
-      }
-      if (report.damage().committedT() > mark.t()) {
-        return false;
-      }
+    for (Report report : reports) {
       for (String part : report.damage().missing(mark)) {
-        lostBy.computeIfAbsent(part, _ -> new TreeSet<>()).add(member.name());
+        lostBy.computeIfAbsent(part, _ -> new TreeSet<>()).add(report.stamp().node());
       }
     }
     // Lost promises include the votes on every ref.
-    Set<String> forgetful = lostBy.getOrDefault(Damage.PROMISES, Set.of());
+    Set<String> forgetful = new TreeSet<>(lostBy.getOrDefault(Damage.PROMISES, Set.of()));
+    forgetful.addAll(lostBy.getOrDefault(Damage.EVERYTHING, Set.of()));
     return lostBy.values().stream()
-        .noneMatch(
+        .anyMatch(
             lost -> Group.isMajority(members, n -> lost.contains(n) || forgetful.contains(n)));
+  }
+
+  /** Names the members that keep the rule from being met by having begun empty. */
+  List<String> emptied(Group group) {
+    return emptied(group, latest.values());
+  }
+
+  static List<String> emptied(Group group, Collection<Report> reports) {
+    Mark mark = reports.stream().map(Report::mark).reduce(Mark.ORIGIN, Mark::max);
+    boolean stuck =
+        !isNew(reports)
+            && (haveLost(group.members(), reports, mark) || haveLost(group.next(), reports, mark));
+    return reports.stream()
+        .filter(report -> stuck && report.damage().beganEmpty())
+        .map(report -> report.stamp().node())
+        .toList();
   }
 }

@@ -37,6 +37,9 @@ final class Standing {
   /** The incarnation of a storage node that has left without having been a member. */
   static final long LEFT = 0;
 
+  /** Tells a node that is about to join that no quorum has rested on it. It is never kept. */
+  static final long NEWCOMER = -1;
+
   private static final Duration EXPLAIN_AFTER = Duration.ofSeconds(5);
   private static final Duration EXPLAIN_EVERY = Duration.ofSeconds(30);
 
@@ -117,6 +120,11 @@ final class Standing {
     boolean reduced = stamp.group().recoveries() > store.group().recoveries();
     store.adopt(stamp.group());
     store.learnIncarnations(stamp.incarnations());
+    if (stamp.incarnationOf(host.name()) == NEWCOMER
+        && !store.group().includes(host.name())
+        && store.damage().beganEmpty()) {
+      store.healed();
+    }
     if (forgot || reduced || stamp.incarnationOf(host.name()) > incarnation) {
       reincarnate();
     }
@@ -204,15 +212,20 @@ final class Standing {
 
   private void explainWait() {
     if (!recovered && host.nowNs() - explainAtNs >= 0) {
-      List<String> silent = rule.unheard(isAlone() ? mayHaveJoined() : store.group().members());
-      LOG.warn(
-          "{} does not vote yet: {}",
-          host.name(),
-          silent.isEmpty()
-              ? "it is catching up, from t = " + store.chain().mark().t()
-              : "it has not heard from " + silent + " since it started");
+      LOG.warn("{} does not vote yet: {}", host.name(), whyWaiting());
       explainAtNs = host.nowNs() + EXPLAIN_EVERY.toNanos();
     }
+  }
+
+  private String whyWaiting() {
+    List<String> silent = rule.unheard(isAlone() ? mayHaveJoined() : store.group().members());
+    if (!silent.isEmpty()) {
+      return "it has not heard from " + silent + " since it started";
+    }
+    List<String> emptied = rule.emptied(store.group());
+    return emptied.isEmpty()
+        ? "it is catching up, from t = " + store.chain().mark().t()
+        : emptied + " began on empty folders, and may have held more. Are their disks mounted?";
   }
 
   private boolean isCatchingUp() {

@@ -82,7 +82,7 @@ public final class StoppedLog implements LogTail, RefReader {
   public List<String> lost(String name) {
     Member member = members.get(name);
     return member == null
-        ? List.of("its whole log")
+        ? Damage.EMPTY.parts()
         : member.held.damage().missing(member.chain().mark());
   }
 

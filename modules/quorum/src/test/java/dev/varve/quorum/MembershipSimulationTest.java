@@ -130,6 +130,35 @@ class MembershipSimulationTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void aMajorityThatStartsWithoutItsDisksLosesNothing(long seed) {
+    Rig rig = new Rig(seed, seed % 2 == 0 ? 3 : 5, 0);
+    RandomGenerator random = rig.world.random();
+    List<String> members =
+        shuffled(rig.cluster.nodes().stream().map(Cluster.Node::name).toList(), random);
+    List<String> lagging = members.subList(0, members.size() / 2);
+    List<String> unmounted = members.subList(lagging.size(), members.size());
+    History history = new History();
+    Nemesis.CLIENTS.forEach(new Workload(rig, history)::start);
+    awaitWork(rig, history, members);
+    lagging.forEach(rig.world.network()::isolate);
+    awaitWork(rig, history, unmounted);
+    unmounted.forEach(name -> rig.host(name).kill());
+    Map<String, SimDisk.Image> volumes = new HashMap<>();
+    unmounted.forEach(name -> volumes.put(name, rig.world.disk(name).copy()));
+    unmounted.forEach(rig::startEmpty);
+    rig.world.network().heal();
+    for (int starts = random.nextInt(1, 6); starts > 0; starts--) {
+      rig.run(random.nextInt(3000));
+      rig.start(members.get(random.nextInt(members.size())));
+    }
+    for (String name : unmounted.subList(0, random.nextInt(unmounted.size()) + 1)) {
+      rig.startFrom(name, volumes.get(name));
+    }
+    awaitWork(rig, history, members);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void oneWrongClockBesideALostMemberNeitherSpoilsDatesNorStopsWrites(long seed) {
     Rig rig = new Rig(seed, seed % 2 == 0 ? 3 : 5, 0);
     RandomGenerator random = rig.world.random();

@@ -30,21 +30,23 @@ class PlantedFaultTest {
     @Nullable Object apply(Object[] arguments, Callable<@Nullable Object> real) throws Exception;
   }
 
+  /** They work at first, since members that have kept nothing at all do not vote. */
   @Test
   void syncsThatDoNothing() {
-    caught(host ->
-        after(
-            Host.class,
-            host,
-            "disk",
-            disk ->
-                after(
-                    Disk.class,
-                    (Disk) disk,
-                    "create",
-                    file ->
-                        around(
-                            Disk.OpenFile.class, (Disk.OpenFile) file, "sync", (_, _) -> null))));
+    caught(host -> {
+      long fromNs = host.nowNs() + 500_000_000;
+      Tamper skip = (_, real) -> host.nowNs() - fromNs < 0 ? real.call() : null;
+      return after(
+          Host.class,
+          host,
+          "disk",
+          disk ->
+              after(
+                  Disk.class,
+                  (Disk) disk,
+                  "create",
+                  file -> around(Disk.OpenFile.class, (Disk.OpenFile) file, "sync", skip)));
+    });
   }
 
   @Test

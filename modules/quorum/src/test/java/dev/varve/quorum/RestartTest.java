@@ -123,4 +123,55 @@ class RestartTest {
         .containsExactly(true, writer.epoch(), 5L);
     assertThat(status.writer()).isEqualTo("b");
   }
+
+  @Test
+  void twoEmptyDisksDoNotMakeALaggingLogTheTruth() {
+    SimDisk.Image volume = loseTwoDisks();
+    rig.restartAll();
+    rig.run(3000);
+    assertThat(List.of("s1", "s2", "s3")).noneMatch(rig::votes);
+    rig.startFrom("s1", volume);
+    rig.run(1000);
+    assertThat(rig.writer("b").start().t()).isEqualTo(5);
+  }
+
+  @Test
+  void anOperatorGivesUpWhatTwoEmptyDisksHeld() {
+    loseTwoDisks();
+    assertThat(rig.await(rig.admin().status()).nodes().stream().map(node -> node.state().name()))
+        .containsExactly("DAMAGED", "DAMAGED", "RECOVERING");
+    assertThat(rig.await(rig.admin().recoverWithout("s1"))).isTrue();
+    rig.run(1000);
+    assertThat(List.of("s1", "s2", "s3")).allMatch(rig::votes);
+    assertThat(rig.writer("b").start().t()).isEqualTo(1);
+  }
+
+  @Test
+  void aLoneMemberThatOnceHadOthersDoesNotVoteEmpty() {
+    Rig lone = new Rig(1, 1, 1);
+    lone.run(500);
+    lone.write(lone.writer("a"), 1, 5);
+    lone.await(lone.admin().changeGroup(lone.members("s2")));
+    lone.run(6000);
+    lone.host("a").kill();
+    lone.startEmpty("s2");
+    lone.run(3000);
+    assertThat(lone.votes("s2")).isFalse();
+  }
+
+  /** Returns the disk that s1 had. */
+  private SimDisk.Image loseTwoDisks() {
+    LogWriter writer = rig.writer("a");
+    rig.write(writer, 1, 1);
+    rig.run(500);
+    rig.host("s3").kill();
+    rig.write(writer, 2, 5);
+    List.of("a", "s1", "s2").forEach(name -> rig.host(name).kill());
+    SimDisk.Image volume = rig.world.disk("s1").copy();
+    rig.startEmpty("s1");
+    rig.startEmpty("s2");
+    rig.start("s3");
+    rig.run(3000);
+    return volume;
+  }
 }
