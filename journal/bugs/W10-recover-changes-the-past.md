@@ -1,5 +1,4 @@
 # W10: after a `recover` that loses transactions, the past changes
-Status: open
 
 ## Found by
 
@@ -15,18 +14,30 @@ The numbers of the lost transactions were given again under the same `db`, so a 
 
 ## Fix
 
-In part. `recover` asks every listed node for its last transaction, and refuses while one holds more than the members that stay. It names the numbers and the nodes. So
-the operator learns of the loss if any such node runs, and no listed node goes on from a lost history. Segment names are no longer used twice: see L9.
+`recover` forks the database in its place (`Recovery`). It records an ordinary `Fork` in the catalog, settles the lost dates and draws new ranges of ids,
+so all that guards a restored database applies. The new id is recognisably derived from the old, and `DatabaseInfo.stored` gives the identity that cluster
+files, segments and signatures keep. So no stored format changes.
 
-## What is left
+Each recovery begins an `Era`. A transactor, indexer, relay or peer belongs to one for the life of its host. It says so in its greeting, and deals with no
+node, log member or catalog of another. When it hears of a later one, its process closes it and starts another, and so does a Java `Connection`. A
+transactor's file of current values is of one era too. The catalog changes last, so nothing is served or written between the recovery and its fork.
 
-Once those nodes are stopped, the numbers are still given again under the same `db`, and so are entity ids. An application's peer is not asked. A fix needs a fork in place:
-a new identity for callers, apart from the one in the cluster file, the journals, the segments and the signing key. `Group.recoveries` is a count on which it could rest. It has not been tried.
+A lone member's wait for another node now ends in a recovery too, since its disk may be from before that node joined.
+
+## Tried and failed
+
+By reading only. Skipping the lost numbers needs a bound on them, and any record of one can go back with the same old disk. Numbers are also dense in
+the Merkle tree. Forking only when something was lost needs a proof that nothing was, and only a client may know of an acknowledgment.
+
+Refusing while a running node holds lost transactions was the first, partial fix. It stays, as a warning of a certain loss.
 
 ## Cost
 
-None.
+Every `recover` changes the identity, even one that loses nothing, and later numbers need `db`. Caches start cold and Java subscriptions end. In a cluster
+that has been recovered, each node starts twice in its process, since it first takes itself to be of era 0: not measured. The greeting gains eight bytes,
+which earlier releases pass over. Those releases are not held to an era, nor is a command that runs across a recovery. The simulation of the whole
+system recovers only the log, with no eras.
 
 ## Tests
 
-`RecoveryTest.nothingIsGivenUpThatARunningNodeHolds`. The check `recover_changes_the_past` now stops those nodes after a refusal and runs `recover` again, and fails.
+`RecoveryTest` in audit. `RecoverTest.nodesThatHeldWhatIsGivenUpStartAfresh`, on real processes. The check `recover_changes_the_past`.

@@ -1,5 +1,4 @@
 # W72. `recover` passes over a paused peer, which then mixes given-up and new transactions
-Status: open
 
 **Found by** a model that tested the later fixes of the log. It is another form of W59.
 
@@ -7,6 +6,8 @@ Status: open
 
 **Cause.** A node that does not answer is taken to hold nothing, and a peer does not start afresh after a recovery.
 
-**Fix.** None yet. Refusing while any listed node is silent would bar `recover` when the lost machine had other nodes on it. A peer should drop what it holds when the count of recoveries rises, which belongs with W10.
+**Fix.** The eras of W10. A node that wakes can deal with no node that is past the recovery, and starts afresh as soon as it hears from one.
 
-**Tests.** The check `recover_misses_paused_peer`, which is expected to fail.
+**Cost.** See W10.
+
+**Tests.** `RecoverTest.nodesThatHeldWhatIsGivenUpStartAfresh`; the check `recover_misses_paused_peer`.

@@ -74,7 +74,7 @@ public final class Backup {
    */
   public static Result run(Source source, Disk target, Consumer<String> progress)
       throws IOException {
-    UUID database = source.catalog().root().database().id();
+    UUID database = source.catalog().root().database().stored().id();
     BackupManifest previous = previous(target, database);
     Position goal = source.acknowledged();
     Host host = source.host;

@@ -70,6 +70,6 @@ record BackupManifest(long generation, byte[] catalog, SealedLog log, Position e
   }
 
   UUID database() {
-    return Catalog.decode(catalogRef()).root().database().id();
+    return Catalog.decode(catalogRef()).root().database().stored().id();
   }
 }

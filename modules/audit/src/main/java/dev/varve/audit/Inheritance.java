@@ -23,6 +23,13 @@ final class Inheritance {
     forks = new ArrayDeque<>(parent.forks());
   }
 
+  /** Starts part of the way through a log, with the last ids that may have been given by then. */
+  Inheritance(long lastFamily, long lastNamed) {
+    this.forks = new ArrayDeque<>();
+    this.lastFamily = lastFamily;
+    this.lastNamed = lastNamed;
+  }
+
   /** Takes each transaction in order. */
   void see(Frame frame) {
     passForksBefore(frame.t());

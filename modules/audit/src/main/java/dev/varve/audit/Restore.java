@@ -173,11 +173,9 @@ public final class Restore {
   }
 
   /**
-   * Starts the log where the sealed one ends, and appends the rest. A last watermark at the present
-   * keeps later transactions out of the dates that were lost. An import may go on in them, so it
-   * gets none.
+   * Starts the log where the sealed one ends, and appends the rest.
    *
-   * @return the last of those dates
+   * @return the last date that was lost
    */
   private long fillLog(Host admin, QuorumClient quorum) {
     Position end = backup.acknowledged();
@@ -190,13 +188,24 @@ public final class Restore {
         admin.await(writer.append(batch));
         t = batch.end().t();
       }
-      long nowMicros = presentMicros(admin, quorum);
-      Position last = reached.max(end).max(end.live() ? new Position(0, nowMicros, true) : end);
-      admin.await(writer.append(Batch.watermark(last)));
-      admin.await(writer.confirm());
+      long restoredMicros = settlePresent(admin, quorum, writer, reached.max(end));
       admin.await(quorum.log().trim(sealedT));
-      return Math.max(last.settledMicros(), nowMicros);
+      return restoredMicros;
     }
+  }
+
+  /**
+   * Appends a watermark at the present, which keeps later transactions out of the dates that were
+   * lost. An import may go on in them, so for one it stays at the end.
+   *
+   * @return the last of those dates
+   */
+  static long settlePresent(Host admin, QuorumClient quorum, LogWriter writer, Position end) {
+    long nowMicros = presentMicros(admin, quorum);
+    Position last = end.live() ? end.max(new Position(0, nowMicros, true)) : end;
+    admin.await(writer.append(Batch.watermark(last)));
+    admin.await(writer.confirm());
+    return Math.max(last.settledMicros(), nowMicros);
   }
 
   /**
@@ -209,7 +218,7 @@ public final class Restore {
     long leadMs = LogConfig.defaults().maxClockLead().toMillis();
     if (own - cluster > leadMs * 1000) {
       throw VarveException.invalid(
-          "this machine's clock is more than %d ms ahead of storage's: set the clocks, and restore again"
+          "this machine's clock is more than %d ms ahead of storage's: set the clocks, and run this again"
               .formatted(leadMs));
     }
     return Math.max(own, cluster);

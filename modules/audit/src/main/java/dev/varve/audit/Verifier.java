@@ -102,7 +102,7 @@ public final class Verifier {
     for (Checkpoint checkpoint : kept) {
       findings.check(
           "the checkpoint at t = " + checkpoint.size(),
-          () -> compare(checkpoint, catalog.root().database(), t));
+          () -> compare(checkpoint, catalog.root().database().stored(), t));
     }
     List<RunRef> runs = catalog.root().runs();
     return new Report(

@@ -50,7 +50,7 @@ public final class Main {
           Handover.class,
           Members.class,
           CanLose.class,
-          Members.Recover.class,
+          Recover.class,
           Deploy.Init.class,
           Deploy.Create.class,
           Secrets.Certificates.class,

@@ -20,14 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,8 +65,7 @@ final class Members {
     }
   }
 
-  private record Admin(Host host, QuorumClient quorum, KeeperAdmin keepers)
-      implements AutoCloseable {
+  record Admin(Host host, QuorumClient quorum, KeeperAdmin keepers) implements AutoCloseable {
     static Admin of(ClusterDir dir) {
       return of(dir, dir.admin());
     }
@@ -368,83 +361,5 @@ final class Members {
       throw VarveException.invalid(name + " is not a storage node");
     }
     return node;
-  }
-
-  @Command(
-      name = "recover",
-      description =
-          "Resume writes that wait for a log member that is gone for good. This can lose transactions.")
-  static final class Recover implements Callable<Integer> {
-    /** A peer that is out of touch with the log group gives its t only in its complaint. */
-    private static final Pattern STALE_AT =
-        Pattern.compile("may be serving old data: .* at t = (\\d+)");
-
-    @Mixin private final DirOption option = new DirOption();
-
-    @Option(
-        names = "--without",
-        required = true,
-        paramLabel = "NODE",
-        description = "The member that is gone.")
-    private String name = "";
-
-    /** Returns the last transaction that each running node holds. */
-    static Map<String, Long> seen(List<Client.Health> nodes) {
-      Map<String, Long> seen = new TreeMap<>();
-      for (Client.Health health : nodes) {
-        Stream.of("t", "indexedT")
-            .flatMap(figure -> Stream.ofNullable(health.number(figure)))
-            .forEach(t -> seen.merge(health.node().name(), t, Math::max));
-        Matcher stale = STALE_AT.matcher(health.problem());
-        if (stale.find()) {
-          seen.put(health.node().name(), Long.parseLong(stale.group(1)));
-        }
-      }
-      return seen;
-    }
-
-    @Override
-    public Integer call() {
-      option.get().cluster().node(name);
-      boolean damaged;
-      try (Admin admin = Admin.of(option.get(), option.get().recoverer())) {
-        damaged =
-            admin.log().nodes().stream()
-                .anyMatch(
-                    node -> node.name().equals(name) && node.state() == LogStatus.State.DAMAGED);
-        if (!admin
-            .host()
-            .await(
-                admin
-                    .quorum()
-                    .recoverWithout(
-                        name, seen(new Client(option.get()).health(option.get().nodes()))))) {
-          Console.print("Writes do not wait for " + name + ", so nothing was given up.");
-          return 0;
-        }
-        try {
-          // A member on an old disk may lack revocations that this directory has.
-          AccessSync.merge(option.get(), admin.host());
-        } catch (VarveException e) {
-          Console.note("Once writes resume, run \"varve token sync\": " + e.getMessage());
-        }
-      }
-      if (damaged) {
-        Console.print(
-            "What "
-                + name
-                + " has lost to damage is given up, even if it was acknowledged. Run \"varve verify\".");
-        return 0;
-      }
-      Console.print(
-          """
-          The other members no longer wait for %1$s.
-          The risk: if one of them came back with an old or empty disk, transactions that only %1$s
-          still held are lost, even acknowledged ones. Keep %1$s stopped.
-          Next, put a new node in its place: varve member replace --dir D %1$s\
-          """
-              .formatted(name));
-      return 0;
-    }
   }
 }

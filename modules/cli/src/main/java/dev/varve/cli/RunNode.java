@@ -13,6 +13,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
@@ -23,6 +24,7 @@ import dev.varve.server.ReadsCall;
 import dev.varve.server.Server;
 import dev.varve.server.ServerConfig;
 import dev.varve.server.TokenFile;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -37,7 +39,7 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
@@ -202,22 +204,31 @@ class RunNode implements Callable<Integer> {
   private final Role role;
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
   private volatile int exitStatus;
+  private Era era;
+
+  /** What this process knew before a recovery, which may have lost that too. */
+  private Supplier<AccessList> revokedEarlier = () -> AccessList.EMPTY;
 
   RunNode(Role role) {
     this.role = role;
+    this.era = role == Role.STORAGE ? Era.ANY : Era.first();
   }
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     Logging.forNode();
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
     try (Closeable _ = pidFile == null ? null : new PidFile(pidFile).claim()) {
-      start();
-      new CountDownLatch(1).await();
+      while (true) {
+        start();
+        era = era.next().join();
+        log()
+            .info("The log has been recovered, so this node drops what it holds and starts afresh");
+        closeParts();
+      }
     } finally {
       exitStatus = 1;
     }
-    return 0;
   }
 
   /** Returns a directory's node, set to index at once. */
@@ -269,9 +280,11 @@ class RunNode implements Callable<Integer> {
     TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
 
     Revocations revoked = Revocations.awaitingCluster(file);
-    Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials, revoked));
+    Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials, revoked, era));
     Cluster current = beside.withoutLeavers(cluster);
     AccessWatch access = AccessWatch.start(host, current, revoked);
+    access.revoke(revokedEarlier.get());
+    revokedEarlier = access::revocations;
     if (role == Role.TRANSACTOR || role == Role.RELAY) {
       access.share();
     }
@@ -323,6 +336,9 @@ class RunNode implements Callable<Integer> {
                 ServerConfig.defaults()));
     if (role == Role.PEER) {
       Connection peer = connect(host, cluster);
+      if (peer == null) {
+        return;
+      }
       access.guard(() -> peer.status().position().t());
       // The server is closed first, so that its calls can finish.
       parts.remove(server);
@@ -341,14 +357,20 @@ class RunNode implements Callable<Integer> {
     return keep(new ReadLog(folder, host.name(), (long) readLogMib << 20, host.metrics()));
   }
 
-  /** A peer waits for storage however long that takes, and says every so often why. */
-  private static Connection connect(Host host, Cluster cluster) {
+  /**
+   * A peer waits for storage however long that takes, and says every so often why. Returns null if
+   * its era passes first.
+   */
+  private @Nullable Connection connect(Host host, Cluster cluster) {
     while (true) {
       try {
         return Peer.start(host, cluster, PeerConfig.defaults().withConnectTimeout(CONNECT_REPORT));
       } catch (VarveException e) {
         if (e.code() != ErrorCode.UNAVAILABLE) {
           throw e;
+        }
+        if (era.hasPassed()) {
+          return null;
         }
         log().warn("Still waiting for storage: {}", e.getMessage());
       }
@@ -403,21 +425,20 @@ class RunNode implements Callable<Integer> {
     return part;
   }
 
+  private synchronized void closeParts() {
+    for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {
+      try {
+        part.close();
+      } catch (Exception e) {
+        log().warn("A part did not stop cleanly", e);
+      }
+    }
+  }
+
   /** A signal would otherwise leave a status that service managers take for a failure. */
   private void stop() {
     int status = exitStatus;
-    Thread closing =
-        Thread.ofPlatform()
-            .daemon()
-            .start(() -> {
-              for (AutoCloseable part : parts) {
-                try {
-                  part.close();
-                } catch (Exception e) {
-                  log().warn("A part did not stop cleanly", e);
-                }
-              }
-            });
+    Thread closing = Thread.ofPlatform().daemon().start(this::closeParts);
     try {
       if (closing.join(STOP_PATIENCE) && status == 0) {
         log().info("Stopped");

@@ -1,14 +1,26 @@
 package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Bookmark;
+import dev.varve.api.Connection;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
+import dev.varve.node.Embedded;
+import dev.varve.peer.Varve;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class RecoverTest {
   @Test
@@ -18,8 +30,77 @@ class RecoverTest {
     String complaint =
         "peer-1 may be serving old data: it was last known to be current 12 s ago, at t = 7. No log node answered";
     assertThat(
-            Members.Recover.seen(
+            Recover.seen(
                 List.of(new Client.Health(peer, ErrorCode.UNAVAILABLE, Map.of(), complaint))))
         .isEqualTo(Map.of("peer-1", 7L));
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void nodesThatHeldWhatIsGivenUpStartAfresh(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    String query = "[:find [?doc ...] :where [_ :db/doc ?doc] [(= ?doc \"lost\")]]";
+    varve.ok("up", "--port", "0", "--transactors", "1", "--peers", "1");
+    try (Connection app = Varve.connect(dir.root())) {
+      app.transact("[{:db/doc \"kept\"}]");
+      varve.ok("can-lose", "storage-2", "--wait");
+      varve.ok("down", "storage-3");
+      Bookmark lost = app.bookmark(app.transact("[{:db/doc \"lost\"}]").t());
+      assertThat(varve.ok("query", query, "--sync").at("result")).isEqualTo(List.of("lost"));
+      varve.ok("down", "storage-1", "storage-2");
+      Files.move(dir.data("storage-2").resolve("log"), home.resolve("unmounted"));
+      varve.ok("start", "storage-2");
+      varve.ok("start", "storage-3");
+      signal(dir, "-STOP");
+      try {
+        assertThat(varve.ok("recover", "--without", "storage-1").out()).contains("from t = 1 as");
+      } finally {
+        signal(dir, "-CONT");
+      }
+
+      Bookmark next = app.bookmark(writeOnceItCan(app));
+      assertThat(next.t()).isEqualTo(lost.t());
+      assertThat(next.database()).isNotEqualTo(lost.database());
+      assertThat(app.db().query(query)).isEqualTo(List.of());
+      assertThatThrownBy(() -> app.db().asOf(lost)).hasMessageContaining("up to transaction 1");
+      awaitPeer(varve, next);
+      assertThat(varve.ok("query", query, "--sync").at("result")).isEqualTo(List.of());
+      assertThat(varve.run("query", query, "--as-of", "2").err()).contains("lost-history");
+      Files.writeString(home.resolve("kept"), varve.ok("checkpoint").out());
+      varve.ok("backup", "--to", "b");
+      assertThat(Main.run("verify", "--backup", home + "/b", "--checkpoint", home + "/kept"))
+          .isZero();
+    } finally {
+      varve.run("down");
+    }
+    try (Connection restored = restore(home)) {
+      assertThat(restored.info().forks()).hasSize(2);
+      assertThat(restored.db().t()).isEqualTo(2);
+    }
+  }
+
+  private static void awaitPeer(Shell varve, Bookmark next) throws Exception {
+    String db = next.database().toString();
+    while (varve.run("query", "[:find ?e :where [?e :db/doc]]", "--db", db).status() != 0) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static Connection restore(Path home) throws Exception {
+    Embedded.restore(home.resolve("b"), home.resolve("restored"));
+    return Embedded.open(home.resolve("restored"));
+  }
+
+  private static long writeOnceItCan(Connection app) {
+    TxRequest request = TxRequest.of(List.of(Map.of("db/doc", "new"))).withKey("new");
+    return app.transactAsync(request, null, Duration.ofMinutes(2)).join().t();
+  }
+
+  private static void signal(ClusterDir dir, String signal) throws Exception {
+    for (String node : List.of("transactor-1", "indexer-1", "indexer-2", "relay-1", "peer-1")) {
+      String line = "kill " + signal + " " + dir.pidFile(node).pid();
+      assertThat(new ProcessBuilder("sh", "-c", line).start().waitFor()).isZero();
+    }
   }
 }

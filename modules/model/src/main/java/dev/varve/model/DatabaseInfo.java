@@ -1,5 +1,6 @@
 package dev.varve.model;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -8,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The identity of a database.
  *
- * @param forks the restores that it descends from, oldest first. The last one made it
+ * @param forks the restores and recoveries that it descends from, oldest first. The last one made
+ *     it
  */
 public record DatabaseInfo(UUID id, List<Fork> forks) {
   /**
-   * Where a restored database left its parent. The parent's transactions after {@code t}, and the
-   * dates after {@code settledMicros} up to {@code restoredMicros}, are lost, but for those that an
-   * import has gone on past.
+   * Where a restored or recovered database left its parent. The parent's transactions after {@code
+   * t}, and the dates after {@code settledMicros} up to {@code restoredMicros}, are lost, but for
+   * those that an import has gone on past.
    */
   public record Fork(UUID parent, long t, long settledMicros, long restoredMicros) {}
 
@@ -37,5 +39,55 @@ public record DatabaseInfo(UUID id, List<Fork> forks) {
   public DatabaseInfo restoredAs(UUID child, Position backupEnd, long restoredMicros) {
     Fork fork = new Fork(id, backupEnd.t(), backupEnd.settledMicros(), restoredMicros);
     return new DatabaseInfo(child, Stream.concat(forks.stream(), Stream.of(fork)).toList());
+  }
+
+  /**
+   * Returns the identity that this database takes when a recovery forks it in its place. The new id
+   * shows that: its first half is a hash of its parent's, and its last 32 bits are the era.
+   */
+  public DatabaseInfo recoveredAs(long era, int salt, Position end, long recoveredMicros) {
+    UUID child = new UUID(heirOf(id), Long.MIN_VALUE | (long) (salt >>> 2) << 32 | era);
+    // The log may even have gone back past an earlier fork.
+    List<Fork> kept =
+        forks.stream()
+            .map(fork ->
+                new Fork(
+                    fork.parent,
+                    Math.min(fork.t, end.t()),
+                    Math.min(fork.settledMicros, end.settledMicros()),
+                    fork.restoredMicros))
+            .toList();
+    return new DatabaseInfo(id, kept).restoredAs(child, end, recoveredMicros);
+  }
+
+  /** Returns the era of its cluster that this database belongs to: 0 until the first recovery. */
+  public long era() {
+    return isRecovered() ? (int) id.getLeastSignificantBits() : 0;
+  }
+
+  /**
+   * Returns this identity as cluster files, segments and signatures have it. They know of restores,
+   * and not of recoveries.
+   */
+  public DatabaseInfo stored() {
+    if (forks.isEmpty()) {
+      return this;
+    }
+    Fork last = forks.getLast();
+    DatabaseInfo parent =
+        new DatabaseInfo(last.parent, forks.subList(0, forks.size() - 1)).stored();
+    return isRecovered()
+        ? parent
+        : parent.restoredAs(
+            id, new Position(last.t, last.settledMicros, true), last.restoredMicros);
+  }
+
+  private boolean isRecovered() {
+    return !forks.isEmpty() && id.getMostSignificantBits() == heirOf(forks.getLast().parent);
+  }
+
+  private static long heirOf(UUID parent) {
+    byte[] name = parent.toString().getBytes(StandardCharsets.US_ASCII);
+    return UUID.nameUUIDFromBytes(name).getMostSignificantBits();
   }
 }

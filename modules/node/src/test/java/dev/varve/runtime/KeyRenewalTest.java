@@ -39,7 +39,12 @@ class KeyRenewalTest {
                 InstantSource.system(),
                 host ->
                     new TlsNetwork(
-                        host, cluster.database(), null, calling, Revocations.NONE, 1 << 20))) {
+                        host,
+                        new Greeting(cluster.database(), Era.ANY),
+                        null,
+                        calling,
+                        Revocations.NONE,
+                        1 << 20))) {
       CompletableFuture<String> late = new CompletableFuture<>();
       server.network().serve(SLOW, (_, _) -> late);
       server.network().serve(ECHO, (_, bytes) -> CompletableFuture.completedFuture(bytes));

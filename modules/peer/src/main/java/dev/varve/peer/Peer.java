@@ -310,6 +310,9 @@ public final class Peer implements Connection {
       try {
         return attempt.get();
       } catch (VarveException e) {
+        if (host.network().era().hasPassed()) {
+          throw new VarveException(ErrorCode.UNAVAILABLE, "there has been a recovery", e);
+        }
         if (Duration.ofNanos(host.nowNs() - startNs).compareTo(timeout) > 0) {
           throw new VarveException(
               ErrorCode.UNAVAILABLE,

@@ -4,6 +4,7 @@ import dev.varve.api.Connection;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.SystemHost;
@@ -38,10 +39,17 @@ public final class Varve {
     Cluster cluster = ClusterFile.read(clusterFile);
     Credentials own = Credentials.load(credentials);
     Revocations revoked = Revocations.beside(clusterFile);
-    Host host = SystemHost.start(own.holder().name(), cluster, null, null, own, revoked);
+    return new LastingConnection(era -> start(cluster, own, revoked, config, era));
+  }
+
+  private static Connection start(
+      Cluster cluster, Credentials own, Revocations revoked, PeerConfig config, Era era) {
+    Host host = SystemHost.start(own.holder().name(), cluster, null, null, own, revoked, era);
     try {
       AccessWatch.start(host, cluster, revoked);
-      return Peer.start(host, cluster, config, host::close);
+      Peer peer = Peer.start(host, cluster, config, host::close);
+      era.next().thenRunAsync(peer::close, host.newLoop("era"));
+      return peer;
     } catch (RuntimeException e) {
       host.close();
       throw e;

@@ -143,9 +143,7 @@ final class EpochWriter implements LogWriter {
     });
   }
 
-  /**
-   * Appends a transaction to an empty log whatever its number, as one record that spans the gap.
-   */
+  /** Appends a transaction whatever its number, as one record that spans the gap. */
   CompletableFuture<Unit> skipTo(Frame frame) {
     return submit(done ->
         enqueue(

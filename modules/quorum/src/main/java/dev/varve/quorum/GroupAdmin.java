@@ -124,15 +124,12 @@ final class GroupAdmin {
     if (status.hasQuorum()) {
       return false;
     }
-    if (state == null && group.isLone()) {
-      tell(group, Protocol.WAIVE, name);
-      return true;
-    }
-    if (state == null) {
+    // A lone member may be on a disk from before that node joined.
+    if (state == null && !group.isLone()) {
       throw VarveException.invalid(name + " is not a member of the log group");
     }
     // Otherwise the rest may be writing out of this operator's sight.
-    boolean stays = state == State.DAMAGED;
+    boolean stays = state == null || state == State.DAMAGED;
     if (!group.isQuorum(n -> states.get(n) != State.UNREACHABLE && (stays || !n.equals(name)))) {
       throw new VarveException(
           ErrorCode.UNAVAILABLE,
@@ -150,9 +147,7 @@ final class GroupAdmin {
     return true;
   }
 
-  /**
-   * A node that holds transactions which are given up would mix them with those that replace them.
-   */
+  /** A loss that is certain takes a further step of the operator's. */
   private void checkNobodyIsAhead(Group reduced, String name, Map<String, Long> seen) {
     long keptT =
         probe(reduced.everyone()).stream()
@@ -164,7 +159,7 @@ final class GroupAdmin {
     if (!ahead.isEmpty()) {
       throw VarveException.invalid(
           ("transactions %d to %d were saved, and no member that answers has them. Bring back a sound disk of %s if you can. To give them up, first stop"
-                  + " %s and every application with a peer inside, and run this again: their numbers will be given again")
+                  + " %s, and run this again")
               .formatted(
                   keptT + 1,
                   Collections.max(ahead.values()),

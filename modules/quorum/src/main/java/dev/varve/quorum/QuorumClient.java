@@ -44,8 +44,9 @@ public final class QuorumClient {
   }
 
   /**
-   * Becomes the writer of a database that is being restored. An empty log first skips to the last
-   * sealed transaction, if there is one, and must be trimmed up to there before anyone reads it.
+   * Becomes the writer of a database that is being restored or recovered. A log that ends before
+   * the last sealed transaction first skips to it, and must be trimmed up to there before anyone
+   * reads it.
    */
   public CompletableFuture<LogWriter> restoreLog(@Nullable Frame lastSealed) {
     return log.restore(lastSealed);

@@ -74,7 +74,7 @@ final class QuorumLog implements LogStore {
   CompletableFuture<LogWriter> restore(@Nullable Frame lastSealed) {
     return host.spawn(() -> {
       EpochWriter writer = elect(host.name(), true);
-      if (lastSealed != null && writer.start().t() == 0) {
+      if (lastSealed != null && writer.start().t() < lastSealed.t()) {
         host.await(writer.skipTo(lastSealed));
       }
       return writer;
@@ -89,6 +89,7 @@ final class QuorumLog implements LogStore {
       release(electorate, claim);
       throw promises.unavailable("epoch " + claim.epoch());
     }
+    electorate.view().requireSameEra();
     Mark recovered = promises.ayes().stream().map(Vote::mark).reduce(Mark.ORIGIN, Mark::max);
     EpochWriter writer = new EpochWriter(electorate, claim, recovered, this::noteObstacle);
     try {
@@ -104,6 +105,7 @@ final class QuorumLog implements LogStore {
   private long nextEpoch(boolean force) {
     long generation = electorate.view().group().generation();
     Outcome<Report> probes = host.await(probe(force));
+    electorate.view().requireSameEra();
     if (probes.won()) {
       probes.ayes().forEach(report -> noteObstacle(report.promised()));
       return obstacle.get() + 1;

@@ -104,6 +104,9 @@ final class QuorumRefs implements Refs {
 
   private Outcome<RefVote> ask(RefCall call) {
     Outcome<RefVote> outcome = host.await(electorate.ask(Protocol.REF, call, RefVote::granted));
+    if (outcome.won()) {
+      electorate.view().requireSameEra();
+    }
     for (RefVote vote : outcome.replies()) {
       highestRound.accumulateAndGet(vote.register().promised().round(), Math::max);
     }

@@ -90,7 +90,7 @@ class RecoveryTest {
     loseTheEnd();
     assertThatThrownBy(
             () -> rig.await(rig.admin().recoverWithout("s1", Map.of("p1", 6L, "p2", 1L))))
-        .hasMessageContainingAll("transactions 2 to 6", "stop p1 and");
+        .hasMessageContainingAll("transactions 2 to 6", "stop p1, and");
     rig.host("s1").resume();
     rig.run(1000);
     assertThat(rig.writer("b").start().t()).isEqualTo(6);

@@ -15,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -70,14 +69,14 @@ final class BlockingConnection implements AutoCloseable {
   }
 
   /** Connects, and checks that the node meant has answered and belongs to the database. Blocks. */
-  void open(Address to, InetAddress ip, UUID database) throws IOException {
+  void open(Address to, InetAddress ip, Greeting greeting) throws IOException {
     long deadlineNs = System.nanoTime() + HANDSHAKE_TIMEOUT.toNanos();
     wanted = () -> System.nanoTime() - deadlineNs < 0;
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
     channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
     channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
     channel.connect(new InetSocketAddress(ip, to.port()));
-    greet(to, database);
+    greet(to, greeting);
     wanted = null;
   }
 
@@ -136,7 +135,7 @@ final class BlockingConnection implements AutoCloseable {
     ReferenceCountUtil.release(tls);
   }
 
-  private void greet(Address to, UUID database) throws IOException {
+  private void greet(Address to, Greeting greeting) throws IOException {
     tls.beginHandshake();
     for (boolean done = false; !done; ) {
       switch (tls.getHandshakeStatus()) {
@@ -149,8 +148,8 @@ final class BlockingConnection implements AutoCloseable {
     X509Certificate certificate = (X509Certificate) tls.getSession().getPeerCertificates()[0];
     Credentials.checkServer(to, Credentials.holder(certificate));
     serial = certificate.getSerialNumber();
-    send(Wire.writeGreeting(new ByteWriter().writeInt(0), database));
-    Wire.checkGreeting(receive(), database);
+    send(greeting.write(new ByteWriter().writeInt(0)));
+    greeting.check(receive(), Credentials.holder(certificate).role());
   }
 
   /** Takes a message whose first four bytes are left for its length. */

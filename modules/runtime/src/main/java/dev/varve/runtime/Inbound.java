@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,12 +43,12 @@ final class Inbound extends Wire {
   private final Refusals refusals;
 
   Inbound(
-      UUID database,
+      Greeting greeting,
       Revocations revoked,
       Metrics metrics,
       Dispatcher dispatcher,
       Refusals refusals) {
-    super(database, revoked, metrics);
+    super(greeting, revoked, metrics);
     this.dispatcher = dispatcher;
     this.refusals = refusals;
   }

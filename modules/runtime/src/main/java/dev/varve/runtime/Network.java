@@ -60,6 +60,11 @@ public interface Network {
   /** Stops dealing with the holders of some certificates, given as in {@link Revocations}. */
   default void refuse(List<String> revokedCertificates) {}
 
+  /** Returns the era of this node. It deals with no node of another. */
+  default Era era() {
+    return Era.ANY;
+  }
+
   /** Tells whether an address is on this machine. It may wait a moment for a name look-up. */
   default boolean isLocal(Address address) {
     return false;

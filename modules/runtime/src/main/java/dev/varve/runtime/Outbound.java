@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -73,8 +72,9 @@ final class Outbound extends Wire {
   private boolean expecting;
   private long expectingSinceNs;
 
-  Outbound(UUID database, Revocations revoked, Metrics metrics, Address address, EventLoop loop) {
-    super(database, revoked, metrics);
+  Outbound(
+      Greeting greeting, Revocations revoked, Metrics metrics, Address address, EventLoop loop) {
+    super(greeting, revoked, metrics);
     this.address = address;
     this.loop = loop;
   }

@@ -101,6 +101,18 @@ public final class SystemHost implements Host {
       @Nullable Path dataDir,
       Credentials credentials,
       Revocations revoked) {
+    return start(name, cluster, listen, dataDir, credentials, revoked, Era.ANY);
+  }
+
+  /** Starts a host that is to be closed once an era has passed. */
+  public static SystemHost start(
+      String name,
+      Cluster cluster,
+      @Nullable Address listen,
+      @Nullable Path dataDir,
+      Credentials credentials,
+      Revocations revoked,
+      Era era) {
     if (revoked.contains(credentials.certificate().getSerialNumber())) {
       throw new VarveException(
           ErrorCode.UNAUTHORIZED,
@@ -111,7 +123,9 @@ public final class SystemHost implements Host {
             name,
             dataDir,
             SteadyClock.SYSTEM,
-            host -> new TlsNetwork(host, cluster.database(), listen, credentials, revoked));
+            host ->
+                new TlsNetwork(
+                    host, new Greeting(cluster.database(), era), listen, credentials, revoked));
     revoked.follow(started);
     return started;
   }

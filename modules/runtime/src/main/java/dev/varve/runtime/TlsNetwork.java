@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,7 +61,7 @@ final class TlsNetwork implements SystemHost.Link {
       new WriteBufferWaterMark(4 << 20, 8 << 20);
 
   private final SystemHost host;
-  private final UUID database;
+  private final Greeting greeting;
   private final Revocations revoked;
   private final Dispatcher dispatcher;
   private final LongAdder sentBytes;
@@ -79,16 +78,16 @@ final class TlsNetwork implements SystemHost.Link {
 
   TlsNetwork(
       SystemHost host,
-      UUID database,
+      Greeting greeting,
       @Nullable Address listen,
       Credentials credentials,
       Revocations revoked) {
-    this(host, database, listen, credentials, revoked, BYTES_PER_KEY);
+    this(host, greeting, listen, credentials, revoked, BYTES_PER_KEY);
   }
 
   TlsNetwork(
       SystemHost host,
-      UUID database,
+      Greeting greeting,
       @Nullable Address listen,
       Credentials credentials,
       Revocations revoked,
@@ -98,7 +97,7 @@ final class TlsNetwork implements SystemHost.Link {
     this.renewals =
         host.metrics().counter("network_key_renewals", "Connections replaced to renew their keys");
     this.revoked = revoked;
-    this.database = database;
+    this.greeting = greeting;
     this.sentBytes = Wire.sentBytes(host.metrics());
     this.receivedBytes = Wire.receivedBytes(host.metrics());
     this.dispatcher = new Dispatcher(host.name());
@@ -198,7 +197,7 @@ final class TlsNetwork implements SystemHost.Link {
     return new BlockingPool(
         host,
         clientTls,
-        connection -> connection.open(to, host.await(resolver.resolve(to.host())), database));
+        connection -> connection.open(to, host.await(resolver.resolve(to.host())), greeting));
   }
 
   @Override
@@ -209,6 +208,11 @@ final class TlsNetwork implements SystemHost.Link {
   @Override
   public void refuse(List<String> revokedCertificates) {
     revoked.addAll(revokedCertificates);
+  }
+
+  @Override
+  public Era era() {
+    return greeting.era();
   }
 
   @Override
@@ -250,7 +254,7 @@ final class TlsNetwork implements SystemHost.Link {
             .childHandler(
                 initializer(
                     serverTls,
-                    () -> new Inbound(database, revoked, host.metrics(), dispatcher, refusals)))
+                    () -> new Inbound(greeting, revoked, host.metrics(), dispatcher, refusals)))
             .bind(address.host(), address.port())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -325,7 +329,7 @@ final class TlsNetwork implements SystemHost.Link {
     }
 
     private Outbound open() {
-      Outbound fresh = new Outbound(database, revoked, host.metrics(), address, loop);
+      Outbound fresh = new Outbound(greeting, revoked, host.metrics(), address, loop);
       resolver
           .resolve(address.host())
           .whenCompleteAsync(

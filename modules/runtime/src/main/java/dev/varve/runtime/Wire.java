@@ -20,7 +20,6 @@ import java.security.cert.CertPathBuilderException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +28,13 @@ import org.jspecify.annotations.Nullable;
  * One end of a connection between nodes. Inside TLS, each message is a 32-bit length and a body:
  *
  * <pre>
- * greeting = "VRVE" version:u8 database:uuid      first, from both ends
- * refusal  = "RVKD"                               in its place, to a revoked certificate
+ * greeting = "VRVE" version:u8 database:uuid [era:i64]   first, from both ends
+ * refusal  = "RVKD"                                      in its place, to a revoked certificate
  * request  = id:varint name:string arguments
- * reply    = id:varint outcome                    in any order
+ * reply    = id:varint outcome                           in any order
  * </pre>
  */
 abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final int MAGIC = 0x56525645;
-  private static final int REVOKED = 0x52564B44;
-  private static final int VERSION = 1;
   private static final int MAX_HEADER = 256;
   static final int MAX_FRAME = Network.MAX_MESSAGE + MAX_HEADER;
   private static final int GATHERED_BYTES = 128 << 10;
@@ -69,7 +65,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long STALLED_NS = Duration.ofSeconds(2).toNanos();
 
   private final Frames frames = new Frames();
-  private final UUID database;
+  private final Greeting greeting;
   private final LongAdder sentBytes;
   private final LongAdder receivedBytes;
   private long carriedBytes;
@@ -77,9 +73,9 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private Network.@Nullable Caller other;
   private BigInteger serial = BigInteger.ZERO;
 
-  Wire(UUID database, Revocations revoked, Metrics metrics) {
+  Wire(Greeting greeting, Revocations revoked, Metrics metrics) {
     this.revoked = revoked;
-    this.database = database;
+    this.greeting = greeting;
     this.sentBytes = sentBytes(metrics);
     this.receivedBytes = receivedBytes(metrics);
   }
@@ -145,10 +141,10 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
       }
       serial = certificate(context).getSerialNumber();
       if (revoked.contains(serial)) {
-        send(context.channel(), new ByteWriter().writeInt(REVOKED), new byte[0]);
+        send(context.channel(), new ByteWriter().writeInt(Greeting.REVOKED), new byte[0]);
         return;
       }
-      send(context.channel(), writeGreeting(new ByteWriter(), database), new byte[0]);
+      send(context.channel(), greeting.write(new ByteWriter()), new byte[0]);
     }
   }
 
@@ -169,33 +165,10 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
       received(context.channel(), other, in.readVarLong(), in);
       return;
     }
-    checkGreeting(in, database);
     Network.Caller who = Credentials.holder(certificate(context));
+    greeting.check(in, who.role());
     greeted(context.channel(), who);
     other = who;
-  }
-
-  static ByteWriter writeGreeting(ByteWriter out, UUID database) {
-    return out.writeInt(MAGIC)
-        .writeByte(VERSION)
-        .writeLong(database.getMostSignificantBits())
-        .writeLong(database.getLeastSignificantBits());
-  }
-
-  /** Throws unless the other end accepts this one and belongs to the same database. */
-  static void checkGreeting(ByteReader in, UUID database) {
-    int magic = in.readInt();
-    if (magic == REVOKED) {
-      throw new VarveException(
-          ErrorCode.UNAUTHORIZED, "it refuses these credentials, which have been revoked");
-    }
-    if (magic != MAGIC || in.readByte() != VERSION) {
-      throw VarveException.invalid("it speaks another version of the protocol");
-    }
-    UUID theirs = new UUID(in.readLong(), in.readLong());
-    if (!theirs.equals(database)) {
-      throw VarveException.invalid("it belongs to database " + theirs + ", not " + database);
-    }
   }
 
   private static X509Certificate certificate(ChannelHandlerContext context)

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -55,6 +56,10 @@ final class PresentStore {
 
   private final Host host;
   private final Cluster cluster;
+
+  /** Keeps out a file from before a recovery, which may hold what was given up. */
+  private final UUID database;
+
   private final StoredDatabase stored;
   private final long leastUnsaved;
 
@@ -69,6 +74,7 @@ final class PresentStore {
   PresentStore(Host host, Cluster cluster, StoredDatabase stored, TransactorConfig config) {
     this.host = host;
     this.cluster = cluster;
+    this.database = host.network().era().variantOf(cluster.database());
     this.stored = stored;
     this.leastUnsaved = config.saveAfter();
     if (hasDisk()) {
@@ -87,7 +93,7 @@ final class PresentStore {
     }
     long startNs = host.nowNs();
     try (PresentFolder.Draft draft = folder().draft(() -> require(mayGoOn))) {
-      Save save = Save.write(present, cluster.database(), host.random(), draft);
+      Save save = Save.write(present, database, host.random(), draft);
       for (long sinceNs = host.nowNs(); committedT.getAsLong() < save.lastT(); ) {
         pause(sinceNs, mayGoOn);
       }
@@ -159,8 +165,7 @@ final class PresentStore {
     try (Present.Backlog backlog = present.backlog()) {
       long startNs = host.nowNs();
       restoring = source.isOwn() ? present : null;
-      Replay replay =
-          PresentFile.read(present, cluster.database(), backlog.afterT() - MOST_REPLAYED, source);
+      Replay replay = PresentFile.read(present, database, backlog.afterT() - MOST_REPLAYED, source);
       if (replay == null) {
         throw new IOException("it is too old");
       }

@@ -84,7 +84,7 @@ public record Catalog(Root root, SealedLog log, long liveT, Lease lease, Tombsto
     return refs.compareAndSet(REF, 0, encode())
         .thenCompose(_ -> refs.read(REF))
         .thenApply(ref -> {
-          UUID found = decode(ref).root.database().id();
+          UUID found = decode(ref).root.database().stored().id();
           if (!found.equals(root.database().id())) {
             throw VarveException.invalid("storage already holds the database " + found);
           }
@@ -127,6 +127,12 @@ public record Catalog(Root root, SealedLog log, long liveT, Lease lease, Tombsto
   /** Raises the epoch. */
   public Catalog takenBy(String holder, long nonce) {
     return new Catalog(root, log, liveT, new Lease(lease.epoch() + 1, holder, nonce), tombstones);
+  }
+
+  /** Gives the database another identity. */
+  public Catalog forkedAs(DatabaseInfo database) {
+    Root forked = new Root(database, root.version() + 1, root.indexed(), root.runs());
+    return new Catalog(forked, log, liveT, lease, tombstones);
   }
 
   public Catalog plus(Tombstones more) {

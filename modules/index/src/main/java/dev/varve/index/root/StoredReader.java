@@ -167,7 +167,13 @@ public final class StoredReader implements StoredDatabase {
 
   private synchronized Catalog note(RefReader.Ref ref) {
     if (seen == null || ref.version() > seen.version()) {
-      seen = new Seen(ref.version(), Catalog.decode(ref));
+      Catalog catalog = Catalog.decode(ref);
+      if (!host.network().era().admits(catalog.root().database().era())) {
+        throw new VarveException(
+            ErrorCode.NOT_READY,
+            "a recovery is not finished: if \"varve recover\" has ended, run it again");
+      }
+      seen = new Seen(ref.version(), catalog);
     }
     return seen.catalog();
   }

@@ -224,7 +224,8 @@ public final class AccessWatch implements RevokedTokens {
     }
   }
 
-  private void revoke(AccessList heard) {
+  /** Takes in what is revoked, for as long as this runs. */
+  public void revoke(AccessList heard) {
     revoked.addAll(heard.revokedCertificates());
     heard.revokedTokens().forEach(token -> revokedHashes.add(AccessList.hash(token)));
     revocations.accumulateAndGet(

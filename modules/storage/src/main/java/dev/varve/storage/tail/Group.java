@@ -17,6 +17,9 @@ import java.util.stream.Stream;
  *     of both lists
  */
 public record Group(long generation, List<Member> members, List<Member> next) {
+  /** Releases up to 0.4.0 counted a recovery as one, and began no era with it. */
+  private static final long RECOVERIES_PER_ERA = 1024;
+
   /** A storage node. Its name is its identity. */
   public record Member(String name, Address address) {
     public Member {
@@ -41,9 +44,18 @@ public record Group(long generation, List<Member> members, List<Member> next) {
     return !next.isEmpty();
   }
 
-  /** Returns how often an operator has given a member up, and with it perhaps some of the log. */
+  /** Rises whenever an operator gives a member up, and with it perhaps some of the log. */
   public long recoveries() {
     return generation >>> 32;
+  }
+
+  /** Returns the number of the {@link dev.varve.runtime.Era} that the last recovery began. */
+  public long era() {
+    return recoveries() / RECOVERIES_PER_ERA;
+  }
+
+  private long nextRecovery(long place) {
+    return ((era() + 1) * RECOVERIES_PER_ERA) << 32 | place << 24;
   }
 
   /**
@@ -54,14 +66,14 @@ public record Group(long generation, List<Member> members, List<Member> next) {
     long place = everyone().stream().map(Member::name).toList().indexOf(name);
     Predicate<Member> stays = member -> !member.name().equals(name);
     return new Group(
-        (recoveries() + 1) << 32 | place << 24,
+        nextRecovery(place),
         members.stream().filter(stays).toList(),
         next.stream().filter(stays).toList());
   }
 
   /** Returns the group that goes on once a member's damage is given up. */
   public Group renewed() {
-    return new Group((recoveries() + 1) << 32 | (long) everyone().size() << 24, members, next);
+    return new Group(nextRecovery(everyone().size()), members, next);
   }
 
   /** Tells whether this is still the very generation with which a recovery began. */

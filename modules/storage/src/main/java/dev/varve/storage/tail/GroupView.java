@@ -49,6 +49,12 @@ public final class GroupView {
 
   public void learn(Group heard) {
     group.updateAndGet(known -> heard.generation() > known.generation() ? heard : known);
+    host.network().era().hear(heard.era());
+  }
+
+  /** Throws unless what the group has just said belongs with what this node holds. */
+  public void requireSameEra() {
+    host.network().era().require(group().era(), "the log group");
   }
 
   /** Asks the transactors and indexers, in case every storage node known here has been replaced. */

@@ -86,8 +86,8 @@ final class Search<Q, R extends Answer> {
     synchronized (this) {
       if (answer != null && !answer.group().includes(member.name())) {
         failures.add(member.name() + ": it is not a member");
-      } else if (answer != null && isFromBeforeARecovery(answer)) {
-        failures.add(member.name() + ": it has missed a recovery");
+      } else if (answer != null && isAcrossARecovery(answer)) {
+        failures.add(member.name() + ": it or this node has missed a recovery");
       } else if (answer != null) {
         if (answers.isEmpty()) {
           favourite.set(member);
@@ -116,9 +116,10 @@ final class Search<Q, R extends Answer> {
     }
   }
 
-  /** Its sender may have been given up, and hold transactions whose numbers others now have. */
-  private boolean isFromBeforeARecovery(Answer answer) {
-    return answer.group().recoveries() < view.group().recoveries();
+  /** One of the two may hold transactions that were given up, whose numbers others now have. */
+  private boolean isAcrossARecovery(Answer answer) {
+    return answer.group().recoveries() < view.group().recoveries()
+        || !host.network().era().admits(answer.group().era());
   }
 
   private synchronized boolean allAnswered() {
@@ -129,7 +130,7 @@ final class Search<Q, R extends Answer> {
     List<R> found;
     String causes;
     synchronized (this) {
-      found = answers.values().stream().filter(answer -> !isFromBeforeARecovery(answer)).toList();
+      found = answers.values().stream().filter(answer -> !isAcrossARecovery(answer)).toList();
       causes = String.join("; ", failures.stream().sorted().toList());
     }
     if (found.isEmpty()) {

@@ -1,0 +1,130 @@
+package dev.varve.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Bookmark;
+import dev.varve.api.Connection;
+import dev.varve.index.root.Catalog;
+import dev.varve.index.root.ParentEnd;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.TxResult;
+import dev.varve.model.VarveException;
+import dev.varve.peer.Peer;
+import dev.varve.peer.PeerConfig;
+import dev.varve.runtime.Role;
+import dev.varve.simhost.SimDisk;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** Two members come back on old disks, and the third is given up. */
+class RecoveryTest {
+  private final Rig rig = Rig.withClaims(1, 10);
+  private final UUID parent = rig.cluster.database();
+
+  @Test
+  void whatWasLostNamesNothingElse() {
+    Map<String, SimDisk.Image> old = copyDisks();
+    TxResult lost = rig.peer().transact("[{:db/id \"c\" :claim/number \"lost\"}]");
+    recoverOn(old);
+    DatabaseInfo child = finish(ParentEnd.UNKNOWN);
+    Connection peer = restart();
+    TxResult next = peer.transact("[{:db/id \"c\" :claim/number \"new\"}]");
+
+    assertThat(next.t()).isEqualTo(lost.t());
+    assertThat(peer.info()).isEqualTo(child);
+    assertThat(child.stored()).isEqualTo(new DatabaseInfo(parent));
+    assertLost(() -> peer.db().asOf(lost.t()));
+    assertLost(() -> peer.db().asOf(new Bookmark(parent, lost.t())));
+    assertLost(() -> peer.db().asOf(lost.instant()));
+    assertThat(peer.db().asOf(new Bookmark(parent, 11)).t()).isEqualTo(11);
+    assertThat(peer.db(Basis.NEWEST.asOf(peer.bookmark(next.t()))).t()).isEqualTo(next.t());
+    assertThat(next.tempids().get("c")).isGreaterThan(lost.tempids().get("c"));
+  }
+
+  @Test
+  void aTryThatFailsHalfWayStillLosesTheSameDates() {
+    Map<String, SimDisk.Image> old = copyDisks();
+    TxResult lost = rig.write(1);
+    recoverOn(old);
+    assertThatThrownBy(() -> finish(3)).hasMessageContaining("the log has 11");
+    finish(lost.t());
+    Connection peer = restart();
+    assertLost(() -> peer.db(Basis.NEWEST.asOf(lost.instant())));
+    peer.transact(Rig.note(100));
+    peer.transact(Rig.note(101));
+    assertThat(peer.db().asOf(13).t()).isEqualTo(13);
+  }
+
+  @Test
+  void aLogThatEndsBeforeTheSealedOneGoesOnAfterIt() {
+    Map<String, SimDisk.Image> old = copyDisks();
+    rig.write(5);
+    rig.settle();
+    Catalog later = rig.catalog();
+    assertThat(later.log().lastT()).isEqualTo(16);
+    old.forEach((name, image) -> {
+      image.files().keySet().removeIf(path -> !path.startsWith("log/"));
+      rig.world
+          .disk(name)
+          .copy()
+          .files()
+          .forEach((path, bytes) -> {
+            if (!path.startsWith("log/")) {
+              image.files().put(path, bytes);
+            }
+          });
+    });
+    recoverOn(old);
+    long version = rig.world.await(rig.quorum.refs().read(Catalog.REF)).version();
+    rig.world.await(rig.quorum.refs().compareAndSet(Catalog.REF, version, later.encode()));
+    assertThat(finish(ParentEnd.UNKNOWN).forks().getLast().t()).isEqualTo(16);
+    Connection peer = restart();
+    assertThat(peer.transact(Rig.note(100)).t()).isEqualTo(17);
+    assertThat(peer.log(1, Long.MAX_VALUE)).hasSize(17);
+    rig.settle();
+    assertThat(rig.catalog().log().lastT()).isEqualTo(17);
+  }
+
+  private Map<String, SimDisk.Image> copyDisks() {
+    rig.settle();
+    return Map.of(
+        "storage-2", rig.world.disk("storage-2").copy(),
+        "storage-3", rig.world.disk("storage-3").copy());
+  }
+
+  private void recoverOn(Map<String, SimDisk.Image> disks) {
+    rig.peer().close();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    disks.forEach((name, image) -> rig.world.disk(name).restore(image));
+    rig.start(Role.STORAGE);
+    rig.host("storage-1").kill();
+    rig.world.runFor(Duration.ofSeconds(3));
+    assertThat(rig.world.await(rig.quorum.recoverWithout("storage-1"))).isTrue();
+    rig.world.runFor(Duration.ofSeconds(1));
+  }
+
+  private DatabaseInfo finish(long parentLastT) {
+    Recovery recovery = new Recovery(rig.admin, rig.cluster);
+    assertThat(recovery.isUnfinished()).isTrue();
+    DatabaseInfo child = recovery.finish(parentLastT);
+    assertThat(recovery.isUnfinished()).isFalse();
+    return child;
+  }
+
+  private Connection restart() {
+    rig.start(Role.TRANSACTOR, Role.INDEXER);
+    return Peer.start(rig.world.host("new peer", Role.ADMIN), rig.cluster, PeerConfig.defaults());
+  }
+
+  private static void assertLost(ThrowingCallable read) {
+    assertThatThrownBy(read)
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST_HISTORY));
+  }
+}
