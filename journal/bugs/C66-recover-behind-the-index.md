@@ -1,5 +1,4 @@
 # C66. After `recover` gives up damage in a transaction that is already indexed, nothing can be written
-Status: open
 
 **Found by** a model that tested the later fixes of the log. It is another form of L14.
 
@@ -7,6 +6,8 @@ Status: open
 
 **Cause.** The tail is trimmed by whole spans, so it begins with sealed transactions. `recover` compares the log's end with running nodes and not with the catalog, and nothing mends the tail from the sealed log.
 
-**Fix.** Not tried.
+**Fix.** A member whose log is cut below the point to which it was trimmed starts its chain at that point, if the hashes lead from there to its end. So it has no damage, and nothing is given up. If a recovery still leaves the log behind the catalog, `recover` skips to the last sealed transaction, as a restore does.
 
-**Tests.** The check `recover_behind_the_index`, which is expected to fail.
+**Cost.** Such a member reads its journal once more at its start. Damage to a transaction that is sealed and not yet trimmed still costs those after the sealed log.
+
+**Tests.** `DiskTest.damageToWhatHasBeenSealedCostsNothing`, `RecoveryTest.aLogThatEndsBeforeTheSealedOneGoesOnAfterIt` in audit; the check `recover_behind_the_index`.

@@ -55,6 +55,7 @@ final class Replay {
   private long stateNumber;
   private long states;
   private Mark reached = Mark.ORIGIN;
+  private Mark lastTrimmed = Mark.ORIGIN;
   private long committedT;
   private int lastLost;
   private boolean endIsLost;
@@ -102,9 +103,12 @@ final class Replay {
         }
       }
     }
-    Chain chain = new Chain(state.base(), config.spanBytes());
-    for (long file : files) {
-      scan(file).forEach(found -> replay(found, chain));
+    Chain chain = replayFrom(state.base(), config);
+    // The tail is dropped by whole spans, so it may be cut where it is no longer needed.
+    Mark needed = lastTrimmed;
+    if (needed.t() > chain.mark().t() && needed.t() <= committedT) {
+      Chain rest = replayFrom(needed, config);
+      chain = reached.isAfter(rest.mark()) ? chain : rest;
     }
     Damage damage = state.damage();
     if (reached.isAfter(chain.mark()) || committedT > chain.mark().t()) {
@@ -125,6 +129,14 @@ final class Replay {
     return new Result(state, damage, chain, refs, files, states);
   }
 
+  private Chain replayFrom(Mark base, LogConfig config) throws IOException {
+    Chain chain = new Chain(base, config.spanBytes());
+    for (long file : files) {
+      scan(file).forEach(found -> replay(found, chain));
+    }
+    return chain;
+  }
+
   private void replay(Found found, Chain chain) {
     states = Math.max(states, found.states());
     switch (found.entry()) {
@@ -137,6 +149,9 @@ final class Replay {
         chain.commit(committed);
         reached = record.mark().t() < state.base().t() ? Mark.ORIGIN : record.mark();
         committedT = Math.max(committedT, committed.t());
+        if (record.after().t() <= state.trimmedT()) {
+          lastTrimmed = new Mark(record.mark().epoch(), record.after(), record.previousHash());
+        }
       }
       case Stored(Value value) -> {
         if (state.refs().values().stream().anyMatch(ref -> Registers.refersTo(ref, value.id()))) {

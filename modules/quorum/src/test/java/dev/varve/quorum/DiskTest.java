@@ -104,6 +104,22 @@ class DiskTest {
     assertThat(rig.await(rig.admin().status()).group().recoveries()).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {19, 20})
+  void damageToWhatHasBeenSealedCostsNothing(int sealedT) {
+    Rig rig = filled(1, 22);
+    rig.await(rig.admin().log().trim(sealedT));
+    rig.run(300);
+    damage(rig, "s1", sealedT);
+    rig.restartAll();
+    rig.run(500);
+    assertThat(rig.votes("s1")).isTrue();
+    rig.write(rig.writer("b"), 23, 23);
+    rig.restartAll();
+    rig.run(500);
+    assertThat(rig.read(sealedT)).hasSize(23 - sealedT);
+  }
+
   @Test
   void aTornWriteIsCutOffWithNoOperator() {
     for (int micros = 0; micros < 2500; micros += 100) {
