@@ -17,7 +17,9 @@ import dev.varve.model.Index;
 import dev.varve.model.Instants;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
 import dev.varve.simhost.SimHost;
 import java.lang.reflect.Method;
 import java.time.Duration;
@@ -28,9 +30,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads end with their time limits, and a peer still finds its way to a relay that works. */
 class DeadlineTest {
@@ -147,7 +149,6 @@ class DeadlineTest {
   }
 
   @Test
-  @ExpectedToFail("C25: a read at a known basis waits for relays that answer polls but no reads")
   void aKnownBasisIsReadWhileOnlyTheRelaysAreSlow() {
     Stage.play(
         1,
@@ -157,6 +158,102 @@ class DeadlineTest {
             assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(3))).isTrue();
           }
         });
+  }
+
+  @Test
+  void aListIsReadWhicheverCallTheRelaysAreSlowWith() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.trial.write("p3", Claims.file(IntStream.range(0, 100), 0, "open"));
+          stage.trial.write("p3", Claims.file(IntStream.range(100, 600), 1, "open"));
+          stage.world.runFor(Duration.ofSeconds(3));
+          for (Rpc<?, ?> rpc : List.of(Timed.READ, Timed.VALUES, Timed.HOLDERS, Timed.ESTIMATE)) {
+            stage.restart("p1");
+            try (var slow = stage.network.hold(Stage.from("p1", rpc.name()))) {
+              assertThat(stage.answers("p1", Basis.NEWEST, Question.claimsOfParty(0, "open")))
+                  .as(rpc.name())
+                  .isTrue();
+              assertThat(slow.caught()).as(rpc.name()).isPositive();
+            }
+          }
+        });
+  }
+
+  @Test
+  void readsGoOnWhileEveryRelayRefusesThemAndReturnAfterwards() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.restart("p1");
+          List<String> relays = stage.rig.setup.names(Role.RELAY);
+          for (String relay : relays) {
+            stage
+                .rig
+                .host(relay)
+                .network()
+                .serve(
+                    Timed.READ,
+                    (_, _) -> {
+                      throw new VarveException(ErrorCode.OVERLOADED, "too much is under way");
+                    });
+          }
+          for (int claim = 0; claim < Claims.CLAIMS; claim++) {
+            assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(claim))).isTrue();
+            stage.world.runFor(Duration.ofSeconds(2));
+          }
+          relays.forEach(stage.rig::start);
+          stage.until(() -> stage.rig.figure("p1", "peer_relays_passed") == 0);
+        });
+  }
+
+  @Test
+  void aReadOfSeveralCallsDoesNotSpendAllItsTimeOnSlowOnes() {
+    Stage.play(
+        1,
+        stage -> {
+          CompletableFuture<?> read = slowly(stage, Duration.ofMillis(1500), Basis.DEFAULT_TIMEOUT);
+          assertThat(read).isCompleted();
+        });
+  }
+
+  @Test
+  void aReadThatRunsOutOfTimeGetsFurtherWhenItIsMadeAgain() {
+    Stage.play(
+        1,
+        stage -> {
+          Duration perCall = Duration.ofMillis(200);
+          Duration limit = perCall.multipliedBy(5).dividedBy(2);
+          assertThat(slowly(stage, perCall, limit)).isCompletedExceptionally();
+          assertThat(IntStream.range(0, Claims.CLAIMS))
+              .anyMatch(_ -> !again(stage, perCall, limit).isCompletedExceptionally());
+        });
+  }
+
+  private static CompletableFuture<?> slowly(Stage stage, Duration perCall, Duration limit) {
+    stage.restart("p1");
+    return again(stage, perCall, limit);
+  }
+
+  /** Makes one read that resolves six claims in turn, while each call of a relay takes so long. */
+  private static CompletableFuture<?> again(Stage stage, Duration perCall, Duration limit) {
+    Database db = stage.rig.client("p1").peer().db();
+    Host host = stage.rig.host("p1");
+    CompletableFuture<?> read =
+        start(
+            stage,
+            () ->
+                host.limited(
+                    limit,
+                    () -> new VarveException(ErrorCode.TIMEOUT, "late"),
+                    () ->
+                        IntStream.range(0, 6).mapToObj(i -> db.entity(Claims.claim(i))).toList()));
+    while (!read.isDone()) {
+      try (var _ = stage.network.hold(Stage.from("p1", Timed.READ.name()))) {
+        stage.world.runFor(perCall);
+      }
+    }
+    return read;
   }
 
   private static CompletableFuture<?> start(Stage stage, Runnable read) {

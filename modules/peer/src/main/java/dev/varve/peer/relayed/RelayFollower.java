@@ -107,9 +107,10 @@ public final class RelayFollower implements Following {
   /** Blocks until it has a first position, from a relay or else from storage. */
   public DatabaseInfo open() {
     return relays.read(
-        place -> {
-          DatabaseInfo database = relays.call(place, Timed.OPEN, Unit.UNIT);
-          ask(place, new Wait(Position.start(false), 0, false));
+        relay -> {
+          DatabaseInfo database = relay.call(Timed.OPEN, Unit.UNIT);
+          Read poll = db.poll(new Wait(Position.start(false), 0, false));
+          db.hear(poll, relay.call(Timed.READ, poll));
           return database;
         },
         () -> {
@@ -191,11 +192,6 @@ public final class RelayFollower implements Following {
     relays.watchdog().close();
     direct.close();
     db.file.close();
-  }
-
-  private void ask(int place, Wait until) {
-    Read poll = db.poll(until);
-    db.hear(poll, relays.call(place, Timed.READ, poll));
   }
 
   private Read probe() {

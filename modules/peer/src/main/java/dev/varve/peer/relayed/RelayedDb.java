@@ -243,10 +243,12 @@ final class RelayedDb implements Backend {
     long bytes = foundBytes;
     // A reply is limited in size, so it may take several.
     while (!missing.isEmpty() && bytes < Runs.BATCH_BYTES) {
+      // Another thread may still be making the same read once this has gone on.
+      Map<Key, Held> asked = new LinkedHashMap<>(missing);
       Map<Key, History> more =
           relays.read(
-              place -> fetch(place, missing, t, null).histories,
-              () -> await(direct.reaching(t).load(missing.keySet(), t)));
+              relay -> fetch(relay, asked, t, null).histories,
+              () -> await(direct.reaching(t).load(asked.keySet(), t)));
       if (Collections.disjoint(more.keySet(), missing.keySet())) {
         throw new VarveException(
             ErrorCode.INTERNAL, "a reply has none of the histories that were asked for");
@@ -275,7 +277,7 @@ final class RelayedDb implements Backend {
     alongside.forEach(key -> missing.put(key, cache.get(key)));
     return CompletableFuture.completedFuture(
         relays.read(
-            place -> fetch(place, missing, t, new Date(instantMicros, t)).dateT,
+            relay -> fetch(relay, missing, t, new Date(instantMicros, t)).dateT,
             () -> await(direct.reaching(t).tAt(instantMicros, t, alongside))));
   }
 
@@ -307,7 +309,7 @@ final class RelayedDb implements Backend {
     Values request = new Values(fields, Arrays.stream(soon).boxed().toList(), t);
     return CompletableFuture.completedFuture(
         relays.read(
-            place -> byField(fields, relays.call(place, Timed.VALUES, request).datoms()),
+            relay -> byField(fields, relay.call(Timed.VALUES, request).datoms()),
             () -> await(direct.reaching(t).values(fields, soon, t))));
   }
 
@@ -338,7 +340,7 @@ final class RelayedDb implements Backend {
         || (newestT > known.t && host.nowNs() - known.madeNs > ESTIMATE_LIFE_NS)) {
       long datoms =
           relays.read(
-              place -> relays.call(place, Timed.ESTIMATE, scan),
+              relay -> relay.call(Timed.ESTIMATE, scan),
               () -> direct.reaching(newestT).estimate(scan, key, newestT));
       known = new Estimate(datoms, newestT, host.nowNs());
       estimates.merge(scan, known, (_, newer) -> newer);
@@ -395,7 +397,7 @@ final class RelayedDb implements Backend {
   private record Fetched(Map<Key, History> histories, long dateT) {}
 
   /** Asks a relay for what follows the held histories, and joins and caches what it sends. */
-  private Fetched fetch(int place, Map<Key, Held> missing, long t, @Nullable Date date) {
+  private Fetched fetch(Relays.Via relay, Map<Key, Held> missing, long t, @Nullable Date date) {
     List<Want> wants = new ArrayList<>(missing.size());
     missing.forEach((key, held) -> wants.add(new Want(key, held.coversT())));
     Wait until = new Wait(new Position(t, Position.NEVER, false), 0, true);
@@ -404,7 +406,7 @@ final class RelayedDb implements Backend {
     Read request = new Read(asks ? heard : heard.withoutNews(), until, wants, date);
     Reply reply;
     try {
-      reply = relays.call(place, Timed.READ, request);
+      reply = relay.call(Timed.READ, request);
       if (asks) {
         hear(request, reply);
       }

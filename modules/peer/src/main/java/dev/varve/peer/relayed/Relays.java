@@ -1,5 +1,6 @@
 package dev.varve.peer.relayed;
 
+import dev.varve.api.Basis;
 import dev.varve.feed.RelayProtocol;
 import dev.varve.feed.RelayProtocol.Read;
 import dev.varve.feed.RelayProtocol.Reply;
@@ -21,12 +22,11 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -47,8 +47,9 @@ import org.slf4j.LoggerFactory;
  *       random moments, so a relay gets its peers back one by one.
  * </ul>
  *
- * <p>Of the reads that are slow, one at a time is also put to the next relay, and moves the peer if
- * that answers first. A refused one is sent again to the same relay, after a {@link Backoff}.
+ * <p>Of the reads that are slow, one at a time is also put to the next relay and then to storage,
+ * and moves the peer if either answers first. A refused one is sent again to the same relay, after
+ * a {@link Backoff}.
  */
 final class Relays {
   private static final Logger LOG = LoggerFactory.getLogger(Relays.class);
@@ -86,8 +87,16 @@ final class Relays {
   private static final Duration FAILURE_REMEMBERED = Duration.ofMinutes(2);
   private static final Duration LONG_WAIT = Duration.ofMillis(500);
 
+  /** A refused read looks this often whether its relay has been left. */
+  private static final Duration PAUSE_WATCH = Duration.ofMillis(200);
+
   /** Leaves a read of the default limit the time to be made again elsewhere. */
   private static final Duration SECOND_OPINION_AFTER = Duration.ofSeconds(2);
+
+  private static final Duration STORAGE_OPINION_AFTER = Duration.ofSeconds(3);
+
+  /** A read that has less than the default limit left asks sooner, but not before this. */
+  private static final Duration SOONEST_OPINION = Duration.ofSeconds(1);
 
   private static final long UNKNOWN = Long.MIN_VALUE;
 
@@ -107,6 +116,7 @@ final class Relays {
   private final long[] failedNs;
   private final AtomicBoolean seeingThrough = new AtomicBoolean();
   private final AtomicBoolean askingNext = new AtomicBoolean();
+  private final AtomicBoolean askingStorage = new AtomicBoolean();
 
   /** How far each relay's clock is ahead of this peer's, or {@link #UNKNOWN}. */
   private final AtomicLongArray leadsNs;
@@ -162,12 +172,12 @@ final class Relays {
 
   /**
    * Makes a read, on this thread. If its caller gives up after a long wait, it may be made once
-   * more on another.
+   * more on another. So may {@code direct} be, while a relay is slow.
    *
-   * @param relayed makes it through the relay at a place, by {@link #call}
+   * @param relayed makes it through one relay
    * @param direct makes it without a relay
    */
-  <R> R read(IntFunction<R> relayed, Supplier<R> direct) {
+  <R> R read(Function<Via, R> relayed, Supplier<R> direct) {
     long startNs = host.nowNs();
     try {
       return Outlined.call(() -> readFromFirstThatAnswers(relayed, direct));
@@ -183,7 +193,7 @@ final class Relays {
     }
   }
 
-  private <R> R readFromFirstThatAnswers(IntFunction<R> relayed, Supplier<R> direct) {
+  private <R> R readFromFirstThatAnswers(Function<Via, R> relayed, Supplier<R> direct) {
     long startNs = host.nowNs();
     int first = current;
     int place = first;
@@ -194,7 +204,7 @@ final class Relays {
     while (true) {
       boolean relay = place < order.size() && failures < TRIED_PER_READ;
       try {
-        R answer = relay ? relayed.apply(place) : direct.get();
+        R answer = relay ? relayed.apply(new Via(place, direct)) : direct.get();
         for (int failed = first; failed < place; failed++) {
           rest(failed, waited, why);
         }
@@ -225,19 +235,33 @@ final class Relays {
     }
   }
 
+  /**
+   * Makes a call that only saves work. It gives up once a slow relay would leave the read too
+   * little time to do without.
+   */
+  <Q, R> R callIfPrompt(int place, Rpc<Timed<Q>, R> rpc, Q request) {
+    long startNs = host.nowNs();
+    long patienceNs =
+        Math.max(SOONEST_OPINION.toNanos(), host.timeLeftNs() - STORAGE_OPINION_AFTER.toNanos());
+    return call(place, rpc, request, () -> patienceNs - (host.nowNs() - startNs));
+  }
+
+  /** Watches a call that has no answer yet. Any thread may ask. */
+  private interface Watch {
+    Watch NONE = () -> Long.MAX_VALUE;
+
+    /** Returns how long it can be left alone, or no more than zero to give the call up. */
+    long look();
+  }
+
   /** Calls the relay at a place, and gives up early if that relay is left meanwhile. */
-  <Q, R> R call(int place, Rpc<Timed<Q>, R> rpc, Q request) {
-    SecondOpinion opinion = new SecondOpinion(place, () -> call(place + 1, rpc, request));
-    Runnable whileWaiting = rpc.equals(Timed.READ) ? opinion::askIfDue : () -> {};
+  private <Q, R> R call(int place, Rpc<Timed<Q>, R> rpc, Q request, Watch watch) {
     for (Backoff backoff = new Backoff(host); ; ) {
       long leadNs = leadsNs.get(place);
       long deadlineNs = leadNs == UNKNOWN ? Timed.NEVER : backoff.deadlineNs() + leadNs;
       try {
         calls.increment();
-        R reply =
-            exchange(place, rpc, new Timed<>(deadlineNs, request), backoff.left(), whileWaiting);
-        opinion.answered = true;
-        return reply;
+        return exchange(place, rpc, new Timed<>(deadlineNs, request), backoff.left(), watch);
       } catch (VarveException e) {
         host.checkDeadline();
         if (e.code() == ErrorCode.TIMEOUT
@@ -248,54 +272,112 @@ final class Relays {
           leadsNs.set(place, UNKNOWN);
         } else {
           refusals.add(e.code() == ErrorCode.OVERLOADED ? 1 : 0);
-          host.await(backoff.after(e));
+          pause(place, backoff.after(e), watch, e);
         }
       }
     }
   }
 
-  /**
-   * Finds out whether a long wait is the fault of its relay, such as one that cannot reach storage.
-   * If so the peer moves, and all its waiting reads follow.
-   */
-  private final class SecondOpinion {
-    private final int place;
-    private final Callable<?> ofNext;
-    private final long startNs = host.nowNs();
-    private volatile boolean asked;
-    volatile boolean answered;
+  /** Waits for the next try of a refused call, which comes sooner if its watch is due. */
+  private void pause(int place, CompletableFuture<Unit> over, Watch watch, VarveException refusal) {
+    long startNs = host.nowNs();
+    long mostNs = over.isDone() ? 1 : watch.look();
+    while (!over.isDone() && current <= place && host.nowNs() - startNs < mostNs) {
+      long leftNs = mostNs - (host.nowNs() - startNs);
+      host.awaitAtMost(Duration.ofNanos(Math.min(leftNs, PAUSE_WATCH.toNanos())), over);
+    }
+    if (over.isCompletedExceptionally()) {
+      host.await(over);
+    }
+    if (mostNs <= 0 || current > place) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, String.valueOf(refusal.getMessage()), refusal);
+    }
+  }
 
-    SecondOpinion(int place, Callable<?> ofNext) {
+  /** The relay through which a read is being tried. */
+  final class Via {
+    private final int place;
+    private final Supplier<?> direct;
+
+    private Via(int place, Supplier<?> direct) {
       this.place = place;
-      this.ofNext = ofNext;
+      this.direct = direct;
     }
 
-    void askIfDue() {
-      if (asked
-          || host.nowNs() - startNs < SECOND_OPINION_AFTER.toNanos()
-          || place != current
-          || place + 1 == size()
-          || !askingNext.compareAndSet(false, true)) {
-        return;
+    <Q, R> R call(Rpc<Timed<Q>, R> rpc, Q request) {
+      SecondOpinion opinion =
+          new SecondOpinion(
+              place, () -> Relays.this.call(place + 1, rpc, request, Watch.NONE), direct);
+      R reply = Relays.this.call(place, rpc, request, opinion);
+      opinion.answered = true;
+      return reply;
+    }
+  }
+
+  /**
+   * Finds out whether a long wait is the fault of its relay, such as one that is overloaded or
+   * cannot reach storage. If so the peer moves, and all its waiting reads follow.
+   */
+  private final class SecondOpinion implements Watch {
+    private final int place;
+    private final Supplier<?> ofNext;
+    private final Supplier<?> ofStorage;
+    private final long startNs = host.nowNs();
+    private final long spentNs = Math.max(0, Basis.DEFAULT_TIMEOUT.toNanos() - host.timeLeftNs());
+    private volatile boolean askedNext;
+    private volatile boolean askedStorage;
+    volatile boolean answered;
+
+    SecondOpinion(int place, Supplier<?> ofNext, Supplier<?> ofStorage) {
+      this.place = place;
+      this.ofNext = ofNext;
+      this.ofStorage = ofStorage;
+    }
+
+    @Override
+    public long look() {
+      long untilNextNs = place + 1 < size() ? dueInNs(SECOND_OPINION_AFTER) : Long.MAX_VALUE;
+      long untilStorageNs = dueInNs(STORAGE_OPINION_AFTER);
+      if (!askedNext && untilNextNs <= 0 && current <= place) {
+        askedNext = ask(askingNext, ofNext, () -> outrun(place, place + 1, SECOND_OPINION_AFTER));
       }
-      asked = true;
-      host.spawn(ofNext)
+      if (!askedStorage && untilStorageNs <= 0 && current <= place) {
+        askedStorage =
+            ask(askingStorage, ofStorage, () -> outrun(place, size(), STORAGE_OPINION_AFTER));
+      }
+      return Math.min(
+          untilNextNs > 0 ? untilNextNs : Long.MAX_VALUE,
+          untilStorageNs > 0 ? untilStorageNs : Long.MAX_VALUE);
+    }
+
+    private long dueInNs(Duration after) {
+      return Math.max(SOONEST_OPINION.toNanos(), after.toNanos() - spentNs)
+          - (host.nowNs() - startNs);
+    }
+
+    /** Returns false if another read is being put to that source. */
+    private boolean ask(AtomicBoolean asking, Supplier<?> source, Runnable ifFirst) {
+      if (!asking.compareAndSet(false, true)) {
+        return false;
+      }
+      host.spawn(source::get)
           .whenComplete((_, failure) -> {
-            askingNext.set(false);
+            asking.set(false);
             if (failure == null && !answered) {
-              rest(place, SECOND_OPINION_AFTER, "the next relay answered a read that it has not");
+              ifFirst.run();
             }
           });
+      return true;
     }
   }
 
   /** Asks the relay at a place for the news, once. */
   Reply poll(int place, Read poll, Duration limit) {
-    return exchange(place, RelayProtocol.READ, poll, limit, () -> {});
+    return exchange(place, RelayProtocol.READ, poll, limit, Watch.NONE);
   }
 
-  private <Q, R> R exchange(
-      int place, Rpc<Q, R> rpc, Q request, Duration limit, Runnable whileWaiting) {
+  private <Q, R> R exchange(int place, Rpc<Q, R> rpc, Q request, Duration limit, Watch watch) {
     // A call that began before a return to an earlier relay is left to finish.
     R reply =
         host.exchange(
@@ -303,10 +385,7 @@ final class Relays {
             rpc,
             request,
             limit,
-            () -> {
-              whileWaiting.run();
-              return current <= place && suspect != place;
-            });
+            () -> watch.look() > 0 && current <= place && suspect != place);
     if (place == current && reply instanceof Reply) {
       watchdog.heard(true);
     }
@@ -401,6 +480,20 @@ final class Relays {
           again ? Backoff.READ_TIMEOUT.multipliedBy(REST_PER_WAIT) : LONGEST_FIRST_REST;
       Duration rest = waited.multipliedBy(REST_PER_WAIT);
       move(place, place + 1, rest.compareTo(longest) < 0 ? rest : longest, why);
+    }
+  }
+
+  /** Moves to a source that has answered a read before the relay at a place, and the next, did. */
+  private synchronized void outrun(int place, int to, Duration waited) {
+    if (current > place) {
+      return;
+    }
+    String why = (to < size() ? "the next relay" : "storage") + " answered a read first";
+    while (current < Math.min(to, place + TRIED_PER_READ)) {
+      rest(current, waited, why);
+    }
+    if (current < to) {
+      move(current, to, Duration.ZERO, why);
     }
   }
 
