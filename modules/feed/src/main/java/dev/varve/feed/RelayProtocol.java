@@ -40,9 +40,11 @@ public final class RelayProtocol {
   public record Heard(long t, long schemaT, BitSet topics) {
     private static final long EVERYTHING_T = 1L << 62;
 
-    /** Returns a stand-in whose news lists no keys or instants, and so must not be applied. */
+    /**
+     * Returns a stand-in whose news has no schema, keys or instants, and so must not be applied.
+     */
     public Heard withoutNews() {
-      return new Heard(EVERYTHING_T, schemaT, new BitSet());
+      return new Heard(EVERYTHING_T, EVERYTHING_T, new BitSet());
     }
 
     public boolean wantsNews() {

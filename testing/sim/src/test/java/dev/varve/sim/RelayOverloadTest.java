@@ -40,6 +40,7 @@ class RelayOverloadTest {
   private static final Duration STALL = Duration.ofSeconds(1);
 
   private static final int MOST_TRIES = 9;
+  private static final Duration JUST_AFTER = Duration.ofMillis(10);
 
   @Test
   void listsAreRefusedBeforeClaims() {
@@ -106,12 +107,13 @@ class RelayOverloadTest {
           stall.elsewhere.close();
           stage.world.runFor(Duration.ofMillis(200));
           SimNetwork.Trap queue = stage.network.hold(Stage.from("p1", Timed.READ.name()));
+          long dueNs = stage.rig.admin.nowNs() + Backoff.READ_TIMEOUT.toNanos();
           CompletableFuture<?> read = stall.spawn(RelayOverloadTest::single);
           stage.world.runFor(Duration.ofMillis(100));
           queue.disarm();
           assertThat(queue.caught()).isEqualTo(1);
           stage.world.await(read);
-          stage.world.runFor(Backoff.READ_TIMEOUT);
+          stage.world.runFor(Duration.ofNanos(dueNs - stage.rig.admin.nowNs()).plus(JUST_AFTER));
 
           queue.close();
           stage.world.runFor(Duration.ofMillis(100));
@@ -136,6 +138,9 @@ class RelayOverloadTest {
       List<CompletableFuture<?>> reads = stall.start(100, RelayOverloadTest::single);
       assertThat(asked).hasSize(100);
       assertThat(asked.stream().filter(Heard::wantsNews)).hasSize(3);
+      assertThat(asked.stream().filter(heard -> heard.schemaT() <= stall.stage.rig.ledger.shownT()))
+          .as("those that a change to the schema would be sent to")
+          .hasSize(3);
       stall.finish(reads);
     });
   }
