@@ -232,10 +232,10 @@ public final class Follower implements Following {
       if (!route.servers().equals(upstream.servers())) {
         upstream = new Upstream(host, config, stored, route.servers());
       }
+      Batch logged = position().t() < committedT.get() ? upstream.catchUp(position()) : null;
+      // The members that are left may lack what a server has.
       Batch batch =
-          position().t() < committedT.get()
-              ? upstream.catchUp(position())
-              : upstream.next(position(), urgent);
+          logged == null || logged.frames().isEmpty() ? upstream.next(position(), urgent) : logged;
       apply(batch);
       long restNs = config.restAfter(batch, position()).toNanos() - (host.nowNs() - startNs);
       if (restNs > 0) {

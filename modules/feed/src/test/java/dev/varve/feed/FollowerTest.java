@@ -35,7 +35,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** What a follower does when a root is ahead of it. Its only source of frames is the log. */
+/** What a follower does when a root is ahead of it. Its usual source of frames is the log. */
 class FollowerTest {
   private static final int DATOMS_A_FRAME = 50;
 
@@ -56,6 +56,7 @@ class FollowerTest {
   private StoredDatabase.Opened root;
   private Follower follower;
   private boolean live = true;
+  private List<Address> servers = List.of();
   private long noveltyBytes = 4 << 20;
   private Duration rootPace = Duration.ofSeconds(1);
 
@@ -120,6 +121,29 @@ class FollowerTest {
     readableT = FAR;
     world.runUntil(() -> follower.position().t() == FAR, Duration.ofMinutes(1));
     assertThat(applied).isNotEmpty().hasSizeLessThan(FAR);
+  }
+
+  @Test
+  void whatIsKnownToBeCommittedComesFromAServerIfTheLogLacksIt() {
+    servers = List.of(new Address("writer", 1));
+    world
+        .host("writer", Role.TRANSACTOR, servers.getFirst())
+        .network()
+        .serve(
+            FeedProtocol.POLL,
+            (_, after) -> {
+              Batch rest =
+                  new Batch(List.copyOf(log.subList((int) after.t(), log.size())), at(log.size()));
+              return CompletableFuture.completedFuture(new FeedProtocol.News(rest, null));
+            });
+    start();
+    commitAndIndex(NEAR);
+
+    CompletableFuture<Position> reached = follower.reach(NEAR);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(reached).isDone();
+    assertHolds(1, NEAR);
   }
 
   @Test
@@ -193,7 +217,7 @@ class FollowerTest {
             new Follower.Route() {
               @Override
               public List<Address> servers() {
-                return List.of();
+                return servers;
               }
 
               @Override
