@@ -1,7 +1,6 @@
 package dev.varve.runtime;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +17,9 @@ import org.slf4j.LoggerFactory;
 public final class SteadyClock implements InstantSource {
   public static final InstantSource SYSTEM =
       new SteadyClock(
-          InstantSource.system(), () -> Duration.ofNanos(System.nanoTime()), SteadyClock::uptime);
+          InstantSource.system(),
+          () -> Duration.ofNanos(System.nanoTime()),
+          () -> uptime(Path.of("/proc/uptime")));
 
   private static final Duration SMALL_STEP = Duration.ofSeconds(1);
   private static final Duration PROBATION = Duration.ofMinutes(1);
@@ -84,12 +85,13 @@ public final class SteadyClock implements InstantSource {
     return Duration.between(one, other).abs().compareTo(SMALL_STEP) <= 0;
   }
 
-  private static Duration uptime() {
+  /** Gives zero where the file is hidden or missing. A sleep is then a step like any other. */
+  static Duration uptime(Path file) {
     try {
-      String seconds = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0];
+      String seconds = Files.readString(file).split(" ", 2)[0];
       return Duration.parse("PT" + seconds + "S");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException _) {
+      return Duration.ZERO;
     }
   }
 }

@@ -2,9 +2,11 @@ package dev.varve.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SteadyClockTest {
   private static final Duration YEAR = Duration.ofDays(365);
@@ -40,6 +42,18 @@ class SteadyClockTest {
   void aSleepIsFollowedAtOnce() {
     slept = Duration.ofDays(3);
     assertThat(clock.instant()).isEqualTo(truth());
+  }
+
+  @Test
+  void withoutAnUptimeASleepIsFollowedOnceItHasLasted(@TempDir Path empty) {
+    SteadyClock blind =
+        new SteadyClock(
+            this::truth, () -> awake, () -> SteadyClock.uptime(empty.resolve("uptime")));
+    Instant before = truth();
+    slept = Duration.ofDays(3);
+    assertThat(blind.instant()).isEqualTo(before);
+    awake = awake.plusMinutes(1);
+    assertThat(blind.instant()).isEqualTo(truth());
   }
 
   @Test
