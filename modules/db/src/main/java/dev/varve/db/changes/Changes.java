@@ -17,7 +17,6 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
-import dev.varve.model.Search;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
@@ -43,6 +42,13 @@ public final class Changes {
 
   /** A transaction's own facts are few, so more of them share a round trip than claims could. */
   private static final int STAMPS_AT_ONCE = 2048;
+
+  /**
+   * More rows of one transaction than this are skipped in walks of their own, of some size each.
+   */
+  private static final int MOST_SKIPPED_IN_PAGE = 100_000;
+
+  private static final long SKIPPED_BYTES = 16 << 20;
 
   private static final Comparator<Datom> BY_ENTITY = Index.EAVT.historyOrder();
 
@@ -98,7 +104,7 @@ public final class Changes {
         return new Page(page, null);
       }
       long nextT = datoms.get(to).t();
-      Start next = new Start(nextT, to - Search.first(to, i -> datoms.get(i).t() >= nextT));
+      Start next = new Start(nextT, rows.before(to, nextT));
       ahead.keep(
           new ReadAhead.Key(db.t(), e, a, components, next),
           rows.from(to).hold(limit) ? rows.from(to) : ReadAhead.Rows.NONE);
@@ -108,26 +114,54 @@ public final class Changes {
 
   /** Reads a page, and as far beyond it as some spare memory holds, if that can be had. */
   private static ReadAhead.Rows read(Db db, ReadAhead.Key page, int limit, long spareBytes) {
-    Start start = page.start();
-    long wanted = 1L + start.skipped() + Math.min(limit, MAX_ROWS);
+    boolean isFar = page.start().skipped() > MOST_SKIPPED_IN_PAGE;
+    try {
+      return read(db, page, limit, spareBytes, isFar);
+    } catch (VarveException e) {
+      boolean isTooLarge = e.code() == ErrorCode.TOO_LARGE;
+      if (spareBytes > 0 && (isTooLarge || e.code() == ErrorCode.OVERLOADED)) {
+        return read(db, page, limit, 0);
+      }
+      if (isTooLarge && !isFar && page.start().skipped() > 0) {
+        return read(db, page, limit, 0, true);
+      }
+      throw e;
+    }
+  }
+
+  /** Takes whether to go past the skipped rows first, so that they are not held beside the page. */
+  private static ReadAhead.Rows read(
+      Db db, ReadAhead.Key page, int limit, long spareBytes, boolean skipsApart) {
+    int left = page.start().skipped();
+    OldestRows.Floor floor = null;
+    while (skipsApart && left > 0) {
+      ReadAhead.Rows some = walk(db, page, floor, 1, SKIPPED_BYTES);
+      int count = Math.min(left, some.datoms().size());
+      if (count == 0) {
+        return some;
+      }
+      Datom last = some.datoms().get(count - 1);
+      floor = new OldestRows.Floor(last, some.before(count, last.t()));
+      left -= count;
+    }
+    ReadAhead.Rows rows = walk(db, page, floor, 1L + left + Math.min(limit, MAX_ROWS), spareBytes);
+    return rows.from(Math.min(left, rows.datoms().size()));
+  }
+
+  private static ReadAhead.Rows walk(
+      Db db, ReadAhead.Key page, OldestRows.@Nullable Floor floor, long wanted, long spareBytes) {
+    long fromT = page.start().t();
     try (Allowance allowance = db.allowance()) {
       Batches batches = new Batches(db, allowance);
       Supplier<OldestRows> listeners =
-          () -> new OldestRows(page.a(), start.t(), wanted, spareBytes, allowance);
+          () -> new OldestRows(page.a(), fromT, floor, wanted, spareBytes, allowance);
       if (page.components()) {
-        return WholeHistory.read(batches, Map.of(page.e(), Periods.ALWAYS), listeners)
-            .sorted(start.skipped());
+        return WholeHistory.read(batches, Map.of(page.e(), Periods.ALWAYS), listeners).sorted();
       }
       OldestRows heard = listeners.get();
-      batches.db.history(Scan.entity(page.e(), page.a()), start.t() - 1).forEachRemaining(heard);
-      return heard.sorted(start.skipped());
-    } catch (VarveException e) {
-      if (spareBytes == 0
-          || (e.code() != ErrorCode.TOO_LARGE && e.code() != ErrorCode.OVERLOADED)) {
-        throw e;
-      }
+      batches.db.history(Scan.entity(page.e(), page.a()), fromT - 1).forEachRemaining(heard);
+      return heard.sorted();
     }
-    return read(db, page, limit, 0);
   }
 
   /**

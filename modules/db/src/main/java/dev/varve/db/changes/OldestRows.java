@@ -10,9 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the oldest of the rows of a history that it hears, from some transaction on. */
 final class OldestRows implements WholeHistory.Listener {
+  /** The last row to pass over, and how many of its transaction's rows that makes. */
+  record Floor(Datom row, int passed) {}
+
   private final List<Datom> rows = new ArrayList<>();
   private final int a;
   private final long fromT;
+  private final @Nullable Floor floor;
   private final long wanted;
   private final long spareBytes;
   private final Allowance allowance;
@@ -26,9 +30,11 @@ final class OldestRows implements WholeHistory.Listener {
    * @param a the only attribute wanted, or {@link Scan#ANY}
    * @param spareBytes more than the wanted rows are kept while all of them take no more than this
    */
-  OldestRows(int a, long fromT, long wanted, long spareBytes, Allowance allowance) {
+  OldestRows(
+      int a, long fromT, @Nullable Floor floor, long wanted, long spareBytes, Allowance allowance) {
     this.a = a;
     this.fromT = fromT;
+    this.floor = floor;
     this.wanted = wanted;
     this.spareBytes = spareBytes;
     this.allowance = allowance;
@@ -38,6 +44,7 @@ final class OldestRows implements WholeHistory.Listener {
   public void accept(Datom row) {
     if (row.t() < fromT
         || (a != Scan.ANY && a != row.a())
+        || (floor != null && Changes.ORDER.compare(row, floor.row()) <= 0)
         || (dropped != null && Changes.ORDER.compare(row, dropped) > 0)) {
       return;
     }
@@ -62,10 +69,14 @@ final class OldestRows implements WholeHistory.Listener {
     return dropped == null ? Long.MAX_VALUE : dropped.t();
   }
 
-  /** Returns the rows kept, in {@link Changes#ORDER}, to be read from a place. */
-  ReadAhead.Rows sorted(int place) {
+  /** Returns the rows kept, in {@link Changes#ORDER}. */
+  ReadAhead.Rows sorted() {
     trim();
-    return new ReadAhead.Rows(rows, Math.min(place, rows.size()), dropped == null, bytes);
+    int passed =
+        floor != null && !rows.isEmpty() && rows.getFirst().t() == floor.row().t()
+            ? floor.passed()
+            : 0;
+    return new ReadAhead.Rows(rows, passed, 0, dropped == null, bytes);
   }
 
   private void trim() {

@@ -1,6 +1,7 @@
 package dev.varve.db.changes;
 
 import dev.varve.model.Datom;
+import dev.varve.model.Search;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -20,14 +21,15 @@ public final class ReadAhead {
   record Key(long t, long e, int a, boolean components, Changes.Start start) {}
 
   /**
-   * Consecutive rows of a history, from the first of some transaction.
+   * Consecutive rows of a history.
    *
+   * @param passed how many rows of the first one's transaction come before it
    * @param place the first row of the next page
    * @param isEnd whether the history has no row after these
    */
-  record Rows(List<Datom> datoms, int place, boolean isEnd, long bytes) {
+  record Rows(List<Datom> datoms, int passed, int place, boolean isEnd, long bytes) {
     /** Says only that the page before was asked for. */
-    static final Rows NONE = new Rows(List.of(), 0, false, 0);
+    static final Rows NONE = new Rows(List.of(), 0, 0, false, 0);
 
     /** Tells whether these hold the next page, and what is needed to say where it ends. */
     boolean hold(int limit) {
@@ -35,7 +37,13 @@ public final class ReadAhead {
     }
 
     Rows from(int newPlace) {
-      return new Rows(datoms, newPlace, isEnd, bytes);
+      return new Rows(datoms, passed, newPlace, isEnd, bytes);
+    }
+
+    /** Returns how many rows of a transaction come before a place, if none there is later. */
+    int before(int end, long t) {
+      int first = Search.first(end, i -> datoms.get(i).t() >= t);
+      return end - first + (datoms.getFirst().t() == t ? passed : 0);
     }
   }
 
