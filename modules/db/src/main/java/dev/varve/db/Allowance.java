@@ -4,7 +4,11 @@ import dev.varve.db.changes.ReadAhead;
 import dev.varve.db.novelty.Views;
 import dev.varve.model.Datom;
 import dev.varve.runtime.Hurry;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One read's share of the heap that all reads of a database draw on. For one thread. */
@@ -12,8 +16,16 @@ public final class Allowance implements AutoCloseable {
   /** A read may run this far ahead of its share, so that an ordinary one takes no lock. */
   private static final long STEP_BYTES = 64 << 10;
 
+  /** See {@link #scope}. */
+  public interface Scope extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   private final ReadMemory memory;
   private final @Nullable Allowance whole;
+  private final List<Hold> holds = new CopyOnWriteArrayList<>();
+  private volatile @Nullable Hold ofScans;
   private long usedBytes;
   private long heldBytes;
   private boolean isLong;
@@ -37,6 +49,41 @@ public final class Allowance implements AutoCloseable {
     part.markLong();
     part.watch(_ -> take(0));
     return part;
+  }
+
+  /** Opens a count of fetched histories, which ends with this or with the innermost scope. */
+  public Hold hold() {
+    Hold hold = new Hold(memory, this);
+    holds.add(hold);
+    return hold;
+  }
+
+  /** Returns what counts the buffers of the read's largest scan, since none is ever closed. */
+  Hold ofScans() {
+    Hold hold = Objects.requireNonNullElseGet(ofScans, () -> new Hold(memory, this));
+    ofScans = hold;
+    return hold;
+  }
+
+  long bytesBeside(Hold own) {
+    return Stream.concat(holds.stream(), Stream.ofNullable(ofScans))
+        .filter(hold -> !hold.equals(own))
+        .mapToLong(Hold::bytes)
+        .sum();
+  }
+
+  /**
+   * Starts a stretch of the read, at whose end it drops the values that it has pinned meanwhile.
+   */
+  public Scope scope() {
+    int before = holds.size();
+    return () -> keepHolds(before);
+  }
+
+  private void keepHolds(int count) {
+    while (holds.size() > count) {
+      holds.removeLast().close();
+    }
   }
 
   /**
@@ -89,6 +136,11 @@ public final class Allowance implements AutoCloseable {
 
   @Override
   public void close() {
+    keepHolds(0);
+    Hold scans = ofScans;
+    if (scans != null) {
+      scans.close();
+    }
     if (!isLong) {
       memory.shortReads.increment();
     }

@@ -4,13 +4,17 @@ import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.lists.Field;
 import dev.varve.db.lists.Sieve;
+import dev.varve.index.run.Runs;
 import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.runtime.Unit;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +35,29 @@ public interface Backend {
   @Nullable History peek(Key key, long t);
 
   /**
-   * Returns the histories of distinct keys up to t at least, fetching together what is missing. If
-   * they are large it may leave some out, but never all. The caller asks for each of those when it
-   * needs it.
+   * Gives a taker the histories of distinct keys up to t at least, one at a time and on any thread,
+   * until it returns false. What is missing is fetched together, and nothing else keeps it
+   * meanwhile.
    */
-  CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t);
+  CompletableFuture<Unit> load(Collection<Key> keys, long t, BiPredicate<Key, History> taker);
+
+  /**
+   * Returns the histories of distinct keys up to t at least. If they are large it may leave some
+   * out, but never all. The caller asks for each of those when it needs it.
+   */
+  default CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t) {
+    Map<Key, History> found = new HashMap<>();
+    long[] bytes = {0};
+    return load(
+            keys,
+            t,
+            (key, history) -> {
+              found.put(key, history);
+              bytes[0] += history.heapBytes();
+              return bytes[0] < Runs.BATCH_BYTES;
+            })
+        .thenApply(_ -> found);
+  }
 
   /**
    * Finds the last transaction up to t that is at or before an instant, or 0.

@@ -1,5 +1,6 @@
 package dev.varve.db;
 
+import dev.varve.db.novelty.Views;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Datoms {
   /** The most values of one entity's attribute that a scan will sort in memory. */
   private static final int MAX_VALUES = 2_000_000;
+
+  private static final long MOST_BUFFERED_BYTES = 2 << 20;
+  private static final long REDUCED_BYTES = 64 << 10;
 
   private static final Comparator<Datom> BY_VALUE = (x, y) -> Values.compare(x.v(), y.v());
   private static final Comparator<Datom> BY_ENTITY = Comparator.comparingLong(Datom::e);
@@ -137,19 +141,31 @@ public final class Datoms {
    *
    * @param buffered hears of each datom that makes the buffer longer than it has been
    * @param walked hears of every datom, since there may be many between two that hold
+   * @param longList streams what holds for a datom's entity and attribute, when that is too much to
+   *     buffer. Without it, all of that is buffered
    */
   static Iterator<Datom> holding(
-      Iterator<Datom> history, Index index, Consumer<Datom> buffered, Runnable walked) {
+      Iterator<Datom> history,
+      Index index,
+      Consumer<Datom> buffered,
+      Runnable walked,
+      @Nullable Function<Datom, Iterator<Datom>> longList) {
     boolean byValue = index == Index.AVET || index == Index.VAET;
     return new Source() {
       private final List<Datom> group = new ArrayList<>();
       private int taken;
       private int longest;
+      private long bytes;
+      private @Nullable Iterator<Datom> unbuffered;
       private @Nullable Datom following;
 
       @Override
       public @Nullable Datom advance() {
         while (taken == group.size()) {
+          if (unbuffered != null && unbuffered.hasNext()) {
+            return unbuffered.next();
+          }
+          unbuffered = null;
           Datom first = following != null ? following : read();
           if (first == null) {
             return null;
@@ -180,12 +196,22 @@ public final class Datoms {
       private void readGroup(Datom first) {
         group.clear();
         taken = 0;
-        int reduceAt = 1024;
+        bytes = 0;
+        long reduceAt = REDUCED_BYTES;
         hold(first);
         while (goesOn(first)) {
           hold(Objects.requireNonNull(following));
-          if (group.size() == reduceAt) {
+          if (bytes >= reduceAt) {
             keepHolding(group, 0);
+            bytes = Snapshot.heapBytes(group);
+            if (longList != null && group.size() > 1 && bytes > MOST_BUFFERED_BYTES) {
+              group.clear();
+              while (goesOn(first)) {
+                following = read();
+              }
+              unbuffered = longList.apply(first);
+              return;
+            }
             if (group.size() > MAX_VALUES) {
               throw new VarveException(
                   ErrorCode.TOO_LARGE,
@@ -197,7 +223,7 @@ public final class Datoms {
                       + first.a()
                       + ": read them from its history");
             }
-            reduceAt = Math.min(2 * group.size(), MAX_VALUES) + 1024;
+            reduceAt = bytes + bytes / 2 + REDUCED_BYTES;
           }
           following = read();
         }
@@ -206,6 +232,7 @@ public final class Datoms {
 
       private void hold(Datom datom) {
         group.add(datom);
+        bytes += Views.heapBytesOf(datom);
         if (group.size() > longest) {
           longest++;
           buffered.accept(datom);

@@ -11,6 +11,7 @@ import dev.varve.runtime.Unit;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,14 @@ public interface Db {
 
   /** Returns the datoms that hold for an entity's attribute, by value. */
   List<Datom> facts(long e, int a);
+
+  /** Streams the attributes that an entity has, in no set order, without holding their values. */
+  IntStream attributesOf(long e);
+
+  /** Tells whether any fact holds for an entity. */
+  default boolean exists(long e) {
+    return attributesOf(e).findFirst().isPresent();
+  }
 
   /** Streams the datoms that hold, in the order that the index's name spells. */
   Iterator<Datom> scan(Scan scan);

@@ -19,6 +19,7 @@ final class LongList extends Datoms.Source {
 
   private final Supplier<Iterator<Datom>> history;
   private final Runnable walked;
+  private final Hold room;
   private TreeMap<Object, Datom> part = new TreeMap<>(Values::compare);
 
   /** The lowest value that no pass has kept, or null before the first pass and after the last. */
@@ -29,16 +30,22 @@ final class LongList extends Datoms.Source {
   /**
    * @param history opens the history, from its beginning and in order of time
    * @param walked hears of every datom, since there may be many between two that hold
+   * @param room counts a part while it is being found
    */
-  LongList(Supplier<Iterator<Datom>> history, Runnable walked) {
+  LongList(Supplier<Iterator<Datom>> history, Runnable walked, Hold room) {
     this.walked = walked;
+    this.room = room;
     this.history = history;
   }
 
   @Override
   public @Nullable Datom advance() {
     while (part.isEmpty() && more) {
-      pass();
+      try {
+        pass();
+      } finally {
+        room.clear();
+      }
     }
     return part.isEmpty() ? null : part.pollFirstEntry().getValue();
   }
@@ -65,6 +72,7 @@ final class LongList extends Datoms.Source {
         firstLeftOut = highest.v();
         bytes -= size(highest);
       }
+      room.growTo(bytes);
     }
     part = lowest;
     next = firstLeftOut;

@@ -25,6 +25,11 @@ public final class ReadMemory {
   /** Uses memory that no read in progress needs. */
   final ReadAhead readAhead;
 
+  /** Has a limit of its own, as large as one read's. */
+  final HeldHistories histories;
+
+  final Turnstile decoding = new Turnstile();
+
   private final long readBytes;
   private final LongAdder refusals;
   private final HeapBudget.Account heap;
@@ -35,8 +40,17 @@ public final class ReadMemory {
     this.heap = host.heap();
     this.readBytes = readBytes;
     readAhead = new ReadAhead(readBytes / 4);
+    histories = new HeldHistories(readBytes, heap);
     refusals = metrics.counter("db_refused_reads", "Reads refused because others held the memory");
-    metrics.gauge("db_read_bytes", "Heap held by reads in progress", () -> (double) takenBytes());
+    metrics.gauge(
+        "db_read_bytes",
+        "Heap held by reads in progress",
+        () -> (double) (takenBytes() + histories.bytes()));
+  }
+
+  /** Opens a hold for a backend's own use, which must close it. */
+  public Hold hold() {
+    return new Hold(this, null);
   }
 
   /**
@@ -84,6 +98,10 @@ public final class ReadMemory {
 
   private VarveException refuse(long heldBytes, String cause) {
     release(heldBytes);
+    return refusal(cause);
+  }
+
+  VarveException refusal(String cause) {
     refusals.increment();
     return new VarveException(ErrorCode.OVERLOADED, cause + ": try again");
   }

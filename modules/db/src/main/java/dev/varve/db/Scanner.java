@@ -18,10 +18,14 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what the cache does not hold, by streaming the runs and novelty. Thread-safe. */
@@ -29,69 +33,100 @@ public final class Scanner {
   /** Wildcard reads of a giant entity fetch this much of each attribute in their first round. */
   private static final int SHORT_ATTRIBUTE_DATOMS = 256;
 
+  /** What a scan of all entities takes for each unindexed transaction. */
+  private static final long FRAME_CURSOR_BYTES = 256;
+
+  private interface Opener {
+    Iterator<Datom> open(Scan rest, Runs from, LongConsumer room);
+  }
+
   private final Host host;
   private final Supplier<Tiers> tiers;
   private final NewestRuns runs;
   private final Views views;
+  private final ReadMemory memory;
 
-  Scanner(Host host, Supplier<Tiers> tiers, NewestRuns runs, Views views) {
+  Scanner(Host host, Supplier<Tiers> tiers, NewestRuns runs, Views views, ReadMemory memory) {
     this.host = host;
     this.tiers = tiers;
     this.runs = runs;
     this.views = views;
+    this.memory = memory;
   }
 
   /**
-   * Streams the datoms that hold.
+   * Streams the datoms that hold, in bounded memory.
    *
    * @param imagined datoms of transactions after t that are to count too, in history order
-   * @param buffered hears of each datom that has to be held at once with others, for sorting
+   * @param read counts the scan's buffers and steps. Without it, buffers count only during a step
    */
-  Iterator<Datom> facts(Scan scan, long t, List<Datom> imagined, Consumer<Datom> buffered) {
-    return facts(scan, t, imagined, buffered, () -> {});
-  }
-
-  /** As above, with a call for each datom walked, since there may be many between two that hold. */
-  Iterator<Datom> facts(
-      Scan scan, long t, List<Datom> imagined, Consumer<Datom> buffered, Runnable walked) {
-    return resuming(
+  Iterator<Datom> facts(Scan scan, long t, List<Datom> imagined, @Nullable Allowance read) {
+    return facts(
         scan,
-        Datoms.factOrder(scan.index()),
-        (rest, from) -> {
-          long sweptT = tiers.get().sweptT();
-          Iterator<Datom> net = open(new Runs.Read(rest, -1, t, true), from, imagined, buffered);
-          return Datoms.holding(
-              net,
-              scan.index(),
-              datom -> {
-                if (datom.t() <= sweptT) {
-                  buffered.accept(datom);
-                }
-              },
-              walked);
+        t,
+        imagined,
+        read,
+        _ -> {},
+        first -> {
+          Iterator<Datom> all = longList(Scan.entity(first.e(), first.a()), t, imagined, read);
+          return StreamSupport.stream(
+                  Spliterators.spliteratorUnknownSize(all, Spliterator.ORDERED), false)
+              .filter(scan::contains)
+              .iterator();
         });
   }
 
+  /** As {@link #facts(Scan, long, List, Allowance)}, for one entity's attribute. */
+  Iterator<Datom> longList(Scan field, long t, List<Datom> imagined, @Nullable Allowance read) {
+    return new LongList(
+        () -> history(field, -1, t, imagined, read), steps(read), new Hold(memory, read));
+  }
+
+  /** Takes {@code buffered} and {@code longList} as {@link Datoms#holding} does. */
+  private Iterator<Datom> facts(
+      Scan scan,
+      long t,
+      List<Datom> imagined,
+      @Nullable Allowance read,
+      Consumer<Datom> buffered,
+      @Nullable Function<Datom, Iterator<Datom>> longList) {
+    return resuming(
+        scan,
+        Datoms.factOrder(scan.index()),
+        read,
+        (rest, from, room) ->
+            Datoms.holding(
+                open(new Runs.Read(rest, -1, t, true), from, imagined, room),
+                scan.index(),
+                buffered,
+                steps(read),
+                longList));
+  }
+
+  private static Runnable steps(@Nullable Allowance read) {
+    return read == null ? () -> {} : () -> read.take(0);
+  }
+
+  /** Takes the last two arguments as {@link #facts(Scan, long, List, Allowance)} does. */
   public Iterator<Datom> history(
-      Scan scan, long afterT, long t, List<Datom> imagined, Consumer<Datom> buffered) {
+      Scan scan, long afterT, long t, List<Datom> imagined, @Nullable Allowance read) {
     return resuming(
         scan,
         scan.index().historyOrder(),
-        (rest, from) -> open(new Runs.Read(rest, afterT, t, false), from, imagined, buffered));
+        read,
+        (rest, from, room) -> open(new Runs.Read(rest, afterT, t, false), from, imagined, room));
   }
 
   /** Reads an entity with too long a history to cache, with one seek for a single value. */
   List<Datom> giantEntity(
       long e, List<Attribute> attributes, long t, List<Datom> imagined, Allowance allowance) {
     Tiers now = tiers.get();
-    List<Attribute> used =
-        attributes.size() > 1 && imagined.isEmpty() ? maybeUsed(e, attributes, t, now) : attributes;
     List<Supplier<Iterator<Datom>>> parts = new ArrayList<>();
-    for (Attribute attribute : used) {
+    for (Attribute attribute : maybeUsed(e, attributes, t, imagined)) {
       Scan scan = Scan.entity(e, attribute.id());
       List<Datom> own = Datoms.select(imagined, scan, now.schema());
       if (attribute.everMany() || !own.isEmpty() || e < Ids.FIRST_USER_MEMBER) {
-        parts.add(() -> facts(scan, t, own, allowance::take));
+        parts.add(() -> facts(scan, t, own, null, allowance::take, null));
       } else {
         CompletableFuture<List<Datom>> last = last(scan, t, now);
         parts.add(() -> host.await(last).stream().filter(Datom::added).iterator());
@@ -103,9 +138,13 @@ public final class Scanner {
   }
 
   /** Rules out, in one round trip, the attributes that an entity has never had. */
-  private List<Attribute> maybeUsed(long e, List<Attribute> attributes, long t, Tiers now) {
+  List<Attribute> maybeUsed(long e, List<Attribute> attributes, long t, List<Datom> imagined) {
+    Tiers now = tiers.get();
     long indexedT = Math.min(t, now.indexedT());
-    if (indexedT == 0 || e < Ids.FIRST_USER_MEMBER) {
+    if (attributes.size() <= 1
+        || !imagined.isEmpty()
+        || indexedT == 0
+        || e < Ids.FIRST_USER_MEMBER) {
       return attributes;
     }
     List<Runs.Read> reads =
@@ -166,8 +205,7 @@ public final class Scanner {
     return recent.isEmpty() ? null : recent.getLast();
   }
 
-  private Iterator<Datom> open(
-      Runs.Read read, Runs from, List<Datom> imagined, Consumer<Datom> buffered) {
+  private Iterator<Datom> open(Runs.Read read, Runs from, List<Datom> imagined, LongConsumer room) {
     Tiers now = tiers.get();
     Scan scan = read.scan();
     long afterT = Math.max(0, read.afterT());
@@ -175,11 +213,18 @@ public final class Scanner {
     List<Iterator<Datom>> streams = new ArrayList<>();
     if (afterT < boundary) {
       Runs reaching = from.indexedT() >= boundary ? from : runs.get();
-      streams.add(reaching.scan(new Runs.Read(scan, afterT, boundary, read.netOnly())));
+      streams.add(reaching.scan(new Runs.Read(scan, afterT, boundary, read.netOnly()), room));
     }
     if (read.afterT() < 0) {
       streams.add(Datoms.select(BuiltIns.DATOMS, scan, Schema.BUILT_IN).iterator());
     }
+    if (scan.index() == Index.EAVT
+        && scan.firstE() != scan.lastE()
+        && !Views.isWithinFamily(scan)) {
+      room.accept(FRAME_CURSOR_BYTES * (read.upToT() - Math.max(afterT, boundary)));
+    }
+    long[] bufferedBytes = {0};
+    Consumer<Datom> buffered = datom -> room.accept(bufferedBytes[0] += Views.heapBytesOf(datom));
     views.open(now, scan, Math.max(afterT, boundary), read.upToT(), buffered, streams);
     streams.add(imagined.stream().filter(scan::contains).iterator());
     return Datoms.merge(streams, scan.index().historyOrder());
@@ -191,14 +236,33 @@ public final class Scanner {
    * together with their retractions, so a stream of net history cannot be spliced.
    */
   private Iterator<Datom> resuming(
-      Scan scan, Comparator<Datom> order, BiFunction<Scan, Runs, Iterator<Datom>> open) {
+      Scan scan, Comparator<Datom> order, @Nullable Allowance read, Opener opener) {
     return new Datoms.Source() {
       private Runs from = runs.get();
       private @Nullable Iterator<Datom> stream;
       private @Nullable Datom last;
+      private @Nullable Hold buffers;
 
       @Override
       public @Nullable Datom advance() {
+        try {
+          return step();
+        } finally {
+          if (buffers != null && (read == null || last == null)) {
+            buffers.clear();
+            buffers = null;
+          }
+        }
+      }
+
+      private void makeRoom(long bytes) {
+        if (bytes >= Hold.LARGE_BYTES) {
+          buffers = buffers != null ? buffers : read != null ? read.ofScans() : memory.hold();
+          buffers.growTo(bytes);
+        }
+      }
+
+      private @Nullable Datom step() {
         for (int attempt = 0; ; attempt++) {
           try {
             last = stream == null ? reopen() : Datoms.poll(stream);
@@ -212,7 +276,7 @@ public final class Scanner {
 
       private @Nullable Datom reopen() {
         from = runs.get();
-        stream = open.apply(last == null ? scan : startingAt(last, scan), from);
+        stream = opener.open(last == null ? scan : startingAt(last, scan), from, this::makeRoom);
         Datom next = Datoms.poll(stream);
         while (next != null && last != null && order.compare(next, last) <= 0) {
           next = Datoms.poll(stream);

@@ -18,6 +18,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Hurry;
 import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
@@ -31,9 +32,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A database value over a {@link Backend}: it reads a key's history, or else streams a scan. */
@@ -53,38 +58,11 @@ public final class Snapshot implements Db {
   private final Imagined imagined;
   private final @Nullable Pins pins;
 
+  /** Counts the facts that are read, for a caller that keeps them all. */
+  private final @Nullable Hold kept;
+
   /** Gives the schema that has the last word on a name which the backend's lacks. May block. */
   private final Supplier<Schema> today;
-
-  /** The histories that one thread is working through, safe from eviction. */
-  private static final class Pins {
-    static final int RECENT = 16;
-    static final int LARGE_BYTES = 512 << 10;
-
-    final Allowance allowance;
-    Map<Key, History> loaded = Map.of();
-    Map<Field, List<Datom>> fields = Map.of();
-    int lastLarge;
-
-    /** Histories that were just read, each by a slice that it holds. */
-    final long[] slices = new long[RECENT];
-
-    final @Nullable History[] histories = new History[RECENT];
-
-    Pins(Allowance allowance) {
-      this.allowance = allowance;
-    }
-
-    /** Of large histories it keeps only the last. */
-    void remember(int place, long slice, @Nullable History history) {
-      if (history != null && history.heapBytes() > LARGE_BYTES) {
-        histories[lastLarge] = null;
-        lastLarge = place;
-      }
-      slices[place] = slice;
-      histories[place] = history;
-    }
-  }
 
   Snapshot(Backend source, long t, Schema schema, long lastFamily) {
     this(source, t, schema, lastFamily, Imagined.NONE, t, null, source::schema);
@@ -99,6 +77,20 @@ public final class Snapshot implements Db {
       long baseT,
       @Nullable Pins pins,
       Supplier<Schema> today) {
+    this(source, t, schema, lastFamily, imagined, baseT, pins, today, null);
+  }
+
+  private Snapshot(
+      Backend source,
+      long t,
+      Schema schema,
+      long lastFamily,
+      Imagined imagined,
+      long baseT,
+      @Nullable Pins pins,
+      Supplier<Schema> today,
+      @Nullable Hold kept) {
+    this.kept = kept;
     this.source = source;
     this.t = t;
     this.schema = schema;
@@ -126,12 +118,12 @@ public final class Snapshot implements Db {
           "t = " + earlierT + " is outside this database value, which runs from 0 to " + t);
     }
     Schema then = schema.asOf(earlierT);
-    Imagined kept =
+    Imagined earlier =
         earlierT <= baseT
             ? Imagined.NONE
             : new Imagined(imagined.frames.subList(0, (int) (earlierT - baseT)), then);
     return new Snapshot(
-        source, earlierT, then, lastFamily, kept, Math.min(baseT, earlierT), null, today);
+        source, earlierT, then, lastFamily, earlier, Math.min(baseT, earlierT), null, today);
   }
 
   @Override
@@ -194,13 +186,23 @@ public final class Snapshot implements Db {
 
   @Override
   public List<Datom> facts(long e, int a) {
+    List<Datom> facts = read(e, a);
+    if (kept != null) {
+      kept.keep(heapBytes(facts));
+    }
+    return facts;
+  }
+
+  private List<Datom> read(long e, int a) {
     List<Datom> field = pinnedField(e, a);
     if (field != null) {
       return field;
     }
     History history = historyOf(e);
     if (!history.isGiant()) {
-      return history.facts(e, a, t, schema);
+      return isLarge(history, e)
+          ? decode(() -> history.facts(e, a, t, schema), Snapshot::heapBytes)
+          : history.facts(e, a, t, schema);
     }
     Attribute only = schema.attribute(a);
     List<Attribute> attributes =
@@ -211,6 +213,23 @@ public final class Snapshot implements Db {
     try (Allowance own = pins == null ? allowance() : pins.allowance.part()) {
       return scanner().giantEntity(e, attributes, baseT, unsaved, own);
     }
+  }
+
+  @Override
+  public IntStream attributesOf(long e) {
+    History history = historyOf(e);
+    List<Attribute> possible =
+        history.isGiant()
+            ? scanner()
+                .maybeUsed(
+                    e, schema.attributes(), baseT, imagined.select(Scan.entity(e, Scan.ANY), baseT))
+            : history.attributesOf(e, t, schema);
+    // A single value is the quicker to find.
+    return Stream.concat(
+            possible.stream().filter(attribute -> !attribute.everMany()),
+            possible.stream().filter(Attribute::everMany))
+        .mapToInt(Attribute::id)
+        .filter(a -> scan(Scan.entity(e, a)).hasNext());
   }
 
   @Override
@@ -243,13 +262,7 @@ public final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      return scanner()
-          .facts(
-              scan,
-              baseT,
-              imagined.select(scan, baseT),
-              _ -> {},
-              pins == null ? () -> {} : () -> pins.allowance.take(0));
+      return scanner().facts(scan, baseT, imagined.select(scan, baseT), pinsAllowance());
     }
     Iterator<Datom> facts = history.facts(scan, sieve, t, schema);
     if (scan.index() != Index.VAET || scan.a() != Scan.ANY) {
@@ -271,15 +284,14 @@ public final class Snapshot implements Db {
     }
     History history = Objects.requireNonNull(historyOf(scan, true));
     if (history.isGiant()) {
-      return scanner()
-          .history(
-              scan,
-              afterT,
-              baseT,
-              imagined.select(scan, afterT),
-              pins == null ? _ -> {} : pins.allowance::take);
+      return scanner().history(scan, afterT, baseT, imagined.select(scan, afterT), pinsAllowance());
     }
-    List<Datom> changes = history.changes(scan, afterT, t);
+    List<Datom> changes =
+        (isOneEntity(scan)
+                ? isLarge(history, scan.firstE())
+                : history.heapBytes() >= Turnstile.LEAST_BYTES)
+            ? decode(() -> history.changes(scan, afterT, t), Snapshot::heapBytes)
+            : history.changes(scan, afterT, t);
     if (scan.index() != Index.EAVT) {
       changes.sort(scan.index().historyOrder());
     }
@@ -305,24 +317,7 @@ public final class Snapshot implements Db {
 
   @Override
   public CompletableFuture<Unit> prefetch(List<Scan> scans) {
-    return prefetch(missing(scans), MOST_PREFETCHED_BYTES);
-  }
-
-  /** Loads one batch after another, and leaves it to the cache to keep them. */
-  private CompletableFuture<Unit> prefetch(List<Scan> scans, long spareBytes) {
-    if (scans.isEmpty() || spareBytes <= 0) {
-      return CompletableFuture.completedFuture(Unit.UNIT);
-    }
-    return then(
-        load(scans),
-        found -> {
-          long bytes = heapBytes(found);
-          return bytes < Runs.BATCH_BYTES
-              ? CompletableFuture.completedFuture(Unit.UNIT)
-              : prefetch(
-                  scans.stream().filter(scan -> !found.containsKey(keyOf(scan))).toList(),
-                  spareBytes - bytes);
-        });
+    return load(missing(scans), MOST_PREFETCHED_BYTES, (_, _) -> true);
   }
 
   @Override
@@ -378,6 +373,11 @@ public final class Snapshot implements Db {
     return new Snapshot(source, t, schema, lastFamily, imagined, baseT, null, newest);
   }
 
+  /** Returns the same value for a transaction's rules, which keep the facts that they read. */
+  public Snapshot keptIn(Hold hold) {
+    return new Snapshot(source, t, schema, lastFamily, imagined, baseT, null, today, hold);
+  }
+
   /** Returns the schema in which to look for a name that was given after t. */
   private Schema schemaKnowing(Predicate<Schema> knows) {
     Schema held = source.schema();
@@ -399,6 +399,7 @@ public final class Snapshot implements Db {
    */
   private CompletableFuture<Unit> hold(List<Scan> scans, int[] soon, boolean asFields) {
     Pins held = Objects.requireNonNull(pins);
+    Hold room = held.startBatch();
     Fields.Split split =
         asFields && t == baseT
             ? Fields.split(scans, schema, source)
@@ -407,10 +408,25 @@ public final class Snapshot implements Db {
         split.narrow().isEmpty()
             ? CompletableFuture.completedFuture(Map.of())
             : valuesUnlessLarge(split.narrow(), soon);
-    return load(split.whole())
+    Map<Key, History> loaded = new HashMap<>();
+    BiPredicate<Key, History> keeper =
+        (key, history) -> {
+          boolean isKept = room.offer(history);
+          if (isKept) {
+            loaded.put(key, history);
+          }
+          // Small ones that find no room are still worth fetching together, for the cache.
+          return isKept || history.heapBytes() < Hold.LARGE_BYTES;
+        };
+    CompletableFuture<Map<Field, List<Datom>>> counted =
+        fields.thenApply(found -> {
+          room.need(found.values().stream().mapToLong(Snapshot::heapBytes).sum());
+          return found;
+        });
+    return load(split.whole(), Runs.BATCH_BYTES, keeper)
         .thenCombine(
-            fields,
-            (loaded, found) -> {
+            counted,
+            (_, found) -> {
               held.loaded = loaded;
               held.fields = found;
               return Unit.UNIT;
@@ -455,6 +471,36 @@ public final class Snapshot implements Db {
     return Objects.requireNonNull(entityHistory(e, true));
   }
 
+  /** Tells whether an entity's part of a history has to be read through {@link #decode}. */
+  public static boolean isLarge(History history, long e) {
+    return history.heapBytes() >= Turnstile.LEAST_BYTES
+        && history.bytesOf(e) >= Turnstile.LEAST_BYTES;
+  }
+
+  /** Decodes what may be large, and counts it until the same thread next does. */
+  public <T> T decode(Supplier<T> work, ToLongFunction<T> size) {
+    Hurry.beforeSlowWork();
+    return source
+        .readMemory()
+        .decoding
+        .pass(() -> {
+          T decoded = work.get();
+          if (pins != null) {
+            pins.decoded(size.applyAsLong(decoded));
+          }
+          return decoded;
+        });
+  }
+
+  /** Estimates the heap that some datoms take. */
+  public static long heapBytes(List<Datom> datoms) {
+    long bytes = 0;
+    for (Datom datom : datoms) {
+      bytes += Views.heapBytesOf(datom);
+    }
+    return bytes;
+  }
+
   /** Returns null unless the value was fetched without its entity's history. */
   public @Nullable List<Datom> pinnedField(long e, int a) {
     return pins == null || pins.fields.isEmpty() ? null : pins.fields.get(new Field(e, a));
@@ -474,31 +520,48 @@ public final class Snapshot implements Db {
     return missing;
   }
 
-  private CompletableFuture<Map<Key, History>> load(List<Scan> scans) {
-    return load(scans, new HashMap<>());
+  /** Gives a taker the scans' histories, until it returns false or they have reached some size. */
+  private CompletableFuture<Unit> load(
+      List<Scan> scans, long mostBytes, BiPredicate<Key, History> taker) {
+    return new Loading(scans, mostBytes, taker).round();
   }
 
-  /** Loads the scans' keys, and then narrower ones for as long as they prove to be giant. */
-  private CompletableFuture<Map<Key, History>> load(List<Scan> scans, Map<Key, History> found) {
-    Set<Key> keys = new LinkedHashSet<>();
-    for (Scan scan : scans) {
-      Key key = keyOf(scan);
-      while (key != null && found.containsKey(key)) {
-        key = isOneEntity(scan) && found.get(key).isGiant() ? key.narrowedTo(scan.firstE()) : null;
-      }
-      if (key != null) {
-        keys.add(key);
-      }
+  /** Loads some scans' keys, and then narrower ones for as long as they prove to be giant. */
+  private final class Loading {
+    private final List<Scan> scans;
+    private final BiPredicate<Key, History> taker;
+    private final Map<Key, Boolean> isGiant = new HashMap<>();
+    private long spareBytes;
+
+    Loading(List<Scan> scans, long mostBytes, BiPredicate<Key, History> taker) {
+      this.scans = scans;
+      this.taker = taker;
+      this.spareBytes = mostBytes;
     }
-    return then(
-        source.load(keys, baseT),
-        more -> {
-          found.putAll(more);
-          return more.values().stream().anyMatch(History::isGiant)
-                  && heapBytes(found) < Runs.BATCH_BYTES
-              ? load(scans, found)
-              : CompletableFuture.completedFuture(found);
-        });
+
+    CompletableFuture<Unit> round() {
+      Set<Key> keys = new LinkedHashSet<>();
+      for (Scan scan : scans) {
+        Key key = keyOf(scan);
+        while (key != null && isGiant.containsKey(key)) {
+          key = isOneEntity(scan) && isGiant.get(key) ? key.narrowedTo(scan.firstE()) : null;
+        }
+        if (key != null) {
+          keys.add(key);
+        }
+      }
+      return keys.isEmpty()
+          ? Unit.done()
+          : then(
+              source.load(keys, baseT, this::take),
+              _ -> spareBytes > 0 && isGiant.containsValue(true) ? round() : Unit.done());
+    }
+
+    private boolean take(Key key, History history) {
+      isGiant.put(key, history.isGiant());
+      spareBytes = taker.test(key, history) ? spareBytes - history.heapBytes() : 0;
+      return spareBytes > 0;
+    }
   }
 
   /** A backend that blocks must not be called from a future's callback. */
@@ -507,10 +570,6 @@ public final class Snapshot implements Db {
     return first.state() == Future.State.SUCCESS
         ? next.apply(first.resultNow())
         : first.thenCompose(next);
-  }
-
-  private static long heapBytes(Map<Key, History> histories) {
-    return histories.values().stream().mapToLong(History::heapBytes).sum();
   }
 
   /** Returns the key whose history holds a scan, or null if the scan has to be streamed. */
@@ -548,10 +607,9 @@ public final class Snapshot implements Db {
   }
 
   private @Nullable History entityHistory(long e, boolean fetch) {
-    long slice = Key.sliceOf(e);
-    int place = (int) (Ids.family(e) + slice) & (Pins.RECENT - 1);
-    if (pins != null && pins.slices[place] == slice && pins.histories[place] != null) {
-      return pins.histories[place];
+    History recent = pins == null ? null : pins.recent(e);
+    if (recent != null) {
+      return recent;
     }
     if (!isId(e)) {
       return History.EMPTY;
@@ -559,8 +617,8 @@ public final class Snapshot implements Db {
     for (Key key = Key.holding(e); key != null; key = key.narrowedTo(e)) {
       History history = historyOf(key, fetch);
       if (history == null || !history.isGiant()) {
-        if (pins != null && key.kind() != Key.Kind.ENTITY) {
-          pins.remember(place, slice, history);
+        if (pins != null && history != null && key.kind() != Key.Kind.ENTITY) {
+          pins.remember(e, history);
         }
         return history;
       }
@@ -576,7 +634,11 @@ public final class Snapshot implements Db {
     if (history == null && fetch) {
       history = Outlined.call(() -> source.await(source.load(List.of(key), baseT))).get(key);
     }
-    return history == null ? null : imagined.join(key, history);
+    History joined = history == null ? null : imagined.join(key, history);
+    if (joined != null && fetch && pins != null) {
+      pins.use(joined);
+    }
+    return joined;
   }
 
   /** Reads on from the last answer, so that a growing family is streamed only once. */
@@ -600,9 +662,11 @@ public final class Snapshot implements Db {
   }
 
   private Iterator<Datom> longList(Scan field) {
-    return new LongList(
-        () -> scanner().history(field, -1, baseT, imagined.select(field, baseT), _ -> {}),
-        pins == null ? () -> {} : () -> pins.allowance.take(0));
+    return scanner().longList(field, baseT, imagined.select(field, baseT), pinsAllowance());
+  }
+
+  private @Nullable Allowance pinsAllowance() {
+    return pins == null ? null : pins.allowance;
   }
 
   private Scanner scanner() {

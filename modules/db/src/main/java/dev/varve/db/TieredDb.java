@@ -31,6 +31,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -117,7 +118,7 @@ public final class TieredDb implements LiveDb, Backend {
     runs = new NewestRuns(host, first, newestRuns);
     views = new Views(config.viewBytes());
     cache = new HistoryCache(this::tiers, runs, config, metrics);
-    scanner = new Scanner(host, this::tiers, runs, views);
+    scanner = new Scanner(host, this::tiers, runs, views, readMemory);
     this.readMemory = readMemory;
     sieves = new Sieves(this, config, metrics);
     fields = new Fields(this::tiers, runs, config, metrics);
@@ -198,6 +199,8 @@ public final class TieredDb implements LiveDb, Backend {
   public synchronized void release() {
     released = true;
     heap.forget(CACHES);
+    // A slow scan may keep this for long, but not what no budget counts any more.
+    resize(0);
     heap.hold(HELD, 0);
   }
 
@@ -247,8 +250,9 @@ public final class TieredDb implements LiveDb, Backend {
   }
 
   @Override
-  public CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t) {
-    return cache.load(keys, t);
+  public CompletableFuture<Unit> load(
+      Collection<Key> keys, long t, BiPredicate<Key, History> taker) {
+    return cache.load(keys, t, taker);
   }
 
   @Override
@@ -260,7 +264,7 @@ public final class TieredDb implements LiveDb, Backend {
     }
     long sweptT = Math.min(t, now.sweptT());
     // Whoever reads those keys next joins this fetch, and hears of its failure.
-    var _ = cache.load(alongside, t);
+    var _ = cache.load(alongside, t, (_, _) -> true);
     return runs.read(newest -> newest.tAt(instantMicros))
         .thenApply(found -> Math.min(found, sweptT));
   }

@@ -98,6 +98,15 @@ class GiantClaimTest {
   }
 
   @Test
+  void itIsNotReadWholeToLearnThatItExists() {
+    storage.flush(ledger.frames, ledger.schema(ledger.t()));
+    Db db = open(1 << 20);
+
+    assertThat(Pull.pull(db, PullPattern.parse("[:party/name]"), CLAIM)).isEmpty();
+    assertThat(db.attributesOf(CLAIM)).containsExactlyInAnyOrder(Ledger.NUMBER, Ledger.NOTES);
+  }
+
+  @Test
   void whatCannotFitAloneIsTooLarge() {
     storage.flush(ledger.frames, ledger.schema(ledger.t()));
     Db db = open(3 << 20);

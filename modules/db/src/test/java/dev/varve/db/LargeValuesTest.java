@@ -34,10 +34,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A folder of documents that together are far more than one batch may hold. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -111,7 +111,6 @@ class LargeValuesTest {
   }
 
   @Test
-  @ExpectedToFail("C2: the histories that a read holds are charged to no allowance")
   void whatAReadHoldsIsCounted() {
     Db db = storage.open(DbConfig.defaults()).latest();
     try (Allowance allowance = db.allowance()) {
@@ -123,6 +122,69 @@ class LargeValuesTest {
 
       assertThat(host.metrics().values().get("db_read_bytes")).isGreaterThan(LENGTH);
     }
+  }
+
+  @Test
+  void aCrowdSharesWhatIsTheSameAndIsRefusedWhatDoesNotFit() {
+    Db db = storage.open(withReadBytes(10 << 20)).latest();
+    List<Allowance> crowd = Stream.generate(db::allowance).limit(DOCUMENTS).toList();
+
+    crowd.forEach(read -> nameOf(documents.getFirst(), db, read));
+    assertThat(heldBytes()).isBetween(1.0 * LENGTH, 2.0 * LENGTH);
+
+    assertThatThrownBy(() ->
+            IntStream.range(0, DOCUMENTS).forEach(i -> nameOf(documents.get(i), db, crowd.get(i))))
+        .hasMessageContaining("other reads leave too little");
+    assertThat(heldBytes()).isLessThanOrEqualTo(10 << 20);
+    crowd.forEach(Allowance::close);
+    assertThat(heldBytes()).isZero();
+  }
+
+  @Test
+  void aReadAloneIsNeverRefusedForWhatItFetches() {
+    Db db = storage.open(withReadBytes(LENGTH / 2)).latest();
+
+    assertThat(
+            Pull.pull(
+                db, PullPattern.parse("[{:party/friends [:party/name :claim/tags]}]"), FOLDER))
+        .containsValue(
+            documents.stream().map(e -> Map.of(new Keyword("party/name"), "scan " + e)).toList());
+    assertThat(heldBytes()).isZero();
+  }
+
+  @Test
+  void whatAScopePinsEndsWithIt() {
+    Db db = storage.open(DbConfig.defaults()).latest();
+    try (Allowance read = db.allowance()) {
+      try (var _ = read.scope()) {
+        nameOf(documents.getFirst(), db, read);
+        assertThat(heldBytes()).isPositive();
+      }
+      assertThat(heldBytes()).isZero();
+    }
+  }
+
+  @Test
+  void theBlocksThatAScanHoldsAreCounted() {
+    Db db = storage.open(DbConfig.defaults()).latest();
+    try (Allowance read = db.allowance()) {
+      Iterator<Datom> bodies = new Batches(db, read).db.scan(Scan.attribute(BODY));
+      bodies.next();
+      assertThat(heldBytes()).isGreaterThan(LENGTH);
+    }
+    assertThat(heldBytes()).isZero();
+  }
+
+  private void nameOf(long e, Db db, Allowance read) {
+    assertThat(new Batches(db, read).db.facts(e, NAME)).hasSize(1);
+  }
+
+  private double heldBytes() {
+    return host.metrics().values().get("db_read_bytes");
+  }
+
+  private static DbConfig withReadBytes(long bytes) {
+    return new DbConfig(96 << 20, 1 << 20, 1 << 18, 1 << 15, 1 << 14, bytes);
   }
 
   @Test

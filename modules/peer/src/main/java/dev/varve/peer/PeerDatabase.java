@@ -10,6 +10,7 @@ import dev.varve.api.HistoryRequest;
 import dev.varve.api.Query;
 import dev.varve.api.QueryResult;
 import dev.varve.api.Records;
+import dev.varve.db.Allowance;
 import dev.varve.db.Db;
 import dev.varve.db.Lookups;
 import dev.varve.db.Snapshot;
@@ -251,7 +252,7 @@ final class PeerDatabase implements Database {
       numbering().checkEntities(entity, shared.numbersFrom());
       Db db = present("read an entity");
       long e = db.resolve(entity);
-      return e == Ids.NONE || db.facts(e).isEmpty() ? null : new PeerEntity(db, lineage(), time, e);
+      return e == Ids.NONE || !db.exists(e) ? null : new PeerEntity(db, lineage(), time, e);
     });
   }
 
@@ -327,16 +328,18 @@ final class PeerDatabase implements Database {
   public Speculation with(TxRequest request) {
     return time.read(() -> {
       Db db = db();
-      Frame frame =
-          shared
-              .rules()
-              .speculate(
-                  db,
-                  numbering().checkedSpeculation(request, shared.numbersFrom()),
-                  shared.host().name(),
-                  shared.host().wallMicros(),
-                  origin.position().live());
-      return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
+      try (Allowance allowance = db.allowance()) {
+        Frame frame =
+            shared
+                .rules()
+                .speculate(
+                    ((Snapshot) db).keptIn(allowance.hold()),
+                    numbering().checkedSpeculation(request, shared.numbersFrom()),
+                    shared.host().name(),
+                    shared.host().wallMicros(),
+                    origin.position().live());
+        return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
+      }
     });
   }
 

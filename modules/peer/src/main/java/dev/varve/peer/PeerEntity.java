@@ -48,10 +48,8 @@ record PeerEntity(Db db, PeerDatabase.Lineage lineage, TimeLimit time, long id) 
 
   @Override
   public List<Keyword> attributes() {
-    return time.read(() -> db.facts(id)).stream()
-        .map(datom -> db.schema().attributeOf(datom.a()).ident())
-        .distinct()
-        .toList();
+    return time.read(() ->
+        db.attributesOf(id).sorted().mapToObj(a -> db.schema().attributeOf(a).ident()).toList());
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,11 @@ record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
   @Override
   public List<Datom> facts(long e, int a) {
     return whole.facts(e, a).stream().filter(this::isNew).toList();
+  }
+
+  @Override
+  public IntStream attributesOf(long e) {
+    return whole.attributesOf(e).filter(a -> scan(Scan.entity(e, a)).hasNext());
   }
 
   @Override

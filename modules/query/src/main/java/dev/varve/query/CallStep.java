@@ -60,10 +60,12 @@ final class CallStep implements Step {
     for (int from = 0; from < rows.size(); from += PatternJoin.FETCH_TOGETHER) {
       List<@Nullable Object[]> some =
           rows.subList(from, Math.min(rows.size(), from + PatternJoin.FETCH_TOGETHER));
-      Db near =
-          db != null && call.function().readsDatabase() && some.size() > 1 ? fetch(db, some) : db;
-      for (@Nullable Object[] row : some) {
-        run(row, near, out);
+      try (var _ = context.budget().allowance().scope()) {
+        Db near =
+            db != null && call.function().readsDatabase() && some.size() > 1 ? fetch(db, some) : db;
+        for (@Nullable Object[] row : some) {
+          run(row, near, out);
+        }
       }
     }
   }

@@ -136,13 +136,15 @@ final class Checks {
     for (int from = 0; from < entities.size(); from += PatternJoin.FETCH_TOGETHER) {
       List<Given> some =
           entities.subList(from, Math.min(entities.size(), from + PatternJoin.FETCH_TOGETHER));
-      Db near =
-          some.size() == 1
-              ? db
-              : context
-                  .budget()
-                  .fetch(db, Lookups.scans(db, some.stream().map(Given::raw).toList()));
-      some.forEach(entity -> Probe.entity(near, entity));
+      try (var _ = context.budget().allowance().scope()) {
+        Db near =
+            some.size() == 1
+                ? db
+                : context
+                    .budget()
+                    .fetch(db, Lookups.scans(db, some.stream().map(Given::raw).toList()));
+        some.forEach(entity -> Probe.entity(near, entity));
+      }
     }
   }
 

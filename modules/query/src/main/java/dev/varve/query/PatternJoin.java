@@ -272,7 +272,9 @@ final class PatternJoin implements Step {
   }
 
   Iterator<Datom> walk(Scan scan) {
-    return read(budget.fetch(db, List.of(scan)), scan, Sieve.OPEN, null);
+    try (var _ = budget.allowance().scope()) {
+      return read(budget.fetch(db, List.of(scan)), scan, Sieve.OPEN, null);
+    }
   }
 
   static long bytes(Datom datom) {
@@ -293,11 +295,15 @@ final class PatternJoin implements Step {
     }
     Scan walk = probes.size() > 1 ? walkIfCheaper(probes) : null;
     if (walk != null) {
-      walk(walk, probes, sieve, out);
+      try (var _ = budget.allowance().scope()) {
+        walk(walk, probes, sieve, out);
+      }
       return;
     }
     for (int from = 0; from < probes.size(); from += FETCH_TOGETHER) {
-      seek(probes.subList(from, Math.min(probes.size(), from + FETCH_TOGETHER)), sieve, out);
+      try (var _ = budget.allowance().scope()) {
+        seek(probes.subList(from, Math.min(probes.size(), from + FETCH_TOGETHER)), sieve, out);
+      }
     }
   }
 

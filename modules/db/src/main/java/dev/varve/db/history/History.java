@@ -175,6 +175,26 @@ public final class History {
     return bytes;
   }
 
+  /** Lists the attributes for which an entity has datoms, which need not hold at t. */
+  public List<Attribute> attributesOf(long e, long t, Schema schema) {
+    List<Attribute> attributes = new ArrayList<>();
+    Attributes at = new Attributes(t, schema);
+    at.open(this, e);
+    for (Attribute attribute; (attribute = at.next()) != null; ) {
+      attributes.add(attribute);
+    }
+    return attributes;
+  }
+
+  /** Returns how much of {@link #heapBytes} is one entity's. */
+  public int bytesOf(long e) {
+    int bytes = 0;
+    for (Layer layer : layers) {
+      bytes += layer.bytesOf(e);
+    }
+    return bytes;
+  }
+
   /** Returns what holds at t for one entity and one attribute or all, by attribute and value. */
   public List<Datom> facts(long e, int a, long t, Schema schema) {
     Layer.Groups groups = groups(e);

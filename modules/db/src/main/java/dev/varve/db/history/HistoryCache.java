@@ -12,17 +12,20 @@ import dev.varve.model.Datom;
 import dev.varve.model.Schema;
 import dev.varve.runtime.FifoCache;
 import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +97,22 @@ public final class HistoryCache {
   /** A stretch that is missing between an entry and novelty. */
   private record Gap(Entry entry, long afterT, CompletableFuture<Entry> filled) {}
 
+  /** One call of {@link #load}. */
+  private static final class Load {
+    final long t;
+    private final BiPredicate<Key, History> taker;
+    volatile boolean hasEnough;
+
+    Load(long t, BiPredicate<Key, History> taker) {
+      this.t = t;
+      this.taker = taker;
+    }
+
+    synchronized void give(Key key, History history) {
+      hasEnough = hasEnough || !taker.test(key, history);
+    }
+  }
+
   public HistoryCache(Supplier<Tiers> tiers, NewestRuns runs, DbConfig config, Metrics metrics) {
 
     this.tiers = tiers;
@@ -132,8 +151,9 @@ public final class HistoryCache {
   }
 
   /** As {@link dev.varve.db.Backend#load}. */
-  public CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t) {
-    return round(keys.stream().map(HistoryCache::origin).toList(), t, new HashMap<>());
+  public CompletableFuture<Unit> load(
+      Collection<Key> keys, long t, BiPredicate<Key, History> taker) {
+    return round(keys.stream().map(HistoryCache::origin).toList(), new Load(t, taker));
   }
 
   /** As {@link TieredDb#caughtUp}. */
@@ -165,43 +185,55 @@ public final class HistoryCache {
    * Goes on from entries that the caller holds, so it ends even if the cache keeps nothing. A fetch
    * can fall short of t only by having started before t was indexed, or by leaving the key out.
    */
-  private CompletableFuture<Map<Key, History>> round(
-      List<Entry> held, long t, Map<Key, History> found) {
+  private CompletableFuture<Unit> round(Collection<Entry> held, Load load) {
     Tiers now = tiers.get();
     List<Gap> gaps = new ArrayList<>();
-    List<CompletableFuture<Entry>> awaited = new ArrayList<>();
-    long bytes = found.values().stream().mapToLong(History::heapBytes).sum();
+    List<CompletableFuture<?>> awaited = new ArrayList<>();
+    Queue<Entry> stillShort = new ConcurrentLinkedQueue<>();
     try {
       for (Entry own : held) {
-        if (bytes >= Runs.BATCH_BYTES) {
-          break;
-        }
-        Entry cached = cached(own.key);
-        boolean better = cached != null && coverage(cached, now) >= own.coversT;
-        Entry entry = cached != null && better ? cached : own;
-        long coversT = better ? coverage(entry, now) : entry.coversT;
-        History history = reach(entry, coversT, t, now);
-        if (history != null) {
-          found.put(entry.key, history);
-          bytes += history.heapBytes();
+        Gap gap = give(own, load, now);
+        if (gap == null) {
           continue;
         }
-        CompletableFuture<Entry> filled = new CompletableFuture<>();
-        CompletableFuture<Entry> started = inFlight.putIfAbsent(entry.key, filled);
-        awaited.add(started == null ? filled : started);
+        CompletableFuture<Entry> started = inFlight.putIfAbsent(own.key, gap.filled);
         if (started == null) {
-          gaps.add(new Gap(entry, coversT, filled));
+          gaps.add(gap);
         }
+        // Each is passed on as it lands, or it would be kept uncounted until the slowest has.
+        awaited.add(
+            (started == null ? gap.filled : started)
+                .thenAccept(landed -> {
+                  if (give(landed, load, tiers.get()) != null) {
+                    stillShort.add(landed);
+                  }
+                }));
       }
     } finally {
       fetch(gaps, now.indexedT());
     }
     if (awaited.isEmpty()) {
-      return CompletableFuture.completedFuture(found);
+      return Unit.done();
     }
     return CompletableFuture.allOf(awaited.toArray(new CompletableFuture<?>[0]))
-        .thenCompose(
-            _ -> round(awaited.stream().map(CompletableFuture::resultNow).toList(), t, found));
+        .thenCompose(_ -> round(stillShort, load));
+  }
+
+  /** Gives a load a key's history if it wants more, or returns what has to be fetched first. */
+  private @Nullable Gap give(Entry own, Load load, Tiers now) {
+    if (load.hasEnough) {
+      return null;
+    }
+    Entry cached = cached(own.key);
+    boolean better = cached != null && coverage(cached, now) >= own.coversT;
+    Entry entry = cached != null && better ? cached : own;
+    long coversT = better ? coverage(entry, now) : entry.coversT;
+    History history = reach(entry, coversT, load.t, now);
+    if (history == null) {
+      return new Gap(entry, coversT, new CompletableFuture<>());
+    }
+    load.give(entry.key, history);
+    return null;
   }
 
   private void fetch(List<Gap> gaps, long upToT) {
@@ -259,7 +291,7 @@ public final class HistoryCache {
           }
           if (ended.size() < gaps.size()) {
             fetchSome(
-                gaps.subList(ended.size(), gaps.size()),
+                List.copyOf(gaps.subList(ended.size(), gaps.size())),
                 reads.subList(ended.size(), reads.size()),
                 leftBytes);
           }

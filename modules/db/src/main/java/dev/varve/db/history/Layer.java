@@ -218,7 +218,12 @@ public final class Layer {
     }
   }
 
-  int heapBytes() {
+  int bytesOf(long e) {
+    int place = find(e);
+    return place < 0 ? 0 : starts[place + 1] - starts[place];
+  }
+
+  public int heapBytes() {
     return 104 + 12 * entities.length + bytes.length;
   }
 

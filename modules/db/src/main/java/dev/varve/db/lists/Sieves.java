@@ -242,10 +242,10 @@ public final class Sieves {
             "db-spans",
             () -> {
               Spans spans = new Spans(t);
-              spans.fill(source.scanner.history(scan(key), 0, t, List.of(), _ -> {}), t);
+              spans.fill(source.scanner.history(scan(key), 0, t, List.of(), null), t);
               // A long scan ends far behind a busy log.
               long laterT = source.tiers().t();
-              spans.fill(source.scanner.history(scan(key), t, laterT, List.of(), _ -> {}), laterT);
+              spans.fill(source.scanner.history(scan(key), t, laterT, List.of(), null), laterT);
               kept.merge(key, spans, (_, newer) -> newer);
               scanned.increment();
               return spans;

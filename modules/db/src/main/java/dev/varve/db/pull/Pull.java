@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.BitMixer;
 import dev.varve.db.Allowance;
 import dev.varve.db.Batches;
 import dev.varve.db.Db;
+import dev.varve.db.Hold;
 import dev.varve.db.Snapshot;
 import dev.varve.db.history.History;
 import dev.varve.db.novelty.Views;
@@ -92,7 +93,9 @@ public final class Pull {
   /** As {@link #pullMany}, for a caller that holds the results within an allowance of its own. */
   public static List<@Nullable Map<Keyword, Object>> pullWithin(
       Allowance allowance, Db db, PullPattern pattern, long... entities) {
-    return new Pull(db, allowance).roots(PullPlan.of(db, pattern), entities);
+    try (var _ = allowance.scope()) {
+      return new Pull(db, allowance).roots(PullPlan.of(db, pattern), entities);
+    }
   }
 
   /** Returns the attributes that a pattern reads of its own entity, unless it reads them all. */
@@ -249,6 +252,13 @@ public final class Pull {
     int base = rows.start(trail.e(), plan);
     if (history.isGiant()) {
       readApart(trail, base);
+    } else if (snapshot != null && Snapshot.isLarge(history, trail.e())) {
+      snapshot.decode(
+          () -> {
+            rows.readOpened(plan, base);
+            return rows;
+          },
+          read -> read.valueBytes + read.listBytes(base));
     } else {
       rows.readOpened(plan, base);
     }
@@ -275,7 +285,7 @@ public final class Pull {
       }
     }
     Row row = rows.finish(plan, base, first);
-    return exists || trail.parent() != null || !db.facts(trail.e()).isEmpty() ? row : null;
+    return exists || trail.parent() != null || db.exists(trail.e()) ? row : null;
   }
 
   private void readApart(Trail trail, int base) {
@@ -429,7 +439,7 @@ public final class Pull {
         values.add(value);
       }
       if (holes.size() - holesBefore >= Batches.SIZE) {
-        settle(values.subList(settled, values.size()), holesBefore);
+        settle(values.subList(settled, values.size()), holesBefore, history);
         settled = values.size();
       }
     }
@@ -447,8 +457,11 @@ public final class Pull {
   }
 
   /** Finishes a stretch of a long list now, so that a giant result is never held twice. */
-  private void settle(List<Object> entities, int firstHole) {
-    fillHoles(firstHole);
+  private void settle(List<Object> entities, int firstHole, History ofList) {
+    try (Hold kept = batches.allowance.hold()) {
+      kept.need(ofList);
+      fillHoles(firstHole);
+    }
     List<Object> finished = Hole.finishAll(entities);
     entities.clear();
     entities.addAll(finished);

@@ -1,5 +1,6 @@
 package dev.varve.db.pull;
 
+import dev.varve.db.Snapshot;
 import dev.varve.db.history.Attributes;
 import dev.varve.db.history.History;
 import dev.varve.db.novelty.Views;
@@ -103,6 +104,18 @@ final class RowBuilder {
       int place = Arrays.binarySearch(plan.selected, a);
       add(attribute, stored(attribute, facts.subList(start, end)), place < 0 ? -1 : base + place);
     }
+  }
+
+  /** Returns the heap that the lists take which have just been read, from a base on. */
+  @SuppressWarnings("unchecked")
+  long listBytes(int base) {
+    long bytes = 0;
+    for (int i = base; i < top; i++) {
+      if (stack[i] instanceof List<?> list && !list.isEmpty() && list.getFirst() instanceof Datom) {
+        bytes += Snapshot.heapBytes((List<Datom>) list);
+      }
+    }
+    return bytes;
   }
 
   /** Adds a pair, or replaces the value of the same key at or after a place. */

@@ -7,6 +7,7 @@ import dev.varve.model.Schema;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -86,6 +87,15 @@ public interface Runs {
    * attribute, though slowly in runs that were written before it was indexed.
    */
   Iterator<Datom> scan(Read read);
+
+  /**
+   * As {@link #scan(Read)}.
+   *
+   * @param room is told what the scan will hold before it fetches or sorts much, and may throw
+   */
+  default Iterator<Datom> scan(Read read, LongConsumer room) {
+    return scan(read);
+  }
 
   /**
    * Fetches the last datom of an entity's attribute up to t, as a list of one or none, with one

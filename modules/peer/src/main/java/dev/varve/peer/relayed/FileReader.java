@@ -3,6 +3,7 @@ package dev.varve.peer.relayed;
 import static dev.varve.feed.CacheFile.BLOCK_BYTES;
 import static dev.varve.feed.CacheFile.PAGE_BYTES;
 
+import dev.varve.db.Turnstile;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.history.Layer;
@@ -33,6 +34,7 @@ public final class FileReader implements AutoCloseable {
   private final SharedMemory.Reader file;
   private final FileDates dates;
   private final FileNews news;
+  private final Turnstile large = new Turnstile();
   private final LongAdder hits;
   private final LongAdder misses;
   private final LongAdder doubts;
@@ -169,9 +171,20 @@ public final class FileReader implements AutoCloseable {
         afterT = lastT;
       }
     }
+    int firstLacking = first;
+    History later =
+        starts[count] - starts[first] < Turnstile.LEAST_BYTES
+            ? copyLayers(record, first, starts, checksums)
+            : large.<@Nullable History>pass(
+                () -> copyLayers(record, firstLacking, starts, checksums));
+    return later == null ? null : new Found(key, afterT, Math.max(fileT, lastT), later);
+  }
+
+  private @Nullable History copyLayers(ByteReader runs, int first, int[] starts, int[] checksums) {
+    int count = checksums.length;
     int from = starts[first];
     byte[] bytes = new byte[starts[count] - from];
-    if (!copyRuns(record, from, bytes)) {
+    if (!copyRuns(runs, from, bytes)) {
       return null;
     }
     ByteReader copied = new ByteReader(bytes);
@@ -183,7 +196,7 @@ public final class FileReader implements AutoCloseable {
       }
       layers.add(Layer.read(copied, (_, length) -> copied.readRaw(length)));
     }
-    return new Found(key, afterT, Math.max(fileT, lastT), History.of(layers));
+    return History.of(layers);
   }
 
   /** Fills an array with what a record's runs of pages hold from a place on. */

@@ -1,6 +1,7 @@
 package dev.varve.peer.relayed;
 
 import dev.varve.db.Backend;
+import dev.varve.db.Hold;
 import dev.varve.db.ReadMemory;
 import dev.varve.db.TieredDb;
 import dev.varve.db.history.History;
@@ -33,13 +34,13 @@ import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.FifoCache;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,31 +192,45 @@ final class RelayedDb implements Backend {
   }
 
   @Override
-  public CompletableFuture<Map<Key, History>> load(Collection<Key> keys, long t) {
-    Map<Key, History> found = new HashMap<>();
+  public CompletableFuture<Unit> load(
+      Collection<Key> keys, long t, BiPredicate<Key, History> taker) {
     Map<Key, Held> missing = new LinkedHashMap<>();
-    long bytes = 0;
-    for (Iterator<Key> left = keys.iterator(); left.hasNext() && bytes < Runs.BATCH_BYTES; ) {
-      Key key = left.next();
+    for (Key key : keys) {
       Held held = cache.get(key);
       History history = held.coversT() >= t ? held.history() : copy(key, held, t);
-      if (history != null) {
-        found.put(key, history);
-        bytes += history.heapBytes();
-      } else {
+      if (history == null) {
         missing.put(key, held);
+      } else if (!taker.test(key, history)) {
+        return Unit.done();
       }
     }
     // A transaction's own facts are few, so waiting for another's fetch of them saves nothing.
-    Key sole = missing.size() == 1 && found.isEmpty() ? missing.keySet().iterator().next() : null;
+    Key sole = missing.size() == 1 && keys.size() == 1 ? keys.iterator().next() : null;
     if (sole != null && !Ids.isTransaction(sole.scan().firstE())) {
-      return CompletableFuture.completedFuture(loadOne(sole, t));
+      var _ = taker.test(sole, loadOne(sole, t));
+    } else {
+      // A reply is limited in size, so it may take several.
+      boolean wantsMore = true;
+      while (wantsMore && !missing.isEmpty()) {
+        wantsMore = pass(fetchSome(missing, t), missing, taker);
+      }
     }
-    return CompletableFuture.completedFuture(fetchAll(missing, t, found, bytes));
+    return Unit.done();
+  }
+
+  /** Gives a taker those of some histories that were missing, and tells whether it wants more. */
+  private static boolean pass(
+      Map<Key, History> fetched, Map<Key, Held> missing, BiPredicate<Key, History> taker) {
+    for (Map.Entry<Key, History> each : fetched.entrySet()) {
+      if (missing.remove(each.getKey()) != null && !taker.test(each.getKey(), each.getValue())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Joins the fetch of a key that is under way, or a crowd would each be sent a large history. */
-  private Map<Key, History> loadOne(Key key, long t) {
+  private History loadOne(Key key, long t) {
     CompletableFuture<Held> own = new CompletableFuture<>();
     Held held = cache.get(key);
     try {
@@ -226,41 +242,43 @@ final class RelayedDb implements Backend {
         }
         // One who lacks only the newest part goes on alone.
         if (shared == null || (shared.coversT() >= 0 && held.coversT() < t)) {
-          History history =
-              fetchAll(new HashMap<>(Map.of(key, held)), t, new HashMap<>(), 0).get(key);
+          History history = fetchSome(Map.of(key, held), t).get(key);
           held = new Held(Objects.requireNonNull(history), history.isGiant() ? Long.MAX_VALUE : t);
         }
       }
-      return Map.of(key, held.history());
+      return held.history();
     } finally {
       underWay.remove(key, own);
       own.complete(held.coversT() >= t ? held : Held.NOTHING);
     }
   }
 
-  private Map<Key, History> fetchAll(
-      Map<Key, Held> missing, long t, Map<Key, History> found, long foundBytes) {
-    long bytes = foundBytes;
-    // A reply is limited in size, so it may take several.
-    while (!missing.isEmpty() && bytes < Runs.BATCH_BYTES) {
-      // Another thread may still be making the same read once this has gone on.
-      Map<Key, Held> asked = new LinkedHashMap<>(missing);
-      Map<Key, History> more =
-          relays.read(
-              relay -> fetch(relay, asked, t, null).histories,
-              () -> await(direct.reaching(t).load(asked.keySet(), t)));
-      if (Collections.disjoint(more.keySet(), missing.keySet())) {
-        throw new VarveException(
-            ErrorCode.INTERNAL, "a reply has none of the histories that were asked for");
-      }
-      for (Map.Entry<Key, History> each : more.entrySet()) {
-        if (missing.remove(each.getKey()) != null) {
-          found.put(each.getKey(), each.getValue());
-          bytes += each.getValue().heapBytes();
-        }
-      }
+  /** Returns at least one of some histories, and perhaps others that were not asked for. */
+  private Map<Key, History> fetchSome(Map<Key, Held> missing, long t) {
+    // Another thread may still be making the same read once this has gone on.
+    Map<Key, Held> asked = new LinkedHashMap<>(missing);
+    Map<Key, History> some =
+        relays.read(
+            relay -> fetch(relay, asked, t, null).histories,
+            () -> fetchDirectly(asked.keySet(), t));
+    if (Collections.disjoint(some.keySet(), asked.keySet())) {
+      throw new VarveException(
+          ErrorCode.INTERNAL, "a reply has none of the histories that were asked for");
     }
-    return found;
+    return some;
+  }
+
+  private Map<Key, History> fetchDirectly(Collection<Key> keys, long t) {
+    Map<Key, History> some = new LinkedHashMap<>();
+    try (Hold room = readMemory.hold()) {
+      BiPredicate<Key, History> taker =
+          (key, history) -> {
+            some.put(key, history);
+            return room.offer(history) && room.bytes() < Runs.BATCH_BYTES;
+          };
+      await(direct.reaching(t).load(keys, t, taker));
+    }
+    return some;
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +85,7 @@ public final class LongValues {
    * Replaces pointers with their values, at one round trip for each batch of rows. Large values are
    * fetched a few at a time as they are reached, and none is copied.
    */
-  public static Cursor resolved(Cursor all, List<OpenRun> runs) {
+  public static Cursor resolved(Cursor all, List<OpenRun> runs, LongConsumer room) {
     return new Cursor() {
       private final Deque<Stretch> unstarted = new ArrayDeque<>();
       private int batchRows = FIRST_BATCH_ROWS;
@@ -106,7 +107,7 @@ public final class LongValues {
           return true;
         }
         if (!unstarted.isEmpty() && unstarted.getFirst().pointers.getFirst() == i) {
-          startSome(unstarted);
+          startSome(unstarted, room);
         }
         return follow(stretch.resolve(batch, i));
       }
@@ -156,13 +157,14 @@ public final class LongValues {
     }
   }
 
-  private static void startSome(Deque<Stretch> unstarted) {
+  private static void startSome(Deque<Stretch> unstarted, LongConsumer room) {
     LargeBlocks.Tally tally = new LargeBlocks.Tally();
     List<BlockStream> streams = new ArrayList<>();
     while (!unstarted.isEmpty() && !tally.isFull()) {
       streams.add(unstarted.remove().blocks());
       tally.add(streams.getLast());
     }
+    tally.report(room);
     BlockStream.start(streams, tally.share(BlockStream.FIRST_READ_BYTES));
   }
 

@@ -9,17 +9,21 @@ import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentReader;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Storage and the cache in front of it, as the open runs of one reader share them. */
 public final class BlockFetcher {
+  /** A block is received, decompressed and put in rows. */
+  private static final int COPIES_OF_BLOCK = 3;
+
   public final Host host;
   public final SegmentReader reader;
   final BlockCache cache;
 
   /** Bounds the {@link LargeBlocks} that all short reads are fetching. */
-  final Room largeBlocks = new Room(2 * LargeBlocks.TOGETHER_BYTES);
+  private final Room largeBlocks = new Room(2 * LargeBlocks.TOGETHER_BYTES);
 
   /** Takes its memory from the cache of blocks. */
   public final Residents wholes;
@@ -27,6 +31,7 @@ public final class BlockFetcher {
   private final LongAdder requests;
   private final LongAdder blocks;
   private final LongAdder bytes;
+  private long largeBytes;
 
   public BlockFetcher(Host host, SegmentReader reader, long cacheBytes) {
     this.host = host;
@@ -44,6 +49,27 @@ public final class BlockFetcher {
     this.requests = host.metrics().counter("run_fetches", "Batches of block requests sent");
     this.blocks = host.metrics().counter("run_fetched_blocks", "Blocks fetched from storage");
     this.bytes = host.metrics().counter("run_fetched_bytes", "Bytes of the blocks fetched");
+  }
+
+  /** Does work that fetches and decodes so many bytes of large blocks, once there is room. */
+  <T> CompletableFuture<T> withLarge(long blockBytes, Callable<T> work) {
+    return largeBlocks
+        .enter(blockBytes)
+        .thenCompose(_ ->
+            host.spawn(() -> {
+              count(blockBytes);
+              try {
+                return work.call();
+              } finally {
+                count(-blockBytes);
+              }
+            }))
+        .whenComplete((_, _) -> largeBlocks.leave(blockBytes));
+  }
+
+  private synchronized void count(long blockBytes) {
+    largeBytes += blockBytes;
+    host.heap().hold("large blocks", COPIES_OF_BLOCK * largeBytes);
   }
 
   /** Keeps the blocks of short reads. A scan's are not kept, so it evicts nothing. */

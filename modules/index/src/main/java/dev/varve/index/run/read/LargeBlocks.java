@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * Says that an extent most likely has blocks of large values. A request brings one whole block
@@ -22,6 +23,7 @@ public record LargeBlocks(long bytes, boolean isEach) {
   private static final long USUAL_SEGMENT_BYTES = 4 << 20;
   private static final long LEAST_BYTES = 128 << 10;
   private static final int FEW_ROWS = 16;
+  private static final int COPIES_IN_SCAN = 4;
 
   /** Finds the extents with very few rows to a block, and the full segments with too few blocks. */
   static IdentityHashMap<Extent, LargeBlocks> find(RunRef run, List<Extent> extents) {
@@ -62,6 +64,15 @@ public record LargeBlocks(long bytes, boolean isEach) {
 
     public boolean isFull() {
       return largeBytes + streams * USUAL_BLOCK_BYTES >= TOGETHER_BYTES;
+    }
+
+    /**
+     * Says what the large blocks will take, if there are any. A scan also reads ahead and decodes.
+     */
+    public void report(LongConsumer room) {
+      if (largeBytes > 0) {
+        room.accept(largeBytes + COPIES_IN_SCAN * Math.min(largeBytes, USUAL_SEGMENT_BYTES));
+      }
     }
 
     long largeBytes() {

@@ -15,6 +15,7 @@ import dev.varve.model.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class ReadPlan {
   private final Schema schema;
   private final @Nullable FilterCache filters;
   private final int sortBytes;
+  private LongConsumer room = _ -> {};
   private final List<BlockStream> streams = new ArrayList<>();
   private boolean fetchesLater;
 
@@ -39,6 +41,9 @@ public final class ReadPlan {
   /** Plans one read and starts it. */
   public Cursor cursor(Runs.Read read) {
     Cursor cursor = add(read);
+    LargeBlocks.Tally tally = new LargeBlocks.Tally();
+    streams.forEach(tally::add);
+    tally.report(room);
     start(BlockStream.FIRST_READ_BYTES);
     return cursor;
   }
@@ -131,7 +136,7 @@ public final class ReadPlan {
     }
     fetchesLater |= !pointing.isEmpty();
     Cursor stored = stored(read, wanted);
-    return pointing.isEmpty() ? stored : LongValues.resolved(stored, pointing);
+    return pointing.isEmpty() ? stored : LongValues.resolved(stored, pointing, room);
   }
 
   /** The schema, not the runs, says what AVET holds, so that merges change no answer. */
@@ -172,13 +177,19 @@ public final class ReadPlan {
     } else {
       fetchesLater = true;
       Runs.Read unsorted = as(read, Index.AEVT, a);
-      rest = new SortingCursor(() -> over(lacking).cursor(unsorted), sortBytes);
+      rest = new SortingCursor(() -> over(lacking).cursor(unsorted), sortBytes, room);
     }
     return Cursor.merge(Order.AVET, List.of(found, rest));
   }
 
   private ReadPlan over(List<OpenRun> some) {
-    return new ReadPlan(some, schema, filters, sortBytes);
+    return new ReadPlan(some, schema, filters, sortBytes).within(room);
+  }
+
+  /** Takes what {@link Runs#scan(Runs.Read, LongConsumer)} does. */
+  ReadPlan within(LongConsumer newRoom) {
+    room = newRoom;
+    return this;
   }
 
   private static Runs.Read as(Runs.Read read, Index index, int a) {

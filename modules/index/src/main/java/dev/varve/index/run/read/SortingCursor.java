@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.sorting.IndirectSort;
 import dev.varve.index.run.format.Order;
 import dev.varve.index.run.format.Rows;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -16,12 +17,14 @@ final class SortingCursor extends Cursor {
 
   private final Supplier<Cursor> input;
   private final int limitBytes;
+  private final LongConsumer room;
   private Cursor sorted = Cursor.merge(Order.AVET, List.of());
   private boolean more = true;
 
-  SortingCursor(Supplier<Cursor> input, int limitBytes) {
+  SortingCursor(Supplier<Cursor> input, int limitBytes, LongConsumer room) {
     this.input = input;
     this.limitBytes = limitBytes;
+    this.room = room;
   }
 
   @Override
@@ -39,13 +42,20 @@ final class SortingCursor extends Cursor {
     more = false;
     Rows kept = new Rows();
     int ceiling = 0;
+    long reportedBytes = 0;
     for (Cursor all = input.get(); all.next(); ) {
       if ((rows.size > 0 && Order.AVET.compare(all.rows, all.at, rows, at) <= 0)
           || (more && Order.AVET.compare(all.rows, all.at, kept, ceiling) > 0)) {
         continue;
       }
       kept.add(all.rows, all.at);
-      if (kept.size > 1 && kept.size * ROW_BYTES + kept.values.size() > limitBytes) {
+      long bytes = (long) kept.size * ROW_BYTES + kept.values.size();
+      if (bytes > reportedBytes) {
+        // The arrays grow by doubling.
+        reportedBytes = Math.min(2 * bytes, Math.max(bytes, limitBytes));
+        room.accept(reportedBytes + reportedBytes / 2);
+      }
+      if (kept.size > 1 && bytes > limitBytes) {
         kept = lowerHalf(kept);
         ceiling = kept.size - 1;
         more = true;

@@ -21,7 +21,6 @@ import dev.varve.model.Schema;
 import dev.varve.model.Search;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.Room;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
 import dev.varve.storage.segment.SegmentProtocol.Read;
@@ -34,6 +33,7 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -231,14 +231,14 @@ final class TiledRuns implements Runs {
                 BlockStream.LARGEST_READ_BYTES));
     Supplier<List<Fetched>> work = () -> drainSome(drains);
     if (tally.largeBytes() > 0) {
-      Room room = runs.getFirst().fetcher.largeBlocks;
-      return room.enter(tally.largeBytes())
-          .thenCompose(_ ->
-              host.spawn(() -> {
+      return runs.getFirst()
+          .fetcher
+          .withLarge(
+              tally.largeBytes(),
+              () -> {
                 plan.start(firstReadBytes);
                 return work.get();
-              }))
-          .whenComplete((_, _) -> room.leave(tally.largeBytes()));
+              });
     }
     CompletableFuture<?> answered = plan.start(firstReadBytes);
     return plan.fetchesLater() ? host.spawn(work::get) : finish(answered, plan.streams(), work);
@@ -271,7 +271,12 @@ final class TiledRuns implements Runs {
 
   @Override
   public Iterator<Datom> scan(Read read) {
-    Cursor cursor = plan().cursor(read);
+    return scan(read, _ -> {});
+  }
+
+  @Override
+  public Iterator<Datom> scan(Read read, LongConsumer room) {
+    Cursor cursor = plan().within(room).cursor(read);
     return new Iterator<>() {
       private boolean moved;
       private boolean found;
