@@ -124,11 +124,19 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
           ? Names.knownThen(db).coerce(attribute, given.raw())
           : value(db, attribute, held);
     } catch (VarveException e) {
-      if (e.code() == ErrorCode.INVALID) {
+      if (isMisfit(e, attribute.type())) {
         return null;
       }
       throw e;
     }
+  }
+
+  /**
+   * A text may be too long for a number. Only a name, which takes a read, is too large otherwise.
+   */
+  static boolean isMisfit(VarveException e, ValueType type) {
+    return e.code() == ErrorCode.INVALID
+        || (e.code() == ErrorCode.TOO_LARGE && type != ValueType.REF && type != ValueType.TUPLE);
   }
 
   /** Tells whether one short stretch of an index answers this. */

@@ -6,7 +6,6 @@ import dev.varve.db.Db;
 import dev.varve.db.Names;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
@@ -165,7 +164,8 @@ final class Typing {
           best = value;
         }
       } catch (VarveException e) {
-        if (e.code() != ErrorCode.INVALID) {
+        if (!Probe.isMisfit(
+            e, one.type() instanceof Stored stored ? stored.type() : ValueType.REF)) {
           throw e;
         }
         boolean counts = one.direct() && !(raw instanceof Number && one.compared());

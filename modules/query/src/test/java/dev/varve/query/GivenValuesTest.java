@@ -118,6 +118,19 @@ class GivenValuesTest {
         .hasMessageContaining("4711");
   }
 
+  @Test
+  void aTextThatIsTooLongForANumberStillMatchesAText() {
+    String text = '"' + "7".repeat(5000) + '"';
+    desk.transact("[{:claim/number 3 :claim/label " + text + "}]");
+
+    for (String where :
+        List.of("[?c _ ?v]", "(or [?c :claim/reserve ?x] [?c :claim/label ?x]) [(= ?x ?v)]")) {
+      assertThat(
+              ask(desk.live.latest(), "?n :in $ % ?v :where [?c :claim/number ?n] " + where, text))
+          .isEqualTo("[[3]]");
+    }
+  }
+
   /** Also asks by random plans. */
   private String ask(Db db, String query, String args) {
     List<Object> arguments = new ArrayList<>(List.of(RULES));
