@@ -17,6 +17,7 @@ import dev.varve.model.text.Edn;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,32 @@ class EmptyAnswersTest {
   void aNullComponentIsAnErrorAndNotAnyValue() {
     assertThatThrownBy(() -> varve.db().datoms(Index.AVET, "claim/number", null))
         .hasMessage("component 2 of AVET is null");
+  }
+
+  @Test
+  void aScanOrAHistoryRefusesAnUnknownIdentAndTakesALaterName(@TempDir Path dir) {
+    try (Connection own = Embedded.open(dir)) {
+      own.transact(
+          "[{:db/ident :claim/status :db/valueType :db.type/ref :db/cardinality :db.cardinality/one :db/index true}"
+              + " {:db/ident :status/open}]");
+      long t = own.transact("[{:claim/status :status/open}]").t();
+      own.transact("[[:db/add :status/open :db/ident :status/active] {:db/ident :status/later}]");
+      Database then = own.db().asOf(t);
+      List<Function<String, Iterable<?>>> reads =
+          List.of(
+              name -> then.datoms(Index.AVET, "claim/status", name),
+              name -> then.datoms(Index.VAET, name),
+              name -> then.datoms(Index.EAVT, name),
+              name -> then.history(HistoryRequest.of(name)).changes(),
+              name -> then.diff(name, then.asOf(0)));
+
+      for (Function<String, Iterable<?>> read : reads) {
+        assertThat(read.apply(":status/active")).hasSize(1);
+        assertThat(read.apply(":status/later")).isEmpty();
+        assertThatThrownBy(() -> read.apply(":status/opne"))
+            .hasMessageEndingWith("unknown ident :status/opne");
+      }
+    }
   }
 
   @Test

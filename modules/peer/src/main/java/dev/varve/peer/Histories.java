@@ -4,6 +4,7 @@ import dev.varve.api.Change;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Provenance;
 import dev.varve.db.Db;
+import dev.varve.db.Names;
 import dev.varve.db.changes.Changes;
 import dev.varve.model.Attribute;
 import dev.varve.model.Datom;
@@ -85,14 +86,16 @@ final class Histories {
 
   /** Resolves an entity. A lookup ref that finds nothing now stands for its value's last holder. */
   static long subject(Db db, Object entity) {
-    return new ViewDb(db, -1, true).resolve(entity);
+    return Names.known(new ViewDb(db, -1, true)).resolve(entity);
   }
 
   /** Returns the history of a lookup ref's value, oldest first. */
   private static List<Datom> holders(Db db, List<?> ref) {
     Attribute attribute = db.attribute(Objects.requireNonNull(ref.getFirst()));
     Object value =
-        attribute == null ? null : db.coerce(attribute, Objects.requireNonNull(ref.getLast()));
+        attribute == null
+            ? null
+            : Names.known(db).coerce(attribute, Objects.requireNonNull(ref.getLast()));
     List<Datom> holders = new ArrayList<>();
     if (attribute != null && value != null) {
       db.history(Scan.value(attribute.id(), value), 0).forEachRemaining(holders::add);

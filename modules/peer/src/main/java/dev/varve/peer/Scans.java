@@ -1,6 +1,7 @@
 package dev.varve.peer;
 
 import dev.varve.db.Db;
+import dev.varve.db.Names;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
@@ -40,10 +41,11 @@ final class Scans {
       }
       given.put(index.name().charAt(i), components[i]);
     }
+    Names names = Names.known(db);
     Object name = given.get('A');
     Attribute attribute = name == null ? null : db.attribute(name);
     Object entity = given.get('E');
-    long e = entity == null ? 0 : db.resolve(entity);
+    long e = entity == null ? 0 : names.resolve(entity);
     if ((name != null && attribute == null) || e == Ids.NONE) {
       return null;
     }
@@ -52,8 +54,8 @@ final class Scans {
     if (value != null) {
       v =
           index == Index.VAET
-              ? Long.valueOf(db.resolve(value))
-              : db.coerce(Objects.requireNonNull(attribute), value);
+              ? Long.valueOf(names.resolve(value))
+              : names.coerce(Objects.requireNonNull(attribute), value);
       if (v == null
           || (index == Index.VAET
               && (v.equals(Ids.NONE) || (attribute != null && !attribute.isRef())))) {
@@ -93,7 +95,7 @@ final class Scans {
     if (given == null) {
       return null;
     }
-    Object value = db.coerce(attribute, given);
+    Object value = Names.known(db).coerce(attribute, given);
     if (value == null) {
       throw VarveException.invalid(
           Coercion.describe(given) + " names no entity, so it cannot bound a range");
