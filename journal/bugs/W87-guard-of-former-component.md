@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model that read the rules of transactions.
+A model that read the rules of transactions, and a model that tested the core.
 
 ## How it showed
 

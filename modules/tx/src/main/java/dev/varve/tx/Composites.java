@@ -51,7 +51,7 @@ final class Composites {
     Set<Integer> done = new HashSet<>();
     for (Change cause : asked) {
       for (Attribute composite : affected.getOrDefault(cause.a(), List.of())) {
-        if (!done.add(composite.id())) {
+        if (isIdleRetraction(cause, net) || !done.add(composite.id())) {
           continue;
         }
         Object before = valueAfter(reads, cause, composite.id(), List.of());
@@ -80,6 +80,10 @@ final class Composites {
       }
     }
     return derived;
+  }
+
+  private static boolean isIdleRetraction(Change asked, List<Change> net) {
+    return !asked.added() && net.stream().noneMatch(change -> change.a() == asked.a());
   }
 
   /** A request may give a composite, to upsert by it, but cannot set it. */

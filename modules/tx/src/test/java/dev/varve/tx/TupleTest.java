@@ -41,6 +41,19 @@ class TupleTest {
   }
 
   @Test
+  void retractingWhatIsNotHeldGivesAnOlderEntityNoComposite() {
+    ledger.tx("{:claim/number \"C-1\" :claim/code 7}");
+    ledger.tx(
+        """
+        {:db/ident :claim/key :db/valueType :tuple :db/cardinality :one
+         :db/tupleAttrs [:claim/number :claim/code]}
+        """);
+    assertThat(ledger.tx("[:db/retract 1048576 :claim/code 99]")).isEmpty();
+    assertThat(ledger.tx("[:db/retract 1048576 :claim/code 99] [:db/add 1048576 :claim/code 7]"))
+        .containsExactly("+1.0 claim/key [C-1, 7]");
+  }
+
+  @Test
   void aCompositeFollowsItsSources() {
     assertThat(ledger.tx("[:db/add [:pay/key [[:claim/number \"C-1\"] 1]] :pay/seq 2]"))
         .startsWith("-2.0 pay/key [1048576, 1]", "+2.0 pay/key [1048576, 2]");
