@@ -174,10 +174,19 @@ final class Parser {
     }
   }
 
-  private static boolean isOneTuple(Attribute attribute, @Nullable Object given) {
+  private boolean isOneTuple(Attribute attribute, @Nullable Object given) {
     return attribute.type() == ValueType.TUPLE
         && given instanceof List<?> list
-        && !list.stream().allMatch(List.class::isInstance);
+        && (!list.stream().allMatch(List.class::isInstance) || isTupleOfLookups(attribute, list));
+  }
+
+  /** As for a ref, a list of two that starts with a unique attribute is a lookup ref. */
+  private boolean isTupleOfLookups(Attribute attribute, List<?> items) {
+    return items.size() > 1
+        && attribute.tupleTypes().stream().allMatch(ValueType.REF::equals)
+        && items.stream()
+            .map(item -> reader.leadingAttribute((List<?>) item))
+            .allMatch(leading -> leading != null && leading.isUnique());
   }
 
   private void each(
