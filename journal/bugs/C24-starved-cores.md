@@ -15,14 +15,14 @@ Attempts of one key go one after another, and each resend of a saved one waited 
 
 ## Fix
 
-Only the first part: a resend that waited behind a saved attempt gets its reply at once.
+A resend that waited behind a saved attempt gets its reply at once. And a standby that has twice lately had a late answer from storage gives a silent writer longer: four times that delay, up to 4 s.
 
-Left: the needless takeovers, and reads at a known basis that time out on starved peers. A longer wait for a writer that still answers its standby would end the first, but a writer that is cut off from storage would then not be replaced within 2 s. The writer would have to tell its standby whether members answer it late or not at all. Nothing was run on two cores.
+Left: a writer that alone is starved, while its standby and storage are prompt, is still replaced after 1.15 s. It looks like one that is cut off from storage, which must be replaced within 2 s. Reads at a known basis still time out on starved peers. Before the longer wait, `bin/faults failover --trials 1 --writes 1000 --reads 1000` on two cores did not finish in four minutes. It had one needless takeover, of a writer that had been silent for 2.1 s. The other terms ended because no member answered for 4 s, through links that run in the starved clients' process.
 
 ## Cost
 
-None seen. Not measured.
+On a machine where answers are late, replacing a frozen or cut-off writer takes up to 3.5 s longer. A killed one is replaced as fast as before.
 
 ## Tests
 
-`RetryTest.resendsThatQueuedBehindAKeyDoNotEachWaitForTheLog`. `TakeOverTest.aWriterThatAnswersButRenewsLateStays` shows what is left, and is expected to fail.
+`RetryTest.resendsThatQueuedBehindAKeyDoNotEachWaitForTheLog`. `TakeOverTest.whereEveryAnswerIsLateASilentWriterIsGivenLonger`. `TakeOverTest.aWriterThatAnswersButRenewsLateStays` shows what is left, and is expected to fail.

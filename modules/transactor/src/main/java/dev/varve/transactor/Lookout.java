@@ -1,5 +1,8 @@
 package dev.varve.transactor;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Comparator;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
@@ -29,7 +32,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A lease that has lapsed shows only that the writer was slow. So a standby steps in at once if
  * it also knows that the writer is gone or has stopped, and otherwise gives it a while longer. That
- * while is long if the standby is cold, since it would then do worse than a slow writer.
+ * while is long if the standby is cold, since it would then do worse than a slow writer. It also
+ * grows where answers keep coming late, as on starved cores.
  *
  * <p>It also tells storage what storage cannot see: that the writer is gone, that no peer can reach
  * it, that it only has this one's name, or that its clock is far behind.
@@ -45,6 +49,14 @@ final class Lookout {
   private static final long GRACE_NS = Duration.ofMillis(450).toNanos();
 
   private static final long COLD_GRACE_NS = Duration.ofSeconds(4).toNanos();
+
+  /** An answer that takes longer is late. */
+  private static final long LATE_NS = Duration.ofMillis(200).toNanos();
+
+  /** How long late answers count, and how many times its delay a writer is then given. */
+  private static final long LATE_MEMORY_NS = Duration.ofSeconds(10).toNanos();
+
+  private static final int LATE_FACTOR = 4;
 
   /** Dates settle this much late under such a writer. */
   private static final long MOST_CLOCK_LAG_MICROS = 2_000_000;
@@ -84,6 +96,9 @@ final class Lookout {
     }
   }
 
+  /** An answer that came late. */
+  private record Late(long atNs, long tookNs) {}
+
   private final Host host;
   private final LogStore log;
   private final Supplier<Standing> own;
@@ -100,6 +115,7 @@ final class Lookout {
   private long lookedNs;
   private boolean missed;
   private long handedBackNs;
+  private final Deque<Late> late = new ArrayDeque<>();
 
   Lookout(Host host, Cluster cluster, LogStore log, Supplier<Standing> own) {
     this.host = host;
@@ -123,7 +139,12 @@ final class Lookout {
   /** Asks storage and the others how things stand, and returns the case for taking over, if any. */
   CompletableFuture<Optional<String>> look() {
     CompletableFuture<Unit> hailed = hailAll();
+    long askedNs = host.nowNs();
     return log.tenure()
+        .thenApply(tenure -> {
+          answered(askedNs);
+          return tenure;
+        })
         .thenCompose(tenure ->
             tenure.holder() != null
                 ? CompletableFuture.completedFuture(tenure)
@@ -265,10 +286,30 @@ final class Lookout {
       } else if (writer == null || other == writer) {
         boolean coldAndSilent =
             standing != null && !standing.warm() && !standing.importing() && !isFresh(other);
-        longestNs = Math.max(longestNs, warm || coldAndSilent ? GRACE_NS : COLD_GRACE_NS);
+        longestNs = Math.max(longestNs, warm || coldAndSilent ? shortGraceNs() : COLD_GRACE_NS);
       }
     }
     return longestNs;
+  }
+
+  /** Goes by the second longest delay, since one alone may be a pause that has passed. */
+  private synchronized long shortGraceNs() {
+    forgetLateAnswers();
+    long delayNs =
+        late.stream().map(Late::tookNs).sorted(Comparator.reverseOrder()).skip(1).findFirst().orElse(0L);
+    return Math.min(COLD_GRACE_NS, GRACE_NS + LATE_FACTOR * delayNs);
+  }
+
+  /** Notes an answer of storage. */
+  private synchronized void answered(long askedNs) {
+    forgetLateAnswers();
+    if (host.nowNs() - askedNs > LATE_NS) {
+      late.add(new Late(host.nowNs(), host.nowNs() - askedNs));
+    }
+  }
+
+  private synchronized void forgetLateAnswers() {
+    late.removeIf(answer -> host.nowNs() - answer.atNs > LATE_MEMORY_NS);
   }
 
   private synchronized String describeWriter() {

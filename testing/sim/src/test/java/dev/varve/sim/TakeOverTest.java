@@ -66,6 +66,24 @@ class TakeOverTest {
   }
 
   @Test
+  void whereEveryAnswerIsLateASilentWriterIsGivenLonger() {
+    Stage.play(stage -> {
+      double epoch = stage.rig.figure("s1", "log_epoch");
+      String writer = stage.active(Role.TRANSACTOR);
+      stage.network.delay(Duration.ofMillis(110), Duration.ofMillis(130));
+      stage.world.runFor(Duration.ofSeconds(3));
+      pause(stage, writer, Duration.ofMillis(1600));
+      stage.network.delay(Duration.ofNanos(300_000), Duration.ofNanos(900_000));
+      assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
+
+      stage.world.runFor(Duration.ofSeconds(11));
+      stage.rig.host(writer).pause();
+      assertThat(timeToWrite(stage)).isLessThan(Duration.ofSeconds(2));
+      stage.rig.host(writer).resume();
+    });
+  }
+
+  @Test
   @ExpectedToFail("C24: a starved writer that answers its standby, but renews late, is replaced")
   void aWriterThatAnswersButRenewsLateStays() {
     Stage.play(stage -> {
