@@ -1,8 +1,5 @@
 package dev.varve.transactor;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Comparator;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
@@ -16,6 +13,9 @@ import dev.varve.storage.LogStore.Tenure;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxProtocol.Standing;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +57,9 @@ final class Lookout {
   private static final long LATE_MEMORY_NS = Duration.ofSeconds(10).toNanos();
 
   private static final int LATE_FACTOR = 4;
+
+  /** A transactor that has been out of touch with the log group for this long is failing. */
+  private static final Duration MOST_SILENCE = Duration.ofSeconds(10);
 
   /** Dates settle this much late under such a writer. */
   private static final long MOST_CLOCK_LAG_MICROS = 2_000_000;
@@ -115,6 +118,7 @@ final class Lookout {
   private long lookedNs;
   private boolean missed;
   private long handedBackNs;
+  private long reachedNs;
   private final Deque<Late> late = new ArrayDeque<>();
 
   Lookout(Host host, Cluster cluster, LogStore log, Supplier<Standing> own) {
@@ -128,6 +132,8 @@ final class Lookout {
     }
     this.idleSinceNs = host.nowNs();
     this.lookedNs = idleSinceNs;
+    this.reachedNs = idleSinceNs;
+    host.metrics().watch(this::trouble);
     this.handedBackNs = idleSinceNs - HAND_BACK_PACE_NS;
     host.metrics()
         .gauge(
@@ -150,6 +156,26 @@ final class Lookout {
                 ? CompletableFuture.completedFuture(tenure)
                 : CompletableFuture.anyOf(hailed, host.delay(PROMPT)).thenApply(_ -> tenure))
         .thenApply(tenure -> Optional.ofNullable(judge(tenure, own.get().warm())));
+  }
+
+  /** Call it every few seconds. A transactor that cannot open the database does not look. */
+  void keepInTouch() {
+    if (own.get().writing()) {
+      reached();
+    } else {
+      log.tenure().thenRun(this::reached);
+    }
+  }
+
+  private synchronized void reached() {
+    reachedNs = host.nowNs();
+  }
+
+  private synchronized @Nullable String trouble() {
+    return host.nowNs() - reachedNs > MOST_SILENCE.toNanos()
+        ? "it has not reached the log group for over %d s, and so cannot write"
+            .formatted(MOST_SILENCE.toSeconds())
+        : null;
   }
 
   private CompletableFuture<Unit> hailAll() {
@@ -296,12 +322,18 @@ final class Lookout {
   private synchronized long shortGraceNs() {
     forgetLateAnswers();
     long delayNs =
-        late.stream().map(Late::tookNs).sorted(Comparator.reverseOrder()).skip(1).findFirst().orElse(0L);
+        late.stream()
+            .map(Late::tookNs)
+            .sorted(Comparator.reverseOrder())
+            .skip(1)
+            .findFirst()
+            .orElse(0L);
     return Math.min(COLD_GRACE_NS, GRACE_NS + LATE_FACTOR * delayNs);
   }
 
   /** Notes an answer of storage. */
   private synchronized void answered(long askedNs) {
+    reached();
     forgetLateAnswers();
     if (host.nowNs() - askedNs > LATE_NS) {
       late.add(new Late(host.nowNs(), host.nowNs() - askedNs));

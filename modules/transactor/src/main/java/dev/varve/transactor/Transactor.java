@@ -63,6 +63,8 @@ public final class Transactor implements AutoCloseable {
 
   private static final int ROUNDS_WHILE_GROWING = 4;
 
+  private static final Duration KEEP_IN_TOUCH_EVERY = Duration.ofSeconds(2);
+
   /** How often a standby reads what the writer has refused. */
   private static final Duration READ_VERDICTS_EVERY = Duration.ofSeconds(10);
 
@@ -144,6 +146,7 @@ public final class Transactor implements AutoCloseable {
     transactor.serve();
     transactor.exportGauges();
     host.spawn(transactor::followVerdicts);
+    transactor.keepInTouch();
     host.spawn(transactor::run).whenComplete((_, _) -> transactor.closed.complete(Unit.UNIT));
     return transactor;
   }
@@ -347,6 +350,17 @@ public final class Transactor implements AutoCloseable {
       host.await(atMost(config.acquireEvery(), closing));
     }
     return Unit.UNIT;
+  }
+
+  private void keepInTouch() {
+    host.schedule(
+        KEEP_IN_TOUCH_EVERY,
+        () -> {
+          if (!closing.isDone()) {
+            keepInTouch();
+            lookout.keepInTouch();
+          }
+        });
   }
 
   /** This only shortens a takeover, which reads whatever is missing. */

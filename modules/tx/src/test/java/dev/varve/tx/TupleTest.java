@@ -55,12 +55,14 @@ class TupleTest {
 
   @Test
   void aListOfLookupRefsIsOneTupleOfRefs() {
-    ledger.tx("{:db/ident :claim/pairs :db/valueType :tuple :db/cardinality :many :db/tupleType :ref}");
+    ledger.tx(
+        "{:db/ident :claim/pairs :db/valueType :tuple :db/cardinality :many :db/tupleType :ref}");
     ledger.tx("{:db/id 1048576 :claim/code 1} {:db/id 2097152 :claim/code 2}");
     assertThat(ledger.tx("{:claim/pairs [[:claim/code 1] [:claim/code 2]]}"))
         .containsExactly("+3.0 claim/pairs [1048576, 2097152]");
     assertThat(ledger.tx("{:claim/pairs [[1048576 2097152] [[:claim/code 2] 1048576]]}"))
-        .containsExactly("+4.0 claim/pairs [1048576, 2097152]", "+4.0 claim/pairs [2097152, 1048576]");
+        .containsExactly(
+            "+4.0 claim/pairs [1048576, 2097152]", "+4.0 claim/pairs [2097152, 1048576]");
   }
 
   @Test

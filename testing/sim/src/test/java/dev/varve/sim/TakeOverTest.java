@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.model.Instants;
+import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimNetwork;
 import java.time.Duration;
@@ -66,13 +67,31 @@ class TakeOverTest {
   }
 
   @Test
+  void aStandbyThatIsCutOffFromStorageSaysSo() {
+    Stage.play(
+        1,
+        stage -> {
+          String standby = stage.standby(Role.TRANSACTOR);
+          Metrics metrics = stage.rig.host(standby).metrics();
+          stage.network.partition(List.of(standby), List.of("s1", "s2", "s3"));
+          stage.world.runFor(Duration.ofSeconds(11));
+          assertThat(metrics.troubles()).singleElement().asString().contains("the log group");
+          assertThat(stage.rig.host(stage.active(Role.TRANSACTOR)).metrics().troubles()).isEmpty();
+
+          stage.network.heal();
+          stage.world.runFor(Duration.ofSeconds(5));
+          assertThat(metrics.troubles()).isEmpty();
+        });
+  }
+
+  @Test
   void whereEveryAnswerIsLateASilentWriterIsGivenLonger() {
     Stage.play(stage -> {
       double epoch = stage.rig.figure("s1", "log_epoch");
       String writer = stage.active(Role.TRANSACTOR);
       stage.network.delay(Duration.ofMillis(110), Duration.ofMillis(130));
       stage.world.runFor(Duration.ofSeconds(3));
-      pause(stage, writer, Duration.ofMillis(1600));
+      pause(stage, writer, Duration.ofMillis(2100));
       stage.network.delay(Duration.ofNanos(300_000), Duration.ofNanos(900_000));
       assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
 
