@@ -11,7 +11,6 @@ import dev.varve.runtime.Unit;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,11 +71,11 @@ public interface Db {
   List<Datom> facts(long e, int a);
 
   /** Streams the attributes that an entity has, in no set order, without holding their values. */
-  IntStream attributesOf(long e);
+  Iterator<Integer> attributesOf(long e);
 
   /** Tells whether any fact holds for an entity. */
   default boolean exists(long e) {
-    return attributesOf(e).findFirst().isPresent();
+    return attributesOf(e).hasNext();
   }
 
   /** Streams the datoms that hold, in the order that the index's name spells. */

@@ -23,6 +23,7 @@ import dev.varve.runtime.Outlined;
 import dev.varve.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -37,8 +38,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A database value over a {@link Backend}: it reads a key's history, or else streams a scan. */
@@ -216,7 +215,7 @@ public final class Snapshot implements Db {
   }
 
   @Override
-  public IntStream attributesOf(long e) {
+  public Iterator<Integer> attributesOf(long e) {
     History history = historyOf(e);
     List<Attribute> possible =
         history.isGiant()
@@ -224,12 +223,12 @@ public final class Snapshot implements Db {
                 .maybeUsed(
                     e, schema.attributes(), baseT, imagined.select(Scan.entity(e, Scan.ANY), baseT))
             : history.attributesOf(e, t, schema);
-    // A single value is the quicker to find.
-    return Stream.concat(
-            possible.stream().filter(attribute -> !attribute.everMany()),
-            possible.stream().filter(Attribute::everMany))
-        .mapToInt(Attribute::id)
-        .filter(a -> scan(Scan.entity(e, a)).hasNext());
+    List<Attribute> quickestFirst =
+        possible.stream().sorted(Comparator.comparing(Attribute::everMany)).toList();
+    return quickestFirst.stream()
+        .map(Attribute::id)
+        .filter(a -> scan(Scan.entity(e, a)).hasNext())
+        .iterator();
   }
 
   @Override

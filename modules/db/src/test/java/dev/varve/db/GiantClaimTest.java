@@ -103,7 +103,9 @@ class GiantClaimTest {
     Db db = open(1 << 20);
 
     assertThat(Pull.pull(db, PullPattern.parse("[:party/name]"), CLAIM)).isEmpty();
-    assertThat(db.attributesOf(CLAIM)).containsExactlyInAnyOrder(Ledger.NUMBER, Ledger.NOTES);
+    assertThat(db.attributesOf(CLAIM))
+        .toIterable()
+        .containsExactlyInAnyOrder(Ledger.NUMBER, Ledger.NOTES);
   }
 
   @Test

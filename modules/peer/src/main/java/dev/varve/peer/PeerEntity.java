@@ -48,8 +48,11 @@ record PeerEntity(Db db, PeerDatabase.Lineage lineage, TimeLimit time, long id) 
 
   @Override
   public List<Keyword> attributes() {
-    return time.read(() ->
-        db.attributesOf(id).sorted().mapToObj(a -> db.schema().attributeOf(a).ident()).toList());
+    List<Integer> attributes = new ArrayList<>();
+    return time.read(() -> {
+      db.attributesOf(id).forEachRemaining(attributes::add);
+      return attributes.stream().sorted().map(a -> db.schema().attributeOf(a).ident()).toList();
+    });
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -94,8 +93,11 @@ record ViewDb(Db whole, long afterT, boolean isHistory) implements Db {
   }
 
   @Override
-  public IntStream attributesOf(long e) {
-    return whole.attributesOf(e).filter(a -> scan(Scan.entity(e, a)).hasNext());
+  public Iterator<Integer> attributesOf(long e) {
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(whole.attributesOf(e), Spliterator.ORDERED), false)
+        .filter(a -> scan(Scan.entity(e, a)).hasNext())
+        .iterator();
   }
 
   @Override
