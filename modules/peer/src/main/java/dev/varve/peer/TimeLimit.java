@@ -13,12 +13,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The time that each public read has, for all the waits beneath it. */
 record TimeLimit(Host host, Duration limit) {
+  /** Each holds some kilobytes that no allowance counts. */
+  private static final int MOST_WAITING = 1 << 14;
+
+  /** Refuses a new call behind a backlog, since nothing else bounds an application's threads. */
+  static void admit(Host host) {
+    if (host.waiters() >= MOST_WAITING && host.deadline() == null) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, MOST_WAITING + " calls are waiting on this peer: try again");
+    }
+  }
+
   static TimeLimit usual(Host host) {
     return new TimeLimit(host, Basis.DEFAULT_TIMEOUT);
   }
 
   /** Makes a read. One that is part of another has that one's deadline. */
   <T extends @Nullable Object> T read(Supplier<T> work) {
+    admit(host);
     return host.deadline() != null ? work.get() : host.limited(limit, this::late, work);
   }
 

@@ -80,6 +80,11 @@ public interface Host extends AutoCloseable {
    */
   <T> T await(CompletableFuture<T> future);
 
+  /** Returns about how many threads are waiting through this host. A simulated one says none. */
+  default int waiters() {
+    return 0;
+  }
+
   /** Returns the deadline of the call that this thread is making. A spawned task inherits none. */
   default @Nullable Deadline deadline() {
     return Deadline.CURRENT.isBound() ? Deadline.CURRENT.get() : null;

@@ -227,6 +227,11 @@ public final class SystemHost implements Host {
     return outcome(future.isDone() && !closed ? future : block(future.copy(), Long.MAX_VALUE));
   }
 
+  @Override
+  public int waiters() {
+    return awaited.size();
+  }
+
   /** The waiting thread keeps the time itself, which saves waking the timers' thread twice. */
   @Override
   public void awaitAtMost(Duration limit, CompletableFuture<?> future) {
