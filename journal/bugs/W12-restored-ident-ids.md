@@ -1,5 +1,4 @@
 # An entity id that a restore lost reads and changes another entity
-Status: open
 
 ## Found by
 
@@ -15,15 +14,23 @@ Entities that are created with an ident share one family of a million ids, so a 
 
 ## Fix
 
-None yet. A bare id of that family from after the fork must be `lost-history`. Unlike a transaction's id it looks like any small number, so the check
-must know which values are entities: in reads, in a transaction's data by the schema, and in a query by its types. Java's writes then need a way to
-give the identity.
+Without `db`, an id of that family that had no ident at the first fork is `lost-history`. It looks like any small number, so `NamedIds` finds it by its
+place and by the schema: in a read's entity, lookup ref or components, and in a transaction's data. `GivenNumbers` follows a query's calls and rules
+from each place that takes an entity. This needs nothing stored, so it covers databases that earlier releases restored.
+
+Only a transaction function knows what its arguments are. That is left, as its own bug: see the journal's file on a function's arguments.
 
 ## Tried and failed
 
 By reading only: giving such entities ordinary ids in a restored database would keep them apart, but only that family can hold attributes, and an
 entity with an ident may become one later.
 
+## Cost
+
+In a restored database, a program that names such an entity by its id must send `db`. Each write without `db` is walked once more on the peer, and
+`varve import` reads the schema. Not measured. A query errs towards refusing: a number that equals such an id is taken for it if it meets a value
+whose attribute the query leaves open.
+
 ## Tests
 
-The check `restored_ident_ids` fails.
+`RestoredIdentsTest`, `RestoredIdsTest`, `FileImportTest`; the check `restored_ident_ids`.

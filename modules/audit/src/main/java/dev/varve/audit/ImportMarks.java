@@ -3,6 +3,8 @@ package dev.varve.audit;
 import dev.varve.api.Import.Mark;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.ParentEnd;
+import dev.varve.model.DatabaseInfo;
+import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
 import dev.varve.peer.Numbering;
@@ -59,11 +61,15 @@ public final class ImportMarks {
         .orElse(null);
   }
 
-  /** Returns the judge of the transaction numbers that an import's requests hold. Blocks. */
-  public Numbering numbering() {
+  /**
+   * Returns the judge of the transaction numbers and ids that an import's requests hold. Blocks.
+   */
+  public Numbering numbering(Source source) {
     Catalog catalog = Catalog.decode(patiently(host, () -> host.await(refs.read(Catalog.REF))));
+    DatabaseInfo database = catalog.root().database();
+    Schema schema = database.forks().isEmpty() ? Schema.BUILT_IN : patiently(host, source::schema);
     return new Numbering(
-        catalog.root().database(), () -> patiently(host, () -> host.await(ParentEnd.peek(refs))));
+        database, () -> patiently(host, () -> host.await(ParentEnd.peek(refs))), () -> schema);
   }
 
   /** Replaces the entry of the same name. Blocks. */

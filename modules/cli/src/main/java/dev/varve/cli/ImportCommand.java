@@ -4,6 +4,7 @@ import dev.varve.api.Basis;
 import dev.varve.audit.ImportMarks;
 import dev.varve.audit.ImportedRequests;
 import dev.varve.audit.RunningSource;
+import dev.varve.audit.Source;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -84,16 +85,15 @@ final class ImportCommand implements Callable<Integer> {
           Closeable _ = turn()) {
         Cluster cluster = dirOption.get().cluster();
         ImportMarks marks = new ImportMarks(host, cluster);
-        Numbering numbering = marks.numbering();
+        Source source = RunningSource.of(host, cluster, new RateOption().bytesPerSecond());
+        Numbering numbering = marks.numbering(source);
         FileImport.Target target =
             new FileImport.Target(
                 host,
                 cluster,
                 marks,
                 job -> numbering.checked(job, database),
-                new ImportedRequests(
-                    RunningSource.of(host, cluster, new RateOption().bytesPerSecond()),
-                    Console::note));
+                new ImportedRequests(source, Console::note));
         for (Map.Entry<String, DataFile> one : imports.entrySet()) {
           FileImport.Options options = new FileImport.Options(one.getKey(), key != null, anyOrder);
           new FileImport(target, one.getValue(), options).run();

@@ -97,6 +97,12 @@ class FileImportTest {
       assertThat(varve.run("import", "guarded.edn").err()).contains("lost-history", "line 1");
       String identity = new ClusterDir(home.resolve("db")).cluster().database().toString();
       varve.ok("import", "guarded.edn", "--db", identity);
+
+      Files.writeString(home.resolve("code.edn"), "[{:db/id \"c\" :db/ident :code/a}]");
+      Object code = varve.ok("transact", "code.edn").at("tempids", "c");
+      Files.writeString(home.resolve("coded.edn"), "[[:db/add " + code + " :db/doc \"A\"]]");
+      assertThat(varve.run("import", "coded.edn").err()).contains("lost-history", "entity " + code);
+      varve.ok("import", "coded.edn", "--db", identity);
     } finally {
       varve.run("down");
     }

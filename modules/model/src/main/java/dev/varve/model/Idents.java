@@ -88,6 +88,10 @@ final class Idents {
     return last == null ? null : last.name();
   }
 
+  boolean wasEverNamed(long e, long t) {
+    return pages.stream().anyMatch(page -> page.last(e, t) != null);
+  }
+
   /** Returns the last transaction up to t that gave or retracted an ident, or -1. */
   long lastChange(long t) {
     long last = -1;

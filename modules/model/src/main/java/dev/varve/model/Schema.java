@@ -175,6 +175,11 @@ public final class Schema {
     return attribute != null ? attribute.ident() : idents.ident(e, t);
   }
 
+  /** Tells whether an entity has an ident, or had one that was retracted. */
+  public boolean wasEverNamed(long e) {
+    return idents.wasEverNamed(e, t);
+  }
+
   private static long lastChange(Idents idents, Definitions definitions, long upToT) {
     return Math.max(idents.lastChange(upToT), definitions.lastChange(upToT));
   }

@@ -3,13 +3,17 @@ package dev.varve.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.api.Database;
 import dev.varve.api.HistoryRequest;
+import dev.varve.api.Sender;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -96,13 +100,33 @@ class RestoredIdsTest {
     }
   }
 
+  @Test
+  void noIdNeedsTheIdentityIfTheParentIsKnownToHaveLostNothing() throws IOException {
+    try (Connection varve = Embedded.open(dir.resolve("old"))) {
+      varve.transact(SCHEMA);
+    }
+    Fixture.backUp(dir.resolve("old"), dir.resolve("backup"));
+    Embedded.restore(dir.resolve("backup"), dir.resolve("moved"), 1);
+    try (Connection varve = Embedded.open(dir.resolve("moved"))) {
+      List<Long> ids = write(varve, "moved");
+      assertThat(varve.db().pullMany("[*]", ids)).doesNotContainNull();
+    }
+  }
+
   private static void check(Connection varve, List<Long> kept, List<Long> lost) {
     assertThat(kept).doesNotHaveDuplicates().doesNotContainAnyElementsOf(lost);
-    assertThat(varve.db().pullMany("[*]", kept)).doesNotContainNull();
+    Database own = varve.db(Basis.NEWEST.of(varve.info().id()));
+    assertThat(own.pullMany("[*]", kept)).doesNotContainNull();
+    assertThat(own.pullMany("[*]", lost)).containsOnlyNulls();
     assertThat(varve.db().pullMany("[*]", lost)).containsOnlyNulls();
     for (long e : lost) {
-      assertThatThrownBy(() -> varve.transact(List.of(List.of("db/add", e, "db/doc", "x"))))
+      TxRequest write = TxRequest.of(List.of(List.of("db/add", e, "db/doc", "x")));
+      Sender sender = new Sender(null, null, varve.info().id(), Duration.ZERO);
+      assertThatThrownBy(() -> varve.transactFor(sender, write, Duration.ofMinutes(1)).join())
           .hasMessageContaining("has never existed");
+      assertThatThrownBy(() -> varve.transact(write))
+          .hasMessageContaining(
+              Ids.isOrdinary(e) ? "has never existed" : "may be one that was lost");
     }
     List<Long> named = kept.stream().filter(Ids::isOrdinary).toList();
     varve.transact(named.stream().map(e -> List.of("db/retract", e, "db/doc")).toList());

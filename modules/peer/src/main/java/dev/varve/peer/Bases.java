@@ -31,7 +31,9 @@ final class Bases {
   Bases(Host host, DatabaseInfo database, RefReader refs, Following follower, WriterClient writer) {
     this.numbering =
         new Numbering(
-            database, () -> TimeLimit.usual(host).read(() -> host.await(ParentEnd.peek(refs))));
+            database,
+            () -> TimeLimit.usual(host).read(() -> host.await(ParentEnd.peek(refs))),
+            () -> follower.view().db().schema());
     this.host = host;
     this.database = database;
     this.follower = follower;

@@ -8,11 +8,12 @@ import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
+import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.Datalog;
-import dev.varve.query.NamedTransactions;
+import dev.varve.query.GivenNumbers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -20,13 +21,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a caller's transaction number unless it surely means the transaction that has it here.
  * After a restore, the numbers past the fork were given twice: by the parent, and by this database.
+ * So may the ids of entities that were created with an ident since.
  */
 public final class Numbering {
   /** A number further than this past a fork is a value of the caller's, and no transaction. */
@@ -51,10 +55,15 @@ public final class Numbering {
 
   private final DatabaseInfo database;
   private final LongSupplier fetchParentEnd;
+  private final Supplier<Schema> schema;
   private volatile long parentEnd = ParentEnd.UNKNOWN;
 
-  /** Takes a way to read the {@link ParentEnd}, which is used only for a number in doubt. */
-  public Numbering(DatabaseInfo database, LongSupplier fetchParentEnd) {
+  /**
+   * Takes ways to read the {@link ParentEnd} and the newest schema, which only a restored database
+   * uses.
+   */
+  public Numbering(DatabaseInfo database, LongSupplier fetchParentEnd, Supplier<Schema> schema) {
+    this.schema = schema;
     this.database = database;
     this.fetchParentEnd = fetchParentEnd;
   }
@@ -122,11 +131,17 @@ public final class Numbering {
   /** Checks the transactions that a write names, and returns it with bookmarks as numbers. */
   TxRequest checked(TxRequest request, @Nullable UUID from) {
     checkOwn(from);
-    return checkedSpeculation(request, from);
+    checkNamed(from, true, ids -> ids.operations(request.data()));
+    return withCheckedTransactions(request, from);
   }
 
   /** As for a write, but a speculation is a read, and may start from an ancestor's past. */
   TxRequest checkedSpeculation(TxRequest request, @Nullable UUID from) {
+    checkNamed(from, ids -> ids.operations(request.data()));
+    return withCheckedTransactions(request, from);
+  }
+
+  private TxRequest withCheckedTransactions(TxRequest request, @Nullable UUID from) {
     checkEntities(request.data(), from);
     return request.withEachUnchangedSince(given ->
         switch (given) {
@@ -139,10 +154,39 @@ public final class Numbering {
         });
   }
 
-  /**
-   * Checks the transactions that a caller's data names by their entities. No other id needs that,
-   * since a restored database gives none that its parent gave.
-   */
+  /** Checks an entity that a read starts from. */
+  void checkEntity(@Nullable Object given, @Nullable UUID from) {
+    checkEntities(given, from);
+    checkNamed(from, ids -> ids.entity(given));
+  }
+
+  /** Checks the ids of entities with idents that a search finds in a read's request. */
+  void checkNamed(@Nullable UUID from, Consumer<NamedIds> search) {
+    checkNamed(from, false, search);
+  }
+
+  /** With an ancestor's identity a call reaches only the past that both share. */
+  private void checkNamed(@Nullable UUID from, boolean writing, Consumer<NamedIds> search) {
+    if (from != null || database.forks().isEmpty()) {
+      return;
+    }
+    long forkT = database.forks().getFirst().t();
+    search.accept(
+        new NamedIds(
+            schema.get(),
+            forkT,
+            writing,
+            e -> {
+              if (parentEnd() > forkT) {
+                throw new VarveException(
+                    ErrorCode.LOST_HISTORY,
+                    "entity %d may be one that was lost: this database was restored from a backup that ends at transaction %d. Name it by its ident, or give the identity (db) that came with the id"
+                        .formatted(e, forkT));
+              }
+            }));
+  }
+
+  /** Checks the transactions that a caller's data names by their entities. */
   void checkEntities(@Nullable Object given, @Nullable UUID from) {
     if (database.forks().isEmpty() || database.id().equals(from)) {
       return;
@@ -183,7 +227,9 @@ public final class Numbering {
     if (arguments.size() != inputs.size()) {
       return; // Running it says so.
     }
-    checkEntities(NamedTransactions.in(query.query(), arguments), from);
+    GivenNumbers given = GivenNumbers.in(query.query(), arguments);
+    checkEntities(given.transactions(), from);
+    checkNamed(from, ids -> given.entities(ids.schema()).forEach(ids::possible));
     checkEntities(arguments, from);
     checkEntities(read(query.query()), from);
     if (inputs.contains("%")) {
@@ -217,14 +263,15 @@ public final class Numbering {
     return database.forks().isEmpty() ? bare : bare + "@" + database.id();
   }
 
-  private void checkBare(long t, DatabaseInfo.Fork first) {
-    if (t <= first.t()) {
-      return;
-    }
+  private long parentEnd() {
     if (parentEnd == ParentEnd.UNKNOWN) {
       parentEnd = fetchParentEnd.getAsLong();
     }
-    if (t <= parentEnd) {
+    return parentEnd;
+  }
+
+  private void checkBare(long t, DatabaseInfo.Fork first) {
+    if (t > first.t() && t <= parentEnd()) {
       throw new VarveException(
           ErrorCode.LOST_HISTORY,
           "transaction %d may be one that was lost: this database was restored from a backup that ends at transaction %d. Give the identity (db) that came with the number"

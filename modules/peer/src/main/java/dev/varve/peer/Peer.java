@@ -239,7 +239,7 @@ public final class Peer implements Connection {
   }
 
   private Export gather(Basis basis, ExportRequest request) {
-    bases.numbering.checkEntities(request.entity(), basis.database());
+    bases.numbering.checkEntity(request.entity(), basis.database());
     request.transactions().forEach(t -> bases.numbering.checked(t, basis.database()));
     long named = Objects.requireNonNullElse(request.since(), 0L);
     for (long t : request.transactions()) {

@@ -202,7 +202,7 @@ final class PeerDatabase implements Database {
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
     return time.read(() -> {
-      numbering().checkEntities(entity, shared.numbersFrom());
+      numbering().checkEntity(entity, shared.numbersFrom());
       PullPattern parsed = shared.patterns().parse(pattern);
       List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
       long e = cut.db(shared.host(), lookups).resolve(entity);
@@ -230,7 +230,7 @@ final class PeerDatabase implements Database {
   @Override
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
     return time.read(() -> {
-      numbering().checkEntities(entities, shared.numbersFrom());
+      entities.forEach(entity -> numbering().checkEntity(entity, shared.numbersFrom()));
       PullPattern parsed = shared.patterns().parse(pattern);
       boolean prefetches = entities.size() > 1 || !cut.isKnown();
       List<Scan> lookups = prefetches ? Lookups.scans(origin.db(), entities) : List.of();
@@ -249,7 +249,7 @@ final class PeerDatabase implements Database {
   @Override
   public @Nullable Entity entity(Object entity) {
     return time.read(() -> {
-      numbering().checkEntities(entity, shared.numbersFrom());
+      numbering().checkEntity(entity, shared.numbersFrom());
       Db db = present("read an entity");
       long e = db.resolve(entity);
       return e == Ids.NONE || !db.exists(e) ? null : new PeerEntity(db, lineage(), time, e);
@@ -260,6 +260,9 @@ final class PeerDatabase implements Database {
   public Iterable<Fact> datoms(Index index, Object... components) {
     return time.read(() -> {
       numbering().checkEntities(Arrays.asList(components), shared.numbersFrom());
+      numbering()
+          .checkNamed(
+              shared.numbersFrom(), ids -> ids.components(index, Arrays.asList(components)));
       return facts(Scans.of(visible(), index, components));
     });
   }
@@ -268,6 +271,7 @@ final class PeerDatabase implements Database {
   public Iterable<Fact> indexRange(Object attribute, @Nullable Object start, @Nullable Object end) {
     return time.read(() -> {
       numbering().checkRange(start, end, shared.numbersFrom());
+      numbering().checkNamed(shared.numbersFrom(), ids -> ids.values(attribute, start, end));
       return facts(Scans.range(visible(), attribute, start, end));
     });
   }
@@ -275,7 +279,8 @@ final class PeerDatabase implements Database {
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
     return time.read(() -> {
-      numbering().checkEntities(request.entity(), shared.numbersFrom());
+      numbering().checkEntity(request.entity(), shared.numbersFrom());
+      numbering().checkEntity(request.attribute(), shared.numbersFrom());
       long afterT = numbering().checked(request.fromT() - 1, shared.numbersFrom());
       if (request.cursor() == null) {
         reached(afterT);
@@ -291,7 +296,7 @@ final class PeerDatabase implements Database {
   @Override
   public List<Change> diff(Object entity, Database earlier) {
     return time.read(() -> {
-      numbering().checkEntities(entity, shared.numbersFrom());
+      numbering().checkEntity(entity, shared.numbersFrom());
       long fromT = numbering().checked(((PeerDatabase) earlier).number());
       if (fromT > t()) {
         throw VarveException.invalid(

@@ -1,7 +1,11 @@
 package dev.varve.query;
 
+import dev.varve.model.Attribute;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Schema;
 import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,11 +20,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the transactions that a query's caller names by number: the constants and arguments that
- * calls and rules connect to what goes into {@code t->tx}, or comes out of {@code tx->t}. Numbers
- * that only stored facts supply are not the caller's.
+ * Finds the constants and arguments that a query takes for transactions or entities: those that
+ * calls and rules connect to such a place. Numbers that only stored facts supply are not the
+ * caller's.
  */
-public final class NamedTransactions {
+public final class GivenNumbers {
   private static final Symbol RULES = new Symbol("%");
 
   /** Functions that make a value of their arguments, and do not compare one with another. */
@@ -47,21 +51,25 @@ public final class NamedTransactions {
     }
   }
 
+  private record Valued(Place attribute, Place value) {}
+
   private final IdentityHashMap<Body, Map<Integer, Place>> variables = new IdentityHashMap<>();
   private final Map<Symbol, @Nullable Object> named = new HashMap<>();
-  private final Deque<Step> numbers = new ArrayDeque<>();
+  private final List<Place> numbers = new ArrayList<>();
+  private final List<Place> entities = new ArrayList<>();
+  private final List<Valued> valued = new ArrayList<>();
 
-  private NamedTransactions() {}
+  private GivenNumbers() {}
 
   /**
-   * Returns their entities.
+   * Reads a query and its rules.
    *
    * @param arguments one for each of {@link Datalog#inputs}
    */
-  public static List<Long> in(Object query, List<@Nullable Object> arguments) {
+  public static GivenNumbers in(Object query, List<@Nullable Object> arguments) {
     int rules = Datalog.readInputs(query).indexOf(RULES.text());
     Program program = Datalog.parse(query, rules < 0 ? null : arguments.get(rules));
-    NamedTransactions found = new NamedTransactions();
+    GivenNumbers found = new GivenNumbers();
     for (int i = 0; i < arguments.size(); i++) {
       Program.Input input = program.inputs().get(i);
       if (input.binding() == null) {
@@ -72,7 +80,42 @@ public final class NamedTransactions {
     }
     found.read(program.body());
     program.rules().forEach(rule -> rule.bodies.forEach(found::read));
-    return found.entities();
+    for (Find.Column column : program.find().columns()) {
+      if (column instanceof Find.Pulled) {
+        found.entities.add(found.place(program.body(), column.variable()));
+      }
+    }
+    return found;
+  }
+
+  /** Returns the entities of those that go into {@code t->tx}, or meet {@code tx->t}. */
+  public List<Long> transactions() {
+    List<Long> transactions = new ArrayList<>();
+    reaching(numbers).forEach(value -> collect(value, transactions));
+    return transactions;
+  }
+
+  /** Returns the values that may stand for entities, or hold some. */
+  public List<@Nullable Object> entities(Schema schema) {
+    List<Place> places = new ArrayList<>(entities);
+    for (Valued pattern : valued) {
+      List<@Nullable Object> names = reaching(List.of(pattern.attribute()));
+      if (names.isEmpty() || names.stream().anyMatch(name -> holdsRefs(schema, name))) {
+        places.add(pattern.value());
+      }
+    }
+    return reaching(places);
+  }
+
+  private static boolean holdsRefs(Schema schema, @Nullable Object name) {
+    Attribute attribute =
+        switch (name) {
+          case Number id -> schema.attribute(id.longValue());
+          case Keyword ident -> schema.attribute(ident);
+          case String text -> schema.attribute(new Keyword(text.replaceFirst("^:", "")));
+          case null, default -> null;
+        };
+    return attribute == null || attribute.isRef() || attribute.tupleTypes().contains(ValueType.REF);
   }
 
   private void bind(Body body, Binding binding, @Nullable Object value) {
@@ -99,12 +142,21 @@ public final class NamedTransactions {
             }
           }
         }
-        case Clause.Pattern pattern -> {
-          List<Binding> columns =
-              pattern.terms().stream().<Binding>map(Binding.Scalar::new).toList();
-          bind(body, new Binding.Each(new Binding.Tuple(columns)), named.get(pattern.source()));
-        }
+        case Clause.Pattern pattern -> read(body, pattern);
       }
+    }
+  }
+
+  private void read(Body body, Clause.Pattern pattern) {
+    Object source = named.get(pattern.source());
+    if (parts(source).isEmpty()) {
+      Place attribute = place(body, pattern.at(Probe.A));
+      entities.add(place(body, pattern.at(Probe.E)));
+      entities.add(attribute);
+      valued.add(new Valued(attribute, place(body, pattern.at(Probe.V))));
+    } else {
+      List<Binding> columns = pattern.terms().stream().<Binding>map(Binding.Scalar::new).toList();
+      bind(body, new Binding.Each(new Binding.Tuple(columns)), source);
     }
   }
 
@@ -118,7 +170,12 @@ public final class NamedTransactions {
     }
     Place in = new Place();
     Place out = new Place();
+    if (call.function().readsDatabase()) {
+      int end = name.equals("get-else") ? call.args().size() - 1 : call.args().size();
+      call.args().subList(1, end).forEach(term -> entities.add(place(body, term)));
+    }
     if (name.equals("get-else")) {
+      valued.add(new Valued(place(body, call.args().get(2)), out));
       in.link(place(body, call.args().getLast()));
     } else if (!call.function().readsDatabase()) {
       call.args().forEach(term -> in.link(place(body, term)));
@@ -127,8 +184,8 @@ public final class NamedTransactions {
       call.binding().terms().forEach(term -> out.link(place(body, term)));
     }
     switch (name) {
-      case "t->tx" -> numbers.add(new Step(in, in));
-      case "tx->t" -> numbers.add(new Step(out, out));
+      case "t->tx" -> numbers.add(in);
+      case "tx->t" -> numbers.add(out);
       default -> {
         in.link(out);
         in.result = COMBINING.contains(name) ? out : null;
@@ -149,24 +206,26 @@ public final class NamedTransactions {
     return place;
   }
 
-  private List<Long> entities() {
-    List<Long> entities = new ArrayList<>();
+  private static List<@Nullable Object> reaching(List<Place> places) {
+    List<@Nullable Object> values = new ArrayList<>();
+    Deque<Step> steps = new ArrayDeque<>();
+    places.forEach(place -> steps.add(new Step(place, place)));
     Set<Place> seen = new HashSet<>();
     Set<Step> taken = new HashSet<>();
-    while (!numbers.isEmpty()) {
-      Step step = numbers.remove();
+    while (!steps.isEmpty()) {
+      Step step = steps.remove();
       if (seen.add(step.to())) {
-        step.to().values.forEach(value -> collect(value, entities));
+        values.addAll(step.to().values);
       }
       for (Place place : step.onward()) {
         Step next = new Step(step.to(), place);
         // Turning back would lead from a combined value to its other parts.
         if (!place.equals(step.from()) && taken.add(next)) {
-          numbers.add(next);
+          steps.add(next);
         }
       }
     }
-    return entities;
+    return values;
   }
 
   private static void collect(@Nullable Object value, List<Long> entities) {

@@ -1,0 +1,163 @@
+package dev.varve.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Connection;
+import dev.varve.db.Db;
+import dev.varve.model.Keyword;
+import dev.varve.node.Embedded;
+import dev.varve.tx.TxFunction;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An entity that was given an ident after a fork may have an id that the parent gave too. */
+public class RestoredIdentsTest {
+  /** Passes its arguments on. */
+  public static final class SetRate implements TxFunction {
+    @Override
+    public String name() {
+      return "x/setRate";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      return List.of(List.of("db/add", arguments.get(0), "x/rate", arguments.get(1)));
+    }
+  }
+
+  private static final Path BACKUP = Path.of("../node/src/test/fixtures/01/backup");
+
+  @TempDir static Path dir;
+  private static Connection varve;
+  private static TestServer http;
+  private static long code;
+  private static long attribute;
+
+  @BeforeAll
+  static void restoreAndName() throws IOException {
+    Embedded.restore(BACKUP, dir.resolve("db"));
+    varve = Embedded.open(dir.resolve("db"));
+    varve.transact(
+        """
+        [{:db/ident :x/key :db/valueType :long :db/cardinality :one :db/unique :identity}
+         {:db/ident :x/rate :db/valueType :long :db/cardinality :one}
+         {:db/ident :x/sums :db/valueType :long :db/cardinality :many}
+         {:db/ident :x/code :db/valueType :ref :db/cardinality :one}
+         {:db/ident :x/sole :db/valueType :ref :db/cardinality :one :db/unique :identity}
+         {:db/ident :x/codes :db/valueType :ref :db/cardinality :many}
+         {:db/ident :x/part :db/valueType :ref :db/cardinality :one :db/isComponent true}
+         {:db/ident :x/pairs :db/valueType :tuple :db/cardinality :many
+          :db/tupleTypes [:long :ref]}
+         {:db/ident :code/a}]
+        """);
+    code = varve.db().schema().entity(Keyword.of("code/a"));
+    attribute = varve.db().schema().entity(Keyword.of("x/rate"));
+    varve.transact("[{:x/key %d :x/code :code/a :x/sole :code/a}]".formatted(code));
+    http = new TestServer(dir, varve, ServerConfig.defaults());
+  }
+
+  @AfterAll
+  static void close() {
+    http.close();
+    varve.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pull 'entity': #E, 'pattern': ['*']",
+        "pull 'entity': ['x/sole', #E], 'pattern': ['*']",
+        "pull 'entity': 1, 'pattern': ['*'], 'with': [{'x/code': #E}]",
+        "history 'entity': #E",
+        "diff 'entity': #E, 'from': 1",
+        "export 'entity': #E",
+        "datoms 'index': 'eavt', 'components': [#E]",
+        "datoms 'index': 'aevt', 'components': [#A]",
+        "datoms 'index': 'vaet', 'components': [#E]",
+        "datoms 'index': 'avet', 'components': ['x/sole', #E]",
+        "query 'query': '[:find ?i :where [#E :db/ident ?i]]'",
+        "query 'query': '[:find ?e :where [?e #A]]'",
+        "query 'query': '[:find ?e :where [?e _ #E]]'",
+        "query 'query': '[:find ?e :in $ [?c ...] :where [?e :x/code ?c]]', 'args': [[#E]]",
+        "query 'query': '[:find ?e :where [?e :x/code ?c] [(= ?c #E)]]'",
+        "query 'query': '[:find (pull ?c [*]) :in $ ?c]', 'args': [#E]",
+        "query 'query': '[:find ?i :where [(ident $ #E) ?i]]'",
+        "query 'query': '[:find ?e :in $ % :where (of ?e #E)]', 'args': ['[[(of ?e ?c) [?e :x/code ?c]]]']",
+        "transact 'data': [['db/add', #E, 'x/rate', 2]]",
+        "transact 'data': [['db/add', 'new', #A, 2]]",
+        "transact 'data': [['db/add', 'new', 'x/code', #E]]",
+        "transact 'data': [['db/retract', #E, 'x/rate']]",
+        "transact 'data': [['db/cas', ['x/key', #E], 'x/code', #E, ':code/a']]",
+        "transact 'data': [{'db/id': #E, 'x/rate': 3}]",
+        "transact 'data': [{'x/codes': [':code/a', #E]}]",
+        "transact 'data': [{'x/part': {'x/code': #E}}]",
+        "transact 'data': [{'x/rate': 1, 'x/_codes': #E}]",
+        "transact 'data': [{'x/pairs': [1, #E]}]",
+        "transact 'data': [{'x/pairs': [[1, #E]]}]"
+      })
+  void itsIdNeedsThisDatabasesIdentity(String call) {
+    assertThat(http.post(path(call), body(call) + "}").outcome()).isEqualTo("410 lost-history");
+    http.ok(path(call), body(call) + ", 'db': '" + varve.info().id() + "'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pull 'entity': ':code/a', 'pattern': ['*']",
+        "pull 'entity': 128, 'pattern': ['*']",
+        "pull 'entity': ['x/key', #E], 'pattern': ['*']",
+        "datoms 'index': 'avet', 'components': ['x/key', #E]",
+        "query 'query': '[:find ?e :where [?e :x/rate ?r] [(< ?r #E)]]'",
+        "query 'query': '[:find ?e :in $ ?a ?v :where [?e ?a ?v]]', 'args': [':x/rate', #E]",
+        "query 'query': '[:find ?c :where [[:x/key #E] :x/code ?c]]'",
+        "query 'query': '[:find ?r :where [?e :x/key] [(get-else $ ?e :x/rate #E) ?r]]'",
+        "transact 'data': [['db/add', ':code/a', 'x/rate', #E], ['db/add', 128, 'db/doc', 'old']]",
+        "transact 'data': [{'x/sums': [#E, #A], 'x/code': ['x/key', #E], 'x/pairs': [#E, ':code/a']}]"
+      })
+  void aNameAnOlderIdOrAnEqualAmountDoesNot(String call) {
+    http.ok(path(call), body(call) + "}");
+  }
+
+  @Test
+  void aWriteNeedsItEvenIfThisPeerHasNotSeenTheEntityYet() {
+    assertThatThrownBy(() -> varve.transact(List.of(Map.of("x/code", code + 1))))
+        .hasMessageContaining("may be one that was lost");
+  }
+
+  @Test
+  void aFunctionTakesAnEqualAmountWithoutIt() {
+    http.ok("transact", "{'data': [['x/setRate', ':code/a', " + code + "]]}");
+  }
+
+  @Test
+  @ExpectedToFail("W84: a lost id among a function's arguments names the new entity")
+  void aFunctionNeedsItForSuchAnId() {
+    assertThat(http.post("transact", "{'data': [['x/setRate', " + code + ", 2]]}").outcome())
+        .isEqualTo("410 lost-history");
+  }
+
+  @Test
+  void soDoesEachOfManyThatArePulled() {
+    assertThatThrownBy(() -> varve.db().pullMany("[*]", List.of(1L, code)))
+        .hasMessageContaining("may be one that was lost");
+  }
+
+  private static String path(String call) {
+    return call.substring(0, call.indexOf(' '));
+  }
+
+  private static String body(String call) {
+    return "{"
+        + call.substring(call.indexOf(' ')).replace("#E", "" + code).replace("#A", "" + attribute);
+  }
+}
