@@ -28,6 +28,8 @@ final class ImportInput implements Closeable {
   /** Is null for a pipe that is read as it arrives. */
   private @Nullable FileChannel stored;
 
+  private @Nullable SteadyFile steady;
+
   private ImportInput(DataFile file, InputStream raw, boolean gzipped) {
     this.file = file;
     this.raw = raw;
@@ -60,11 +62,10 @@ final class ImportInput implements Closeable {
 
   /** Starts from the beginning, which a pipe can do only once. Closing this closes the stream. */
   InputStream read() throws IOException {
-    if (stored == null) {
+    if (steady == null) {
       return raw;
     }
-    InputStream bytes =
-        new BufferedInputStream(Channels.newInputStream(stored.position(0)), 1 << 16);
+    InputStream bytes = new BufferedInputStream(Channels.newInputStream(steady.read()), 1 << 16);
     // The JDK's reader would take whatever is no sound header, after a member, for the end.
     return gzipped
         ? new BufferedInputStream(
@@ -96,6 +97,7 @@ final class ImportInput implements Closeable {
               StandardOpenOption.DELETE_ON_CLOSE);
       raw.transferTo(Channels.newOutputStream(stored));
     }
+    steady = stored == null ? null : new SteadyFile(file.name(), stored);
     if (gzipped) {
       try {
         read().transferTo(OutputStream.nullOutputStream());

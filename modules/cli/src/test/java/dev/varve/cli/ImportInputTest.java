@@ -11,9 +11,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportInputTest {
   private static final String FIRST = "[{\"payment/amount\": 446153}]\n";
@@ -59,6 +62,25 @@ class ImportInputTest {
     }
     bytes[bytes.length - 6] ^= 1;
     assertThatThrownBy(() -> piped(bytes, "damaged")).hasMessageContaining("nothing was taken");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 18, 600_000})
+  void aFileThatChangesAfterItWasCheckedGivesNothingNew(int length) throws IOException {
+    String checked = " ".repeat(length);
+    for (String changed :
+        List.of(checked + "x", checked.substring(1), checked.substring(1) + "x")) {
+      Path path = Files.writeString(dir.resolve("a.jsonl"), checked);
+      try (ImportInput input = ImportInput.checked(new DataFile(path.toString()))) {
+        assertThat(input.read().readAllBytes()).hasSize(length);
+        assertThat(input.read().readAllBytes()).hasSize(length);
+        Files.writeString(path, changed);
+        ByteArrayOutputStream given = new ByteArrayOutputStream();
+        assertThatThrownBy(() -> input.read().transferTo(given))
+            .hasMessageContaining("has changed");
+        assertThat(given.toString(StandardCharsets.UTF_8)).doesNotContain("x");
+      }
+    }
   }
 
   private ImportInput piped(byte[] bytes, String name) throws Exception {
