@@ -168,6 +168,7 @@ public final class Importer {
   private boolean send(Supplier<ImportEncoder.@Nullable Entry> source) {
     List<ImportEncoder.Entry> entries = new ArrayList<>();
     long bytes = 0;
+    long startNs = host.nowNs();
     while (bytes < CALL_BYTES && entries.size() < CALL_TRANSACTIONS) {
       ImportEncoder.Entry entry = toResend.isEmpty() ? source.get() : toResend.remove();
       if (entry == null) {
@@ -176,6 +177,8 @@ public final class Importer {
       entries.add(entry);
       bytes += entry.request().body().length + entry.item().bytes() / 4;
     }
+    // A pipe may be quiet for hours, which is no fault of the writer's.
+    progressNs += host.nowNs() - startNs;
     if (entries.isEmpty()) {
       return false;
     }

@@ -14,9 +14,11 @@ import dev.varve.runtime.Role;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.tx.TxProtocol;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -216,6 +218,36 @@ class ImportTest {
       crashing.world.await(second);
       assertHoldsExactly(crashing, 1500);
     }
+  }
+
+  @Test
+  void theTimeForWhichItsInputWasQuietDoesNotCountAgainstTheWriter() {
+    Rig quiet = new Rig(1, true, TransactorConfig.defaults());
+    Iterator<? extends ImportItem> items = job(story(20)).items();
+    Iterator<ImportItem> late =
+        new Iterator<>() {
+          private boolean begun;
+
+          @Override
+          public boolean hasNext() {
+            if (!begun) {
+              begun = true;
+              quiet.peer.await(quiet.peer.delay(Duration.ofSeconds(200)));
+            }
+            return items.hasNext();
+          }
+
+          @Override
+          public ImportItem next() {
+            return items.next();
+          }
+        };
+    CompletableFuture<Import.Progress> done = start(quiet, quiet.peer, Import.of("f", late));
+    quiet.run(190_000);
+    quiet.a.host.kill();
+    quiet.failOver();
+    quiet.world.await(done);
+    assertHoldsExactly(quiet, 20);
   }
 
   @Test
