@@ -12,9 +12,15 @@ import dev.varve.peer.NotaryProtocol;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.TailClient;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class Notary {
   private static final Logger LOG = LoggerFactory.getLogger(Notary.class);
 
+  private record Asked(long t, CompletableFuture<Checkpoint> reply) {}
+
+  private final Queue<Asked> asked = new ConcurrentLinkedQueue<>();
   private final Supplier<SigningKey> key;
   private final TreeReader tree;
   private final SignedSoFar signed;
@@ -82,12 +91,48 @@ public final class Notary {
   }
 
   private CompletableFuture<Checkpoint> checkpoint(long t) {
-    return checkpoints.take(() -> sign(t));
+    Asked ask = new Asked(t, new CompletableFuture<>());
+    asked.add(ask);
+    try {
+      checkpoints.take(this::signAsked);
+    } catch (VarveException e) {
+      asked.remove(ask);
+      throw e;
+    }
+    return ask.reply();
+  }
+
+  /** All who wait share one turn, since its two words with the other notaries may be slow. */
+  private Unit signAsked() {
+    List<Asked> batch = new ArrayList<>();
+    for (Asked ask; (ask = asked.poll()) != null; ) {
+      batch.add(ask);
+    }
+    if (batch.isEmpty()) {
+      return Unit.UNIT;
+    }
+    try {
+      signed.swap();
+      Map<Long, Checkpoint> made = new HashMap<>();
+      for (Asked ask : batch) {
+        try {
+          made.computeIfAbsent(ask.t(), this::sign);
+        } catch (VarveException e) {
+          ask.reply().completeExceptionally(e);
+        }
+      }
+      signed.swap();
+      batch.forEach(ask -> ask.reply().complete(made.get(ask.t())));
+    } catch (RuntimeException | Error e) {
+      batch.forEach(ask -> ask.reply().completeExceptionally(e));
+      throw e;
+    }
+    return Unit.UNIT;
   }
 
   private Checkpoint sign(long t) {
     Checkpoint next = key.get().sign(t, tree.root(t));
-    signed.gather().forEach((signer, earlier) -> requireAgreement(next, signer, earlier));
+    signed.largest().forEach((signer, earlier) -> requireAgreement(next, signer, earlier));
     signed.add(next);
     return next;
   }

@@ -69,20 +69,19 @@ final class SignedSoFar {
     return signed;
   }
 
-  /** Asks the others, and returns the checkpoints by signer. Blocks. */
-  Map<String, Checkpoint> gather() {
+  /** Returns the checkpoints by signer. Blocks. */
+  Map<String, Checkpoint> largest() {
     host.await(learn(new Known(List.of())));
-    swap();
     return new TreeMap<>(largest);
   }
 
-  /** Keeps a checkpoint that this notary is about to give out, and tells the others. Blocks. */
+  /** Keeps a checkpoint that this notary is about to give out. Blocks. */
   void add(Checkpoint own) {
     host.await(learn(new Known(List.of(new Signed(host.name(), own)))));
-    swap();
   }
 
-  private void swap() {
+  /** Tells the others what this notary knows, and learns what they do. Blocks. */
+  void swap() {
     List<CompletableFuture<Unit>> calls =
         others.stream()
             .map(other ->
