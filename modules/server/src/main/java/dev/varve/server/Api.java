@@ -1,5 +1,6 @@
 package dev.varve.server;
 
+import dev.varve.api.Basis;
 import dev.varve.api.Change;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
@@ -25,6 +26,7 @@ import dev.varve.runtime.Hurry;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -347,7 +349,7 @@ final class Api {
   }
 
   private Object checkpoint(Request request) {
-    Checkpoint signed = peer.get().checkpoint(request.basis(request.moment("asOf")));
+    Checkpoint signed = peer.get().checkpoint(toSign(request));
     return reply(signed.size()).with("checkpoint", signed.toString()).build();
   }
 
@@ -367,7 +369,14 @@ final class Api {
       throw VarveException.invalid("an export needs an entity, transactions or since");
     }
     ExportRequest wanted = new ExportRequest(entity, transactions, since < 0 ? null : since);
-    return exports.reply(() -> peer.get().export(request.basis(request.moment("asOf")), wanted));
+    return exports.reply(() -> peer.get().export(toSign(request), wanted));
+  }
+
+  /** The request's limit is for the wait for its basis. Signing has a second more, as reads do. */
+  private Basis toSign(Request request) {
+    Basis basis = request.basis(request.moment("asOf"));
+    peer.get().db(basis);
+    return basis.within(request.timeLeftWith(Duration.ofSeconds(1)));
   }
 
   private Database db(Request request, @Nullable Object moment) {

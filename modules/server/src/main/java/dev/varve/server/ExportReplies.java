@@ -9,32 +9,47 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Turns exports into replies. A large one is encoded as its client reads, and counts as in progress
- * until then, since it stays in memory. Thread-safe.
+ * Turns exports into replies. A large one is encoded as its client reads, and takes room until
+ * then, since it stays in memory. Slow clients never take all the room. Thread-safe.
  */
 final class ExportReplies {
-  private static final int MAX_AT_ONCE = 2;
-  private static final long SMALL_BYTES = 1 << 20;
+  private static final int SMALL_BYTES = 1 << 20;
+  private static final int LARGEST_BYTES = 34 << 20;
+  private static final int UNSENT_BYTES = 2 * LARGEST_BYTES;
 
-  private final Semaphore slots = new Semaphore(MAX_AT_ONCE);
+  /** One that is being made counts as the largest that it can be. */
+  private final Semaphore room = new Semaphore(UNSENT_BYTES + LARGEST_BYTES);
+
+  private final Semaphore unsent = new Semaphore(UNSENT_BYTES);
 
   Object reply(Supplier<Export> gather) {
-    if (!slots.tryAcquire()) {
-      throw new VarveException(
-          ErrorCode.OVERLOADED,
-          "this peer is making or sending " + MAX_AT_ONCE + " exports already: try again");
-    }
-    boolean held = false;
+    take(room, LARGEST_BYTES);
+    int held = 0;
     try {
       Export export = gather.get();
-      held = frames(export).mapToLong(frame -> frame.bytes().length).sum() > SMALL_BYTES;
-      return held
-          ? new LongReply((_, out) -> export.writeJson(out), Format.JSON, slots::release)
-          : new Route.Document(Format.JSON.mediaType(), export.toJson());
-    } finally {
-      if (!held) {
-        slots.release();
+      int bytes =
+          Math.min(LARGEST_BYTES, frames(export).mapToInt(frame -> frame.bytes().length).sum());
+      if (bytes <= SMALL_BYTES) {
+        return new Route.Document(Format.JSON.mediaType(), export.toJson());
       }
+      take(unsent, bytes);
+      held = bytes;
+      return new LongReply(
+          (_, out) -> export.writeJson(out),
+          Format.JSON,
+          () -> {
+            room.release(bytes);
+            unsent.release(bytes);
+          });
+    } finally {
+      room.release(LARGEST_BYTES - held);
+    }
+  }
+
+  private static void take(Semaphore budget, int bytes) {
+    if (!budget.tryAcquire(bytes)) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED, "this peer is making or sending too many exports: try again");
     }
   }
 

@@ -1,15 +1,21 @@
 package dev.varve.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Export;
+import dev.varve.api.ExportRequest;
 import dev.varve.api.Fact;
 import dev.varve.model.TxRequest;
 import dev.varve.node.Embedded;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -42,6 +48,56 @@ class LongReplyTest {
         assertThat(Export.fromJson(file.getBytes(StandardCharsets.UTF_8)).transactions())
             .hasSize(1);
       }
+    }
+  }
+
+  @Test
+  void slowDownloadsTakeOnlyTheirOwnBytesAndStopNoSmallExport() {
+    try (Connection connection = Embedded.open(dir.resolve("db"))) {
+      for (String doc : List.of("small", "x".repeat(3 << 20))) {
+        connection.transactAsync(TxRequest.of(List.of(Map.of("db/doc", doc))), null, MINUTE).join();
+      }
+      Export small =
+          connection.export(
+              Basis.NEWEST.within(MINUTE), new ExportRequest(null, List.of(1L), null));
+      Export large =
+          connection.export(
+              Basis.NEWEST.within(MINUTE), new ExportRequest(null, List.of(2L), null));
+      ExportReplies replies = new ExportReplies();
+      List<LongReply> unsent = new ArrayList<>();
+      while (unsent.size() < 22) {
+        unsent.add((LongReply) replies.reply(() -> large));
+      }
+      assertThatThrownBy(() -> replies.reply(() -> large)).hasMessageContaining("too many exports");
+      assertThat(replies.reply(() -> small)).isInstanceOf(Route.Document.class);
+      unsent.getFirst().close();
+      assertThat(replies.reply(() -> large)).isInstanceOf(LongReply.class);
+    }
+  }
+
+  @Test
+  void signingIsNotCutShortByTheLimitOnWaitingForTheBasis() {
+    try (Connection connection = Embedded.open(dir.resolve("db"))) {
+      connection.transact("[{:db/doc \"first\"}]");
+      List<Duration> limits = new ArrayList<>();
+      InvocationHandler watch =
+          (_, method, args) -> {
+            if (List.of("checkpoint", "export").contains(method.getName())) {
+              limits.add(((Basis) args[0]).timeout());
+            }
+            return method.invoke(connection, args);
+          };
+      Object watched =
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(), new Class<?>[] {Connection.class}, watch);
+      try (TestServer http = new TestServer(dir, (Connection) watched, ONE_MIB_REPLIES)) {
+        // Whether signing ends in time depends on the machine, so only its limit is judged.
+        for (int i = 0; i < 3; i++) {
+          http.get("/v1/checkpoint?timeoutMs=0");
+          http.post("export", "{'transactions': [1], 'timeoutMs': 0}");
+        }
+      }
+      assertThat(limits).hasSize(6).filteredOn(Duration::isPositive).hasSizeGreaterThan(3);
     }
   }
 
