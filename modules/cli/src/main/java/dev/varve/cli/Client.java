@@ -5,7 +5,6 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
-import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.server.Format;
 import dev.varve.server.Server;
@@ -34,7 +33,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import javax.net.ssl.HostnameVerifier;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a cluster's nodes over HTTP, with its admin token or the one in {@code VARVE_TOKEN}. */
@@ -44,6 +45,9 @@ final class Client {
 
   private static final Duration HEALTH_PATIENCE = Duration.ofSeconds(2);
   private static final Duration REPLY_MARGIN = Duration.ofSeconds(10);
+
+  /** A peer on loopback may have credentials that name no host. The authority must still vouch. */
+  private static final HostnameVerifier ANY_HOST = (_, _) -> true;
 
   /**
    * What a node said of itself.
@@ -107,6 +111,15 @@ final class Client {
     }
   }
 
+  /** Nothing was sent, since the other end did not show that it is of this cluster. */
+  private static final class Unproved extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Unproved(SSLException cause) {
+      super("it showed no valid certificate of this cluster (" + cause.getMessage() + ")", cause);
+    }
+  }
+
   /** Takes the body of a successful reply. */
   private interface Reader {
     byte[] read(InputStream in) throws IOException;
@@ -119,8 +132,7 @@ final class Client {
   private Cluster.@Nullable Node peer;
 
   Client(ClusterDir dir) {
-    this(
-        dir, dir.cluster(), new Trust(dir::authority, () -> Revocations.beside(dir.clusterFile())));
+    this(dir, dir.cluster(), new Trust(dir));
   }
 
   Client(ClusterDir dir, Cluster cluster, Trust trust) {
@@ -272,6 +284,8 @@ final class Client {
             send(node, path, body, this::token, reply, timeout.plus(REPLY_MARGIN), reader);
         peer = node;
         return answer;
+      } catch (Unproved e) {
+        problems.add(silence(node, e));
       } catch (IOException e) {
         if (passedOn.getAsBoolean()) {
           throw new VarveException(ErrorCode.UNAVAILABLE, silence(node, e), e);
@@ -324,25 +338,42 @@ final class Client {
       Duration patience,
       Reader reader)
       throws IOException {
+    boolean withToken = path.startsWith("/v1/");
+    // Any program may listen on a stopped peer's port, so a peer proves itself first.
+    boolean proveOnLoopback =
+        withToken
+            && Server.isLoopback(node.http())
+            && trust.knowsAuthority()
+            && !dir.pidFile(node.name()).isHeldWithoutTls();
+    String url = proveOnLoopback ? "https://" + node.http() : Server.url(node.http());
     HttpURLConnection http =
-        (HttpURLConnection)
-            URI.create(Server.url(node.http()) + path).toURL().openConnection(Proxy.NO_PROXY);
+        (HttpURLConnection) URI.create(url + path).toURL().openConnection(Proxy.NO_PROXY);
     if (http instanceof HttpsURLConnection https) {
       https.setSSLSocketFactory(trust.sockets());
+      if (proveOnLoopback) {
+        https.setHostnameVerifier(ANY_HOST);
+      }
     }
     http.setInstanceFollowRedirects(false);
     http.setConnectTimeout((int) HEALTH_PATIENCE.toMillis());
     http.setReadTimeout((int) Math.min(Integer.MAX_VALUE, patience.toMillis()));
     http.setRequestProperty("Accept", reply.mediaType());
-    if (path.startsWith("/v1/")) {
+    if (withToken) {
       http.setRequestProperty("Authorization", "Bearer " + token.get());
     }
-    if (body != null) {
+    byte[] bytes = body == null ? null : Console.encode(Format.EDN, body);
+    if (bytes != null) {
       http.setDoOutput(true);
       http.setRequestProperty("Content-Type", Format.EDN.mediaType());
-      byte[] bytes = Console.encode(Format.EDN, body);
       // A buffered body would be sent again unseen if the connection broke before the reply.
       http.setFixedLengthStreamingMode(bytes.length);
+    }
+    try {
+      http.connect();
+    } catch (SSLException e) {
+      throw new Unproved(e);
+    }
+    if (bytes != null) {
       try (OutputStream out = http.getOutputStream()) {
         out.write(bytes);
       }

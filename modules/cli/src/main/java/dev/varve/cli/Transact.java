@@ -82,7 +82,7 @@ final class Transact implements Callable<Integer> {
           fields.put(
               "key", i == 0 ? firstKey(client, runKey, items.size()) : runKey + "/" + (i + 1));
         }
-        byte[] reply = send(client, fields, isNew);
+        byte[] reply = send(client, fields, options.format(), options.limit(fields), isNew);
         saved = true;
         Console.print(options.format(), reply);
       } catch (VarveException e) {
@@ -108,24 +108,33 @@ final class Transact implements Callable<Integer> {
    *
    * @param isNew whether no earlier run can have had the key
    */
-  private byte[] send(Client client, Map<String, @Nullable Object> fields, boolean isNew) {
-    Duration limit = options.limit(fields);
+  static byte[] send(
+      Client client,
+      Map<String, @Nullable Object> fields,
+      Format format,
+      Duration limit,
+      boolean isNew) {
+    VarveException first;
     try {
-      return client.call("/v1/transact", fields, options.format(), limit).body();
+      return client.call("/v1/transact", fields, format, limit).body();
     } catch (VarveException e) {
       if (isNew || !FINAL.contains(e.code())) {
         throw e;
       }
+      first = e;
       fields.put("attempt", System.currentTimeMillis());
     }
     try {
-      return client.call("/v1/transact", fields, options.format(), limit).body();
+      return client.call("/v1/transact", fields, format, limit).body();
     } catch (ConflictException e) {
       if (e.detail().reason() != ConflictException.Reason.REFUSED_BEFORE) {
         throw e;
       }
       fields.put("attempt", Long.parseLong(String.valueOf(e.detail().actual())) + 1);
-      return client.call("/v1/transact", fields, options.format(), limit).body();
+      return client.call("/v1/transact", fields, format, limit).body();
+    } catch (VarveException e) {
+      // A peer of 0.4.0 knows no attempts, so it has already judged the request anew.
+      throw e.getMessage().startsWith("unknown field \"attempt\"") ? first : e;
     }
   }
 

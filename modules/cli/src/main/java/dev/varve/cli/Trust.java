@@ -2,6 +2,7 @@ package dev.varve.cli;
 
 import dev.varve.runtime.Revocations;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.Certificate;
@@ -11,6 +12,7 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
@@ -20,15 +22,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Whom an HTTPS call may reach: those whom the authority has certified and not revoked. */
 final class Trust {
+  private final BooleanSupplier known;
   private final Supplier<Certificate> authority;
   private final Supplier<Revocations> revocations;
   private Set<BigInteger> refused = Set.of();
   private @Nullable SSLSocketFactory sockets;
 
-  /** Neither is asked for unless some node speaks HTTPS. */
+  /** Neither is asked for before the first call over HTTPS. */
   Trust(Supplier<Certificate> authority, Supplier<Revocations> revocations) {
+    this(() -> true, authority, revocations);
+  }
+
+  Trust(ClusterDir dir) {
+    this(
+        () -> Files.isReadable(dir.authorityCertificate()),
+        dir::authority,
+        () -> Revocations.beside(dir.clusterFile()));
+  }
+
+  private Trust(
+      BooleanSupplier known, Supplier<Certificate> authority, Supplier<Revocations> revocations) {
+    this.known = known;
     this.authority = authority;
     this.revocations = revocations;
+  }
+
+  /** A directory for calls on loopback may have just the cluster file and a token. */
+  boolean knowsAuthority() {
+    return known.getAsBoolean();
   }
 
   /** Connections and sessions belong to their factory, so a new one leaves them all behind. */

@@ -10,7 +10,6 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
-import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.server.Format;
 import java.io.ByteArrayOutputStream;
@@ -23,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -84,6 +84,19 @@ class ClientTest {
         .hasMessageContaining("does not know the token");
   }
 
+  @Test
+  void aPeerThatKnowsNoAttemptsDoesNotHideWhyItRefused() throws IOException {
+    AtomicInteger calls = new AtomicInteger();
+    String unknown = "unknown field \\\"attempt\\\": /v1/transact takes data, key";
+    Client client =
+        client(call -> {
+          String message = calls.getAndIncrement() == 0 ? "bad value" : unknown;
+          reply(call, 400, "{\"error\":{\"code\":\"invalid\",\"message\":\"" + message + "\"}}");
+        });
+    assertThatThrownBy(() -> Transact.send(client, new HashMap<>(), Format.JSON, LIMIT, false))
+        .hasMessage("bad value");
+  }
+
   private Client client(HttpHandler... peers) throws IOException {
     UUID database = UUID.randomUUID();
     List<Cluster.Node> nodes = new ArrayList<>();
@@ -108,10 +121,7 @@ class ClientTest {
     }
     ClusterDir dir = new ClusterDir(home);
     Files.writeString(dir.adminToken(), "varve_test");
-    return new Client(
-        dir,
-        new Cluster(database, nodes),
-        new Trust(dir::authority, () -> Revocations.beside(dir.clusterFile())));
+    return new Client(dir, new Cluster(database, nodes), new Trust(dir));
   }
 
   private static void reply(HttpExchange call, int status, String body) throws IOException {

@@ -88,6 +88,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private final Lobby lobby;
   private final long connectedAfterNs;
   private Lobby.@Nullable Seat seat;
+  private boolean tls;
   private int unsentBytes;
   private boolean headOnly;
   private @Nullable Call receiving;
@@ -159,11 +160,19 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     weigh();
   }
 
+  /** Notes that the connection has a handshake, whose memory counts before any request comes. */
+  void useTls() {
+    tls = true;
+    if (seat != null) {
+      weigh();
+    }
+  }
+
   /** The replies to those who have a token are counted by their calls. */
   private void weigh() {
     boolean known = gate.hasShownToken();
     Objects.requireNonNull(seat)
-        .hold(decoder.heldBytes() + backlog.bytes() + (known ? 0 : unsentBytes), known);
+        .hold(decoder.heldBytes() + backlog.bytes() + (known ? 0 : unsentBytes), known, tls);
   }
 
   @Override

@@ -22,12 +22,10 @@ final class Lobby {
   private final Room strangers = new Room();
   private final Room known = new Room();
   private final long limitBytes;
-  private final boolean tls;
   private long arrivals;
 
-  Lobby(long limitBytes, boolean tls) {
+  Lobby(long limitBytes) {
     this.limitBytes = limitBytes;
-    this.tls = tls;
   }
 
   /** Notes a new connection, with the way to drop it. */
@@ -57,7 +55,7 @@ final class Lobby {
     }
 
     /** Notes what the connection holds now, which may drop it or others. */
-    void hold(long heldBytes, boolean hasShownToken) {
+    void hold(long heldBytes, boolean hasShownToken, boolean tls) {
       Room next = hasShownToken ? known : strangers;
       long own = tls && !hasShownToken ? TLS_HANDSHAKE_BYTES : STEP_BYTES;
       long nextBytes = own + heldBytes / STEP_BYTES * STEP_BYTES;

@@ -11,6 +11,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -19,7 +20,9 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
@@ -84,7 +87,8 @@ public final class Server implements AutoCloseable {
   /**
    * Starts listening. A peer's calls wait until it is given a connection.
    *
-   * @param tls used only off loopback, where it is required
+   * @param tls required off loopback. On loopback a peer offers it too, to those who must know who
+   *     listens before they show a token
    * @param reads a peer's read log, or null on any other node
    */
   public static Server start(
@@ -129,14 +133,13 @@ public final class Server implements AutoCloseable {
     }
     add(monitor.routes(loopback));
     Gate gate = new Gate(tokens);
-    SslContext ssl = loopback ? null : tls.get();
+    SslContext ssl = loopback && reads == null ? null : tls.get();
     int cores = node.role() == Role.PEER ? Runtime.getRuntime().availableProcessors() : 1;
     int threadCount = Math.min(cores, MAX_THREADS);
     this.threads =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
-    threads.forEach(
-        thread -> lobbies.put(thread, new Lobby(Lobby.SERVER_BYTES / threadCount, !loopback)));
+    threads.forEach(thread -> lobbies.put(thread, new Lobby(Lobby.SERVER_BYTES / threadCount)));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
@@ -155,7 +158,7 @@ public final class Server implements AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    prepare(channel, ssl, gate);
+                    prepare(channel, ssl, loopback, gate);
                   }
                 })
             .bind(listen.host(), listen.port())
@@ -210,11 +213,25 @@ public final class Server implements AutoCloseable {
     more.forEach(route -> routes.put(route.path(), route));
   }
 
-  private void prepare(Channel channel, @Nullable SslContext ssl, Gate gate) {
+  private void prepare(Channel channel, @Nullable SslContext ssl, boolean loopback, Gate gate) {
     connections.add(channel);
     Lobby lobby = Objects.requireNonNull(lobbies.get(channel.eventLoop()));
     channel.pipeline().addLast(new WriteRetry(calls.config.stall()));
-    if (ssl != null) {
+    Exchange exchange = new Exchange(routes, gate, calls, lobby, awake.connectedAfterNs());
+    if (ssl != null && loopback) {
+      channel
+          .pipeline()
+          .addLast(
+              new OptionalSslHandler(ssl) {
+                @Override
+                protected SslHandler newSslHandler(
+                    ChannelHandlerContext context, SslContext offered) {
+                  exchange.useTls();
+                  return super.newSslHandler(context, offered);
+                }
+              });
+    } else if (ssl != null) {
+      exchange.useTls();
       channel.pipeline().addLast(ssl.newHandler(channel.alloc()));
     }
     channel
@@ -222,6 +239,6 @@ public final class Server implements AutoCloseable {
         .addLast(
             new IdleStateHandler(
                 true, 0, 0, calls.config.stall().toMillis() / 2, TimeUnit.MILLISECONDS),
-            new Exchange(routes, gate, calls, lobby, awake.connectedAfterNs()));
+            exchange);
   }
 }
