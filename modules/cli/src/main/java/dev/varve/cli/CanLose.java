@@ -1,9 +1,12 @@
 package dev.varve.cli;
 
 import dev.varve.audit.Margin;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -17,6 +20,7 @@ import picocli.CommandLine.Parameters;
     description = "Say whether a node may be stopped or wiped now. Exits with 0 only if it may.")
 final class CanLose implements Callable<Integer> {
   private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   @Mixin private final DirOption dirOption = new DirOption();
 
@@ -35,7 +39,7 @@ final class CanLose implements Callable<Integer> {
       List<String> told = List.of();
       while (true) {
         List<String> objections =
-            node.role() == Role.STORAGE ? margin.objections(name) : lackOfStandby(dir, node);
+            node.role() == Role.STORAGE ? margin.objections(name) : lackOfStandby(dir, host, node);
         if (objections.isEmpty()) {
           Console.print("Yes: " + name + " may be taken away now");
           return 0;
@@ -54,14 +58,28 @@ final class CanLose implements Callable<Integer> {
   }
 
   /** Only storage has data, but writes need a transactor and an indexer. */
-  private static List<String> lackOfStandby(ClusterDir dir, Cluster.Node node) {
+  private static List<String> lackOfStandby(ClusterDir dir, Host host, Cluster.Node node) {
     List<Cluster.Node> others =
         dir.nodes().stream()
             .filter(other -> other.role() == node.role() && !other.equals(node))
             .toList();
     boolean needed = node.role() == Role.TRANSACTOR || node.role() == Role.INDEXER;
-    return needed && new Client(dir).health(others).stream().noneMatch(Client.Health::isUp)
-        ? List.of("no other " + node.role().label() + " is up")
+    return needed
+            && new Client(dir)
+                .health(others).stream()
+                    .noneMatch(other -> other.isUp() && isAccepted(host, other.node()))
+        ? List.of("no other " + node.role().label() + " is up, with credentials that hold")
         : List.of();
+  }
+
+  /** A node whose credentials are revoked still gives its health. */
+  private static boolean isAccepted(Host host, Cluster.Node node) {
+    try {
+      host.await(host.network().call(node.address(), TxProtocol.STANDING, Unit.UNIT, PATIENCE));
+      return true;
+    } catch (VarveException e) {
+      // An indexer says this over a connection that has been accepted.
+      return e.getMessage().contains(" is not serving ") && node.role() == Role.INDEXER;
+    }
   }
 }

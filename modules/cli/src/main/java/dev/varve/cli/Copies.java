@@ -49,17 +49,44 @@ record Copies(ClusterDir dir) {
     if (here.toString().equals(home)) {
       return;
     }
-    ClusterDir other = new ClusterDir(home == null ? here : Path.of(home));
-    if (other.exists()
-        && !Files.isSameFile(other.root(), here)
-        && other.cluster().database().equals(dir.cluster().database())) {
-      throw VarveException.invalid(
-          ("%s is a copy of %s, and their nodes would mix. \"varve backup\" and \"varve restore\" make a"
-                  + " separate database. For this copy to take the other's place, stop that one and"
-                  + " move it away")
-              .formatted(dir.root(), other.root()));
+    if (home != null && isAnother(home)) {
+      throw copyOf(home);
     }
     dir.set(HOME, here);
+  }
+
+  /**
+   * Refuses to run a storage node on a copy of its folder. Hosts get copies of a directory, so only
+   * one whose original has that same folder counts.
+   */
+  void claimFolder(String node) throws IOException {
+    Path run = dir.root().resolve("run");
+    Path mark = run.resolve(node + ".home");
+    String set = dir.setting(HOME);
+    String home = set == null && Files.exists(mark) ? Files.readString(mark) : set;
+    if (home != null && Files.exists(new ClusterDir(Path.of(home)).data(node)) && isAnother(home)) {
+      throw copyOf(home);
+    }
+    if (set == null && Files.isWritable(Files.exists(run) ? run : dir.root())) {
+      Files.createDirectories(run);
+      SmallFiles.publish(mark, dir.root().toRealPath().toString());
+    }
+  }
+
+  /** Tells whether another directory of this cluster is at a path. */
+  private boolean isAnother(String path) throws IOException {
+    ClusterDir other = new ClusterDir(Path.of(path));
+    return other.exists()
+        && !Files.isSameFile(other.root(), dir.root())
+        && other.cluster().database().equals(dir.cluster().database());
+  }
+
+  private VarveException copyOf(String original) {
+    return VarveException.invalid(
+        ("%s is a copy of %s, and their nodes would mix. \"varve backup\" and \"varve restore\" make a"
+                + " separate database. For this copy to take the other's place, stop that one and"
+                + " move it away")
+            .formatted(dir.root(), original));
   }
 
   private Path original() {

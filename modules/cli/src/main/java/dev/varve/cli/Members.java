@@ -226,6 +226,7 @@ final class Members {
 
   private static void leave(ClusterDir dir, Cluster.Node old, Cluster.@Nullable Node heir)
       throws IOException, InterruptedException {
+    boolean lost = !new Client(dir).health(old).answered();
     try (Admin admin = Admin.of(dir)) {
       if (admin.host().await(admin.quorum().hasBeenMember(old.name()))) {
         admin.changeLog(old.name(), heir);
@@ -261,6 +262,12 @@ final class Members {
         old.name()
             + " has left"
             + (heir == null ? "" : ", and " + heir.name() + " has taken its place"));
+    if (lost) {
+      Console.note(
+          "The copies that "
+              + old.name()
+              + " kept may still be being made up. Before another node goes, run \"varve can-lose NAME --wait\".");
+    }
     if (!Server.isLoopback(old.address())) {
       Console.note("Stop " + old.name() + " on its host." + (heir == null ? "" : " " + SPREAD));
     }

@@ -410,6 +410,13 @@ class RunNode implements Callable<Integer> {
               role == Role.INDEXER ? "forget what was signed" : "leave it cold");
       return null;
     }
+    if (data == null && role == Role.STORAGE) {
+      try {
+        new Copies(dir("--data")).claimFolder(self);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     return data != null ? data : dir("--data").data(self);
   }
 

@@ -48,7 +48,8 @@ final class Secrets {
 
     @Option(
         names = "--replace",
-        description = "Revoke them, and issue new ones with the same role and hosts.")
+        description =
+            "Revoke them, and issue new ones with the same role and, unless --host is given, the same hosts.")
     private boolean replace;
 
     @Option(
@@ -88,8 +89,11 @@ final class Secrets {
       new AccessFiles(dir).revoke(old);
       RevocationList list = new RevocationList(dir);
       list.refresh();
-      if (replace) {
+      if (replace && hosts.isEmpty()) {
         authority.reissue(old, pem);
+      } else if (replace) {
+        authority.issue(
+            old.holder().name(), old.holder().role(), pem, hosts.toArray(String[]::new));
       }
       new AccessSync(dir).enforce(name);
       Console.print(replace ? pem.toString() : "Revoked " + name);

@@ -242,6 +242,21 @@ class CommandsTest {
 
   @Test
   @Order(4)
+  void aStandbyWhoseCredentialsAreRevokedDoesNotCount() throws Exception {
+    assertThat(varve.ok("can-lose", "indexer-1").out()).startsWith("Yes");
+    assertThat(varve.ok("can-lose", "transactor-1").out()).startsWith("Yes");
+    varve.run("credentials", "transactor-2", "--replace");
+    try {
+      assertThat(varve.run("can-lose", "transactor-1").out()).startsWith("No");
+    } finally {
+      varve.ok("down", "transactor-2");
+      varve.ok("start", "transactor-2");
+    }
+    varve.ok("up");
+  }
+
+  @Test
+  @Order(4)
   void replacedCredentialsAreRefusedAndTheNewOnesWork() throws Exception {
     Path elsewhere = Files.createDirectory(home.resolve("elsewhere"));
     Path clusterFile = Files.copy(dir.clusterFile(), elsewhere.resolve("cluster.json"));
@@ -351,8 +366,9 @@ class CommandsTest {
       Thread.sleep(10);
     }
     first.destroyForcibly().waitFor();
-    assertThat(varve.ok("member replace", "storage-2").out())
-        .contains("storage-4 has taken its place");
+    Result replaced = varve.ok("member replace", "storage-2");
+    assertThat(replaced.out()).contains("storage-4 has taken its place");
+    assertThat(replaced.err()).contains("still be being made up");
     assertThat(varve.ok("member list").out()).contains("storage-4").doesNotContain("storage-2");
     assertThat(varve.run("start", "storage-2").err()).contains("retired");
     String current = Files.readString(dir.clusterFile());

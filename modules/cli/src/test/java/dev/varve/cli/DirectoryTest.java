@@ -1,8 +1,10 @@
 package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.cli.Shell.Result;
+import dev.varve.runtime.Credentials;
 import dev.varve.server.Access;
 import dev.varve.server.TokenFile.Token;
 import java.io.File;
@@ -61,10 +63,50 @@ class DirectoryTest {
       assertThat(home.resolve("trial/db/cluster.json")).hasSameTextualContentAs(dir.clusterFile());
       varve.ok("down");
       assertThat(trial.run("up").err()).contains("is a copy of " + dir.root());
+      Process foreground =
+          trial.builder("storage", "--name", "storage-1").redirectErrorStream(true).start();
+      try {
+        assertThat(
+                foreground
+                    .inputReader()
+                    .lines()
+                    .filter(line -> line.contains("is a copy of") || line.contains("is up"))
+                    .findFirst())
+            .get()
+            .asString()
+            .contains("is a copy of " + dir.root());
+      } finally {
+        foreground.destroyForcibly().waitFor();
+      }
     } finally {
       trial.run("down");
       varve.ok("up");
     }
+  }
+
+  @Test
+  void aFolderThatOnlyEverRanInTheForegroundIsToldFromItsCopy() throws Exception {
+    copy(home.resolve("early"), "foreground");
+    ClusterDir original = new ClusterDir(home.resolve("early/foreground/db"));
+    original.set("home", null);
+    new Copies(original).claimFolder("storage-1");
+    Files.createDirectories(original.data("storage-1"));
+    copy(home.resolve("early/foreground"), "again");
+    Files.copy(
+        original.root().resolve("run/storage-1.home"),
+        home.resolve("early/foreground/again/db/run/storage-1.home"));
+    Copies again = new Copies(new ClusterDir(home.resolve("early/foreground/again/db")));
+    assertThatThrownBy(() -> again.claimFolder("storage-1")).hasMessageContaining("is a copy of");
+    again.claimFolder("storage-2");
+  }
+
+  @Test
+  void replacedCredentialsAreForTheHostsThatAreGiven() throws Exception {
+    varve.ok("credentials", "moved", "--host", "old.example");
+    varve.ok("credentials", "moved", "--replace", "--host", "new.example");
+    assertThat(
+            Credentials.load(dir.credentials("moved")).certificate().getSubjectAlternativeNames())
+        .containsExactly(List.of(2, "new.example"));
   }
 
   @Test
