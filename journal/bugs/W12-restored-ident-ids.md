@@ -18,7 +18,7 @@ Without `db`, an id of that family that had no ident at the first fork is `lost-
 place and by the schema: in a read's entity, lookup ref or components, and in a transaction's data. `GivenNumbers` follows a query's calls and rules
 from each place that takes an entity. This needs nothing stored, so it covers databases that earlier releases restored.
 
-Only a transaction function knows what its arguments are. That is left, as its own bug: see the journal's file on a function's arguments.
+Only a transaction function knows what its arguments are. That is left, as W84.
 
 ## Tried and failed
 

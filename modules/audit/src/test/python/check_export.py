@@ -334,7 +334,11 @@ def main(export_file, key_file, kept_file=None, *replaced_key_files):
         print("NOT PROVED WHOLE: this format cannot show that nothing was left out.", file=sys.stderr)
         sys.exit(3)
     else:
-        print(f"Sound: the signer states that this is the whole history of entity {export['entity']}.", file=sys.stderr)
+        print(
+            f"Sound: the signer states that this is the whole history of entity {export['entity']}."
+            ' It has that from its indexes, which only "varve verify" proves.',
+            file=sys.stderr,
+        )
 
 
 if __name__ == "__main__":

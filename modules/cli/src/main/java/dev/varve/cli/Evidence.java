@@ -183,7 +183,7 @@ final class Evidence {
                       : ", and starts with the one that you kept at t = " + earlier.size()));
       if (export.entity() != null && export.attestation() != null) {
         Console.note(
-            "The signer states that they are the entity's whole history. Shown whole, and proved by hashes too: %d. Shown in part, on that signature alone: %d."
+            "The signer states that they are the entity's whole history. It has that from its indexes, which only \"varve verify\" proves. Shown whole, and proved by hashes too: %d. Shown in part, on that signature alone: %d."
                 .formatted(export.transactions().size(), export.attestation().excerpts().size()));
       } else if (open) {
         Console.note(
