@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -43,6 +44,9 @@ public final class Embedded {
 
   private static final String CREATED = "created";
 
+  /** The shares of the heap that this process's open databases have, largest first. */
+  private static final BitSet SHARES = new BitSet();
+
   private final LocalNetwork network;
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
@@ -54,7 +58,7 @@ public final class Embedded {
    * Opens the database in a directory, creating it if there is none. One process may have it open.
    */
   public static Connection open(Path directory) {
-    return open(directory, NodeConfig.embedded(), PeerConfig.defaults());
+    return open(directory, SteadyClock.SYSTEM);
   }
 
   /**
@@ -64,7 +68,7 @@ public final class Embedded {
    * real time.
    */
   public static Connection open(Path directory, InstantSource clock) {
-    return open(directory, clock, NodeConfig.embedded(), PeerConfig.defaults());
+    return open(directory, clock, null, PeerConfig.defaults());
   }
 
   /** As {@link #open(Path)}, with other settings. */
@@ -73,10 +77,10 @@ public final class Embedded {
   }
 
   private static Connection open(
-      Path directory, InstantSource clock, NodeConfig nodes, PeerConfig peer) {
+      Path directory, InstantSource clock, @Nullable NodeConfig nodes, PeerConfig peer) {
     Embedded embedded = new Embedded(clock);
     try {
-      return embedded.start(directory, nodes, peer);
+      return embedded.start(directory, nodes != null ? nodes : embedded.takeShare(), peer);
     } catch (RuntimeException e) {
       embedded.close();
       throw e;
@@ -122,6 +126,19 @@ public final class Embedded {
       parent.force(true);
     }
     return restored;
+  }
+
+  private NodeConfig takeShare() {
+    synchronized (SHARES) {
+      int share = SHARES.nextClearBit(0);
+      SHARES.set(share);
+      closers.push(() -> {
+        synchronized (SHARES) {
+          SHARES.clear(share);
+        }
+      });
+      return NodeConfig.embedded(share);
+    }
   }
 
   private static void markCreated(Host storage, Path directory, Cluster cluster)

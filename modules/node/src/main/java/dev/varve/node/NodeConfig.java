@@ -17,14 +17,34 @@ public record NodeConfig(
     RunConfig transactorRuns,
     FeedConfig feed,
     RelayConfig relay) {
+  private static final long LEAST_SHARE_BYTES = 16 << 20;
+
+  /** A small share is indexed sooner, before its writes would be slowed. */
+  private static final long HEAP_BYTES_PER_UNINDEXED_FACT = 1024;
+
   public static NodeConfig defaults() {
     return of(TransactorConfig.defaults());
   }
 
   /** Returns the defaults of roles that share a heap with each other, a peer and an application. */
   public static NodeConfig embedded() {
-    long heapBytes = Runtime.getRuntime().maxMemory() / 4;
-    return of(TransactorConfig.forHeap(heapBytes), heapBytes);
+    return embedded(0);
+  }
+
+  /**
+   * As {@link #embedded()}, for a database that is opened beside others. The first has a quarter of
+   * the heap, the next a twelfth, and so on towards half of it for all.
+   */
+  static NodeConfig embedded(int others) {
+    long whole = Runtime.getRuntime().maxMemory();
+    long heapBytes =
+        Math.max(
+            Math.min(LEAST_SHARE_BYTES, whole / 4), whole / (2L * (others + 1) * (others + 2)));
+    NodeConfig sized = of(TransactorConfig.forHeap(heapBytes), heapBytes);
+    long facts = heapBytes / HEAP_BYTES_PER_UNINDEXED_FACT;
+    return others > 0 && facts < sized.indexer.flushAfterFacts()
+        ? sized.withIndexAfter(facts)
+        : sized;
   }
 
   /** Returns the defaults of a node whose data directory is all its own. */

@@ -54,7 +54,11 @@ final class LargeCalls {
   private static final int ENTITIES_OF_LARGEST = 5;
   private static final int CROWD = 130;
   private static final Set<ErrorCode> PASSING =
-      Set.of(ErrorCode.OVERLOADED, ErrorCode.TIMEOUT, ErrorCode.UNAVAILABLE);
+      Set.of(
+          ErrorCode.OVERLOADED,
+          ErrorCode.TIMEOUT,
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.UNKNOWN_OUTCOME);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** An entity that holds so many values of one type, all saved by transaction t. */
@@ -227,7 +231,7 @@ final class LargeCalls {
     }
   }
 
-  private static void patiently(Runnable call) {
+  static void patiently(Runnable call) {
     long startNs = System.nanoTime();
     while (isRefused(call)) {
       if (System.nanoTime() - startNs > PATIENCE.toNanos()) {

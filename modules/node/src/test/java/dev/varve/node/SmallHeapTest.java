@@ -8,13 +8,16 @@ import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Crowds make every kind of call on large values of every type, in a process with a small heap. */
+/** In a small heap, crowds make every kind of call on large values of every type. */
 class SmallHeapTest {
   private static final Set<String> HOLD_NO_VALUES =
       Set.of(
@@ -45,18 +48,45 @@ class SmallHeapTest {
   @Test
   void eachCallIsRightOrRefusedForNowAndTheProcessLives(@TempDir Path folder)
       throws IOException, InterruptedException {
+    run(LargeCalls.class, "-Xmx512m", folder);
+  }
+
+  @Test
+  void severalDatabasesShareIt(@TempDir Path folder) throws IOException, InterruptedException {
+    run(SeveralDatabases.class, "-Xmx384m", folder);
+  }
+
+  static final class SeveralDatabases {
+    private SeveralDatabases() {}
+
+    public static void main(String[] args) {
+      List<Claims> all =
+          IntStream.range(0, 8).mapToObj(i -> new Claims(Path.of(args[0], "db" + i))).toList();
+      for (int batch = 0; batch < 30; batch++) {
+        List<?> claims =
+            IntStream.range(batch * 5000, (batch + 1) * 5000)
+                .mapToObj(i -> Map.of("claim/number", "N-" + i, "claim/days", i))
+                .toList();
+        all.forEach(each -> LargeCalls.patiently(() -> each.varve.transact(claims)));
+      }
+      all.forEach(Claims::close);
+    }
+  }
+
+  private static void run(Class<?> main, String heap, Path folder)
+      throws IOException, InterruptedException {
     Path output = folder.resolve("output");
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
-                "-Xmx512m",
+                heap,
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseG1GC",
                 "-XX:ActiveProcessorCount=4",
                 "-cp",
                 System.getProperty("java.class.path"),
-                LargeCalls.class.getName(),
+                main.getName(),
                 folder.resolve("db").toString())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
