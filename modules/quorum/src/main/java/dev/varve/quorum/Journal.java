@@ -1,5 +1,6 @@
 package dev.varve.quorum;
 
+import java.util.ArrayList;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,6 +151,43 @@ final class Journal {
     }
   }
 
+  /**
+   * Fails if a file is gone, once all that was appended so far is durable. An open file can still
+   * be written and synced then, so nothing else would show it.
+   *
+   * @param needed gives the files that hold the log and the state. It is called on the loop
+   */
+  CompletableFuture<?> checkFiles(Supplier<List<Long>> needed) {
+    List<Long> expected = needed.get();
+    return durable
+        .thenApplyAsync(_ -> lossAmong(expected), diskLoop)
+        .thenAcceptAsync(
+            loss -> {
+              // A file may have been given up since.
+              if (loss != null && needed.get().containsAll(expected)) {
+                fail(loss);
+              }
+            },
+            loop);
+  }
+
+  private @Nullable String lossAmong(List<Long> expected) {
+    try {
+      List<Long> gone = new ArrayList<>(expected);
+      gone.removeAll(JournalFormat.files(host.disk()));
+      if (!gone.isEmpty()) {
+        return JournalFormat.path(gone.getFirst()) + " has been removed";
+      }
+      Disk.OpenFile current = open;
+      if (current != null) {
+        current.checkInPlace();
+      }
+      return null;
+    } catch (IOException e) {
+      return "cannot find its log's files: " + e;
+    }
+  }
+
   /** Fails, and renames every file, so that the journal is opened again empty. */
   void setAside(String cause) {
     if (failed.isDone()) {
@@ -228,6 +267,7 @@ final class Journal {
     }
     target.write(write.offset, write.bytes.buffer(), 0, write.bytes.size());
     target.sync();
+    target.checkInPlace();
     if (write.offset == 0) {
       host.disk().syncDirectory(JournalFormat.DIRECTORY);
     }

@@ -53,6 +53,7 @@ public final class LogNode implements AutoCloseable {
   private volatile long trimmedElsewhereT;
   private volatile boolean closed;
   private int failedLoads;
+  private boolean hasVoted;
 
   private LogNode(Host host, Cluster cluster, LogConfig config) {
     this.host = host;
@@ -185,10 +186,15 @@ public final class LogNode implements AutoCloseable {
     journal.failed().thenAccept(failure -> reopenLater(failure.getMessage()));
     Acceptor last = acceptor;
     Standing.Seat seat = last == null ? null : last.standing().seat();
+    hasVoted |= seat != null;
     if (seat != null && !seat.isKeptBy(disk)) {
       seat = null;
     }
     Store store = new Store(disk, journal, config);
+    if (hasVoted && disk.damage().beganEmpty()) {
+      // Otherwise members whose files all vanish would take themselves for founders.
+      store.forgot();
+    }
     refuseRevoked(store.refs());
     acceptor = new Acceptor(host, loop, config, view, store, seat);
     journal.durable().thenRun(() -> diskTrouble = null);

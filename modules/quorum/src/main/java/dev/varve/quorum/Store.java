@@ -18,6 +18,7 @@ final class Store {
   private static final long EPOCHS_SKIPPED_ON_RECOVERY = 1000;
 
   private static final int TICKS_UNTIL_QUIET = 3;
+  private static final int TICKS_BETWEEN_CHECKS = 4;
 
   private final UUID database;
   private final int fileBytes;
@@ -31,7 +32,9 @@ final class Store {
   private long trimmedT;
   private Damage damage;
   private int checkpointBytes;
+  private long ticks;
   private long quietTicks;
+  private CompletableFuture<?> checked = Unit.done();
   private Mark savedCommit = Mark.ORIGIN;
 
   /** Whether the last entry is one that could not be told from a torn write if it were damaged. */
@@ -164,6 +167,12 @@ final class Store {
     rollIfFull();
   }
 
+  /** Records that the disk has lost what this process knows it to have held. */
+  void forgot() {
+    damage = damage.with(Damage.PROMISES);
+    saveState();
+  }
+
   void healed() {
     chain.dropOrphans();
     if (!damage.equals(Damage.NONE)) {
@@ -172,8 +181,14 @@ final class Store {
     }
   }
 
-  /** When no record comes to do it, saves what is committed and vouches for the last write. */
+  /**
+   * Looks whether the files are still there. When no record comes to do it, saves what is committed
+   * and vouches for the last write.
+   */
   void tick() {
+    if (++ticks % TICKS_BETWEEN_CHECKS == 0 && checked.isDone()) {
+      checked = journal.checkFiles(() -> List.copyOf(files));
+    }
     boolean unsaved = exposed || !savedCommit.equals(chain.committed());
     if (++quietTicks >= TICKS_UNTIL_QUIET && unsaved && journal.durable().isDone()) {
       link(LogRecord.watermark(chain.mark()));

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
 import dev.varve.simhost.SimDisk;
 import dev.varve.storage.LogWriter;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -309,5 +311,51 @@ class DiskTest {
     assertThat(rig.await(rig.admin().status()).nodes().getFirst().detail())
         .contains("belongs to database " + rig.cluster.database());
     assertThat(rig.world.disk("s1").files()).isEqualTo(before);
+  }
+
+  @Test
+  void aMemberWhoseFilesAreRemovedUnderItCatchesUp() throws IOException {
+    Rig rig = sealed(3);
+    removeLog(rig, "s1");
+    rig.run(300);
+    assertThat(rig.votes("s1")).isFalse();
+    rig.run(2000);
+    assertThat(rig.votes("s1")).isTrue();
+    removeLog(rig, "s2");
+    rig.run(2500);
+    removeLog(rig, "s3");
+    rig.restartAll();
+    rig.run(500);
+    assertThat(rig.writer("b").start().t()).isEqualTo(20);
+    assertThat(Rig.text(rig.await(rig.admin().refs().read("r")))).isEqualTo("1:value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void membersWhoseFilesAreAllRemovedFoundNoNewDatabase(int members) throws IOException {
+    Rig rig = sealed(members);
+    for (Cluster.Node node : rig.cluster.nodes()) {
+      removeLog(rig, node.name());
+    }
+    rig.run(3000);
+    rig.restartAll();
+    rig.run(3000);
+    assertThat(rig.await(rig.admin().status()).nodes())
+        .allMatch(node -> node.state() == LogStatus.State.DAMAGED);
+  }
+
+  private static Rig sealed(int members) {
+    Rig rig = filled(members, 20);
+    rig.await(rig.admin().log().trim(20));
+    rig.run(1000);
+    return rig;
+  }
+
+  private static void removeLog(Rig rig, String node) throws IOException {
+    Disk disk = rig.host(node).disk();
+    for (long file : JournalFormat.files(disk)) {
+      disk.delete(JournalFormat.path(file));
+    }
+    disk.syncDirectory(JournalFormat.DIRECTORY);
   }
 }

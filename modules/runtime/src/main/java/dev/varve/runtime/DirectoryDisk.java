@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
@@ -71,7 +72,8 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
 
   @Override
   public OpenFile open(String path) throws IOException {
-    return new Channel(track(FileChannel.open(resolve(path), READ, writable ? WRITE : READ)));
+    return new Channel(
+        track(FileChannel.open(resolve(path), READ, writable ? WRITE : READ)), resolve(path));
   }
 
   @Override
@@ -84,7 +86,7 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
   @Override
   public Contents contents(String path) throws IOException {
     // The JDK closes a channel that has become unreachable.
-    Channel file = new Channel(FileChannel.open(resolve(path), READ));
+    Channel file = new Channel(FileChannel.open(resolve(path), READ), resolve(path));
     long size = file.size();
     return new Contents() {
       @Override
@@ -102,8 +104,9 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
   @Override
   public OpenFile create(String path) throws IOException {
     Path file = toChange(path);
+    requireRoot();
     makeDirectories(Objects.requireNonNull(file.getParent()));
-    return new Channel(track(FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE)));
+    return new Channel(track(FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE)), file);
   }
 
   @Override
@@ -115,6 +118,7 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
           .sorted()
           .toList();
     } catch (NoSuchFileException e) {
+      requireRoot();
       return List.of();
     }
   }
@@ -152,6 +156,13 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
       } catch (IOException e) {
         LOG.warn("Unlocking {} failed", root, e);
       }
+    }
+  }
+
+  /** A directory that was moved or unmounted must not pass for an empty one, nor be made again. */
+  private void requireRoot() throws IOException {
+    if (writable && !Files.isDirectory(root)) {
+      throw new IOException(root + " has been moved or removed while it was in use");
     }
   }
 
@@ -206,9 +217,23 @@ public final class DirectoryDisk implements Disk, AutoCloseable {
 
   private final class Channel implements OpenFile {
     private final FileChannel channel;
+    private final Path path;
+    private volatile @Nullable Object key;
 
-    Channel(FileChannel channel) {
+    Channel(FileChannel channel, Path path) {
       this.channel = channel;
+      this.path = path;
+    }
+
+    /** The first call learns which file this is. */
+    @Override
+    public void checkInPlace() throws IOException {
+      Object found = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+      if (key == null) {
+        key = found;
+      } else if (!found.equals(key)) {
+        throw new IOException(path + " has been replaced by another file");
+      }
     }
 
     @Override

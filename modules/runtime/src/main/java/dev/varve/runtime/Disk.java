@@ -25,6 +25,9 @@ public interface Disk {
     /** Makes the content and the size durable. After a failure, unsynced writes may be lost. */
     void sync() throws IOException;
 
+    /** Throws unless the path by which this file was opened still leads to it. */
+    default void checkInPlace() throws IOException {}
+
     @Override
     void close();
   }

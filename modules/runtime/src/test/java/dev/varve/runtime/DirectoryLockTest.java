@@ -41,4 +41,27 @@ final class DirectoryLockTest {
       return file.tryLock() != null;
     }
   }
+
+  @Test
+  void aFolderThatIsMovedIsNeitherEmptyNorMadeAgain() throws IOException {
+    Path root = directory.resolve("data");
+    try (DirectoryDisk disk = DirectoryDisk.forWriting(root)) {
+      Files.move(root, directory.resolve("moved"));
+      assertThatThrownBy(() -> disk.list("log")).hasMessageContaining("has been moved");
+      assertThatThrownBy(() -> disk.create("log/1")).hasMessageContaining("has been moved");
+      assertThat(root).doesNotExist();
+    }
+  }
+
+  @Test
+  void anOpenFileShowsThatItWasRemovedOrReplaced() throws IOException {
+    try (DirectoryDisk disk = DirectoryDisk.forWriting(directory);
+        Disk.OpenFile file = disk.create("log/1")) {
+      file.checkInPlace();
+      disk.delete("log/1");
+      assertThatThrownBy(file::checkInPlace).isInstanceOf(IOException.class);
+      disk.replace("log/1", new byte[0]);
+      assertThatThrownBy(file::checkInPlace).hasMessageContaining("replaced");
+    }
+  }
 }
