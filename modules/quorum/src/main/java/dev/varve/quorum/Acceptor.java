@@ -95,6 +95,10 @@ final class Acceptor {
     return standing;
   }
 
+  MedianClock clock() {
+    return clock;
+  }
+
   Gossip gossip() {
     return gossip;
   }

@@ -1,6 +1,5 @@
 package dev.varve.quorum;
 
-import java.util.ArrayList;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
@@ -13,6 +12,7 @@ import dev.varve.storage.tail.Group;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -163,9 +163,9 @@ public final class LogNode implements AutoCloseable {
 
   private void load() {
     try {
-      // A node on its own has the only copy, so it gives up nothing.
+      // A lone member has the only copy, so it gives up nothing.
       boolean salvage =
-          failedLoads >= TRIES_BEFORE_SALVAGE && cluster.nodes(Role.STORAGE).size() > 1;
+          failedLoads >= TRIES_BEFORE_SALVAGE && !Replay.isAlone(host.disk(), cluster, host.name());
       Replay.Result disk = Replay.of(host.disk(), cluster, config, salvage);
       disk.shed(host.disk(), trimmedElsewhereT);
       failedLoads = 0;
@@ -196,7 +196,11 @@ public final class LogNode implements AutoCloseable {
       store.forgot();
     }
     refuseRevoked(store.refs());
-    acceptor = new Acceptor(host, loop, config, view, store, seat);
+    Acceptor next = new Acceptor(host, loop, config, view, store, seat);
+    if (last != null) {
+      next.clock().inherit(last.clock());
+    }
+    acceptor = next;
     journal.durable().thenRun(() -> diskTrouble = null);
     tick();
   }

@@ -31,6 +31,11 @@ final class MedianClock {
     this.group = group;
   }
 
+  /** Takes over from the same process's last one, since a member that is down gives no more. */
+  void inherit(MedianClock last) {
+    samples.putAll(last.samples);
+  }
+
   void sample(String node, long wallMicros, long askedNs) {
     long nowNs = host.nowNs();
     boolean prompt = nowNs - askedNs < MAX_ROUND_TRIP_NS;

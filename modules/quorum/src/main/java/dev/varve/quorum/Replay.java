@@ -94,7 +94,14 @@ final class Replay {
     return new Replay(disk, cluster, false).run(LogConfig.defaults());
   }
 
-  private Result run(LogConfig config) throws IOException {
+  /** Tells whether a node is the whole group, by what can be read of its journal as it lies. */
+  static boolean isAlone(Disk disk, Cluster cluster, String name) throws IOException {
+    Replay replay = new Replay(disk, cluster, true);
+    replay.findState();
+    return replay.state.group().isLone() && replay.state.group().includes(name);
+  }
+
+  private void findState() throws IOException {
     for (int i = files.size() - 1; i >= 0 && stateNumber == 0; i--) {
       for (Found found : scan(files.get(i))) {
         if (found.entry() instanceof State later) {
@@ -103,6 +110,10 @@ final class Replay {
         }
       }
     }
+  }
+
+  private Result run(LogConfig config) throws IOException {
+    findState();
     Chain chain = replayFrom(state.base(), config);
     // The tail is dropped by whole spans, so it may be cut where it is no longer needed.
     Mark needed = lastTrimmed;

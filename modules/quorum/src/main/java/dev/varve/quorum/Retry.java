@@ -9,17 +9,29 @@ final class Retry {
   private static final int MAX_DOUBLINGS = 7;
 
   private final Host host;
-  private final long deadlineNs;
+  private final Canvass.Electorate electorate;
+  private long generation;
+  private long deadlineNs;
   private int attempts;
 
   Retry(Canvass.Electorate electorate) {
     this.host = electorate.host();
-    this.deadlineNs = host.nowNs() + electorate.config().patience().toNanos();
+    this.electorate = electorate;
+    begin();
+  }
+
+  private void begin() {
+    generation = electorate.view().group().generation();
+    deadlineNs = host.nowNs() + electorate.config().patience().toNanos();
   }
 
   void pauseOrThrow(VarveException failure) {
     if (host.nowNs() - deadlineNs > 0) {
-      throw failure;
+      if (electorate.view().group().generation() == generation) {
+        throw failure;
+      }
+      // The time may have gone on nodes that have left.
+      begin();
     }
     long limitMs = 2L << Math.min(attempts++, MAX_DOUBLINGS);
     host.await(host.delay(Duration.ofMillis(host.random().nextLong(limitMs))));

@@ -33,6 +33,17 @@ class ClockTest {
   }
 
   @Test
+  void norDoesItAfterAFailedSync() {
+    loseAMember();
+    LogWriter writer = rig.writer("a");
+    List.of("s1", "s2").forEach(node -> rig.world.disk(node).failSyncs(1));
+    rig.failure(writer.append(Rig.batch(1, "x")));
+    rig.run(3000);
+    jump("s1", YEAR.negated());
+    assertThat(settleAtTheClockOf("s2")).isNull();
+  }
+
+  @Test
   void aClockThatWasFastWhenLastSeenVouchesForNothing() {
     jump("s3", YEAR);
     loseAMember();
@@ -66,6 +77,7 @@ class ClockTest {
   private @Nullable ErrorCode settleAtTheClockOf(String node) {
     LogWriter writer = rig.writer("a");
     return rig.failure(
-        writer.append(Batch.watermark(new Position(0, rig.host(node).wallMicros(), true))));
+        writer.append(
+            Batch.watermark(new Position(writer.start().t(), rig.host(node).wallMicros(), true))));
   }
 }

@@ -240,6 +240,24 @@ class DiskTest {
     assertThat(rig.writer("b").start().t()).isEqualTo(20);
   }
 
+  @Test
+  void norDoesALoneMemberBesideOtherStorageNodes() {
+    Rig rig = new Rig(1, 1, 1);
+    rig.run(500);
+    rig.write(rig.writer("a"), 1, 20);
+    rig.host("a").kill();
+    rig.run(300);
+    setEndReadable(rig, "s1", false);
+    Map.Entry<String, Integer> last =
+        List.copyOf(rig.world.disk("s1").files().entrySet()).getLast();
+    rig.restartAll();
+    rig.run(20_000);
+    assertThat(rig.world.disk("s1").files()).contains(last);
+    setEndReadable(rig, "s1", true);
+    rig.run(2000);
+    assertThat(rig.writer("b").start().t()).isEqualTo(20);
+  }
+
   private static void setEndReadable(Rig rig, String node, boolean readable) {
     SimDisk disk = rig.world.disk(node);
     Map.Entry<String, Integer> last = List.copyOf(disk.files().entrySet()).getLast();

@@ -180,4 +180,15 @@ class GroupChangeTest {
     rig.run(100);
     assertThat(Rig.text(rig.await(asleep.peek("r")))).isEqualTo("1:kept");
   }
+
+  @Test
+  void aNewClientReadsARefThoughEveryFounderIsRetiredAndSilent() {
+    Rig moved = new Rig(1, 3, 3);
+    moved.run(500);
+    moved.await(moved.admin().refs().compareAndSet("r", 0, Rig.bytes("kept")));
+    moved.await(moved.admin().changeGroup(moved.members("s4", "s5", "s6")));
+    moved.run(500);
+    List.of("s1", "s2", "s3").forEach(name -> moved.host(name).pause());
+    assertThat(Rig.text(moved.await(moved.admin().refs().read("r")))).isEqualTo("1:kept");
+  }
 }
