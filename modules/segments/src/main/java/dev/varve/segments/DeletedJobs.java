@@ -6,6 +6,7 @@ import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Disk;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.segment.SegmentFile;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashSet;
@@ -64,12 +65,12 @@ final class DeletedJobs {
     try {
       file = disk.readAll(PATH);
     } catch (NoSuchFileException fresh) {
-      save();
+      claim();
       return;
     }
     if (isDamaged(file)) {
+      claim();
       LOG.warn("{} is damaged, and starts again empty", PATH);
-      save();
       return;
     }
     ByteReader in = new ByteReader(file, 0, file.length - 4);
@@ -78,10 +79,36 @@ final class DeletedJobs {
     }
     Content content = CONTENT.read(in);
     if (!content.database.equals(database)) {
-      throw VarveException.invalid(
-          "its segments belong to database " + content.database + ", not " + database);
+      throw belongsTo(content.database);
     }
     addAll(content.jobs);
+  }
+
+  /** Marks the directory as this database's, unless its segments name only others. */
+  private void claim() throws IOException {
+    UUID owner = database;
+    for (String name : disk.list(Shelf.DIRECTORY)) {
+      SegmentId id = Shelf.parse(name);
+      if (id == null) {
+        continue;
+      }
+      try (Disk.OpenFile file = disk.open(Shelf.path(id))) {
+        owner = SegmentFile.<IOException>databaseOf(id, file::read, file.size());
+        if (owner.equals(database)) {
+          break;
+        }
+      } catch (IOException | VarveException e) {
+        LOG.debug("{} does not say whose it is: {}", name, e.toString());
+      }
+    }
+    if (!owner.equals(database)) {
+      throw belongsTo(owner);
+    }
+    save();
+  }
+
+  private VarveException belongsTo(UUID other) {
+    return VarveException.invalid("its segments belong to database " + other + ", not " + database);
   }
 
   /** Writes the file if the disk allows. A full disk must not stop reads or deletions. */

@@ -11,6 +11,7 @@ import dev.varve.runtime.Disk;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.SegmentId;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -188,6 +189,23 @@ class PutTest {
     SegmentNode.start(w.world.host(other.node("s0")), other, w.refs, SegmentConfig.defaults());
     assertThatThrownBy(() -> w.world.await(w.client.delete(List.of(id.job()))))
         .hasMessageContaining("its segments belong to database " + w.cluster.database());
+    w.start("s0");
+    w.check(w.client, id);
+  }
+
+  @Test
+  void segmentsSayWhoseTheyAreWhenTheListOfDeletedJobsIsLost() throws IOException {
+    SegmentWorld w = new SegmentWorld(7, 1);
+    SegmentId id = w.fill(1).getFirst();
+    w.world.disk("s0").flipByte(DeletedJobs.PATH, 7);
+    Cluster other = new Cluster(new UUID(9, 9), w.cluster.nodes());
+    for (int start = 0; start < 2; start++) {
+      var host = w.world.host(other.node("s0"));
+      SegmentNode.start(host, other, w.refs, SegmentConfig.defaults());
+      assertThatThrownBy(() -> w.world.await(w.client.delete(List.of(id.job()))))
+          .hasMessageContaining("its segments belong to database " + w.cluster.database());
+      host.disk().delete(DeletedJobs.PATH);
+    }
     w.start("s0");
     w.check(w.client, id);
   }

@@ -32,7 +32,8 @@ public final class SegmentFile {
   private static final int MAGIC = 0x56534547; // VSEG
   private static final int VERSION = 1;
   private static final int IDENTITY_BYTES = 44;
-  private static final int FIXED_BYTES = 5 + IDENTITY_BYTES + 8;
+  private static final int FORMAT_BYTES = 5;
+  private static final int FIXED_BYTES = FORMAT_BYTES + IDENTITY_BYTES + 8;
   private static final int CRC_BYTES = 4;
 
   /** Reads exactly so many bytes of a file. */
@@ -120,6 +121,18 @@ public final class SegmentFile {
       throw damaged("its directory fails its checksum");
     }
     return new Head(FIXED_BYTES + rest.length, content, new BlockDirectory(rest, length));
+  }
+
+  /** Returns the database that a segment's head names, and throws if that head is damaged. */
+  public static <E extends Exception> UUID databaseOf(
+      SegmentId id, Source<E> source, long fileBytes) throws E {
+    ByteBuffer start =
+        ByteBuffer.wrap(
+            fileBytes < FIXED_BYTES ? new byte[FIXED_BYTES] : source.read(0, FIXED_BYTES));
+    start.position(FORMAT_BYTES);
+    UUID database = new UUID(start.getLong(), start.getLong());
+    new SegmentFile(database, id).readHead(source, fileBytes);
+    return database;
   }
 
   /** Checks every byte of a file, and its directory against its blocks. */
