@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
 
 /**
  * Says whether a running cluster can lose one storage node, disk and all. Each answer comes from
@@ -38,6 +38,13 @@ public final class Margin {
   private static final int LOOKS = 5;
 
   private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private enum Question {
+    /** The node stays an owner meanwhile, so a draining keeper may drop its copies on its word. */
+    MAY_FAIL,
+    /** The node's copies are given up, so one that alone would be left is read first. */
+    MAY_BE_STRUCK_OFF
+  }
 
   private final Host host;
   private final Cluster cluster;
@@ -59,7 +66,7 @@ public final class Margin {
     List<String> objections = new ArrayList<>();
     try {
       objections.addAll(ofLog(node));
-      objections.addAll(ofSegments(node, keepers -> Math.max(1, keepers.copies() - 1)));
+      objections.addAll(ofSegments(node, Question.MAY_FAIL));
     } catch (VarveException e) {
       objections.add("the copies cannot be counted: " + e.getMessage());
     }
@@ -70,7 +77,7 @@ public final class Margin {
   public void checkHoldsNoLastCopy(String node) {
     List<String> objections;
     try {
-      objections = ofSegments(node, _ -> 1);
+      objections = ofSegments(node, Question.MAY_BE_STRUCK_OFF);
     } catch (VarveException e) {
       objections = List.of("the copies cannot be counted: " + e.getMessage());
     }
@@ -111,19 +118,31 @@ public final class Margin {
   }
 
   /**
-   * Every segment that the catalog lists, or may come to list, must have so many copies on the
-   * other keepers.
+   * Every segment that the catalog lists, or may come to list, must have enough copies on the other
+   * keepers.
    */
-  private List<String> ofSegments(String node, ToIntFunction<Keepers> copiesNeeded) {
+  private List<String> ofSegments(String node, Question question) {
     Keepers keepers = Keepers.of(cluster, host.await(quorum.refs().read(Keepers.REF)));
-    List<Keeper> others = keepers.all().stream().filter(k -> !k.name().equals(node)).toList();
-    int needed = copiesNeeded.applyAsInt(keepers);
+    boolean striking = question == Question.MAY_BE_STRUCK_OFF;
+    List<Keeper> others =
+        keepers.all().stream()
+            .filter(k -> !k.name().equals(node) && (striking || !k.draining()))
+            .toList();
+    int needed = striking ? 1 : Math.max(1, keepers.copies() - 1);
     Set<SegmentId> wanting = new LinkedHashSet<>(source.outlastCollection(source::segmentsOf));
     Set<String> silent = new TreeSet<>();
     for (int look = 1; ; look++) {
-      Map<SegmentId, Integer> copies = soundCopies(keepers, others, silent);
+      Map<SegmentId, Integer> copies =
+          soundCopies(others, keeper -> survey(keepers, keeper), silent);
       if (look == 1) {
         wanting.addAll(copies.keySet());
+      }
+      if (striking) {
+        List<SegmentId> lone =
+            wanting.stream().filter(id -> copies.getOrDefault(id, 0) == 1).toList();
+        lone.forEach(copies::remove);
+        copies.putAll(
+            soundCopies(others, keeper -> client.check(keeper, keepers.version(), lone), silent));
       }
       Catalog catalog = Catalog.decode(host.await(quorum.refs().read(Catalog.REF)));
       Set<SegmentId.Job> dead =
@@ -139,17 +158,19 @@ public final class Margin {
     }
   }
 
+  private CompletableFuture<Map<SegmentId, Holding>> survey(Keepers keepers, Keeper keeper) {
+    return host.network()
+        .call(keeper.address(), SegmentFolder.LIST_CHECKED, Unit.UNIT, ANSWER_TIMEOUT)
+        .thenCompose(held -> client.survey(keeper, keepers.version(), false, held.ids()));
+  }
+
   /** Counts the sound copies on some keepers, and adds those that do not answer to a set. */
   private Map<SegmentId, Integer> soundCopies(
-      Keepers keepers, List<Keeper> asked, Set<String> silent) {
+      List<Keeper> asked,
+      Function<Keeper, CompletableFuture<Map<SegmentId, Holding>>> ask,
+      Set<String> silent) {
     Map<Keeper, CompletableFuture<Map<SegmentId, Holding>>> surveys = new LinkedHashMap<>();
-    for (Keeper keeper : asked) {
-      surveys.put(
-          keeper,
-          host.network()
-              .call(keeper.address(), SegmentFolder.LIST_CHECKED, Unit.UNIT, ANSWER_TIMEOUT)
-              .thenCompose(held -> client.survey(keeper, keepers.version(), false, held.ids())));
-    }
+    asked.forEach(keeper -> surveys.put(keeper, ask.apply(keeper)));
     Map<SegmentId, Integer> copies = new LinkedHashMap<>();
     surveys.forEach((keeper, survey) -> {
       try {

@@ -86,4 +86,30 @@ class MarginTest {
         .hasMessageContaining(SegmentFolder.fileName(first));
     assertThat(rig.world.run(keepers::list).named("storage-1")).isPresent();
   }
+
+  @Test
+  void aLastCopyIsReadBeforeAKeeperIsStruckOff() throws IOException {
+    rig.settle();
+    SegmentId first = rig.catalog().log().stretches().getFirst().segments().getFirst();
+    String path = "segments/" + SegmentFolder.fileName(first);
+    rig.host("storage-1").kill();
+    rig.world.network().drop(m -> m.rpc().equals("segments.read") && m.from().equals("storage-2"));
+    rig.host("storage-2").disk().delete(path);
+    rig.world.disk("storage-3").flipByte(path, rig.world.disk("storage-3").files().get(path) - 1);
+    assertThatThrownBy(() ->
+            rig.world.run(() -> {
+              margin.checkHoldsNoLastCopy("storage-1");
+              return Unit.UNIT;
+            }))
+        .hasMessageContaining(SegmentFolder.fileName(first));
+  }
+
+  @Test
+  void copiesThatAreAboutToBeDroppedAreNotCounted() {
+    rig.settle();
+    rig.world.network().drop(m -> m.rpc().equals("segments.survey") && m.to().equals("storage-1"));
+    KeeperAdmin keepers = new KeeperAdmin(rig.admin, rig.cluster, rig.quorum.refs());
+    List.of("storage-2", "storage-3").forEach(name -> rig.world.run(() -> keepers.drain(name)));
+    assertThat(objections("storage-1")).singleElement().asString().contains("with 0");
+  }
 }

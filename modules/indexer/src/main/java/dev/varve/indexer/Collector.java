@@ -3,27 +3,32 @@ package dev.varve.indexer;
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
+import dev.varve.index.root.Tombstones;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /**
  * Trims the log tail and deletes dead jobs. For one thread.
  *
  * <p>Neither step drops a copy of a transaction until the stretch that now holds it has all its
- * copies, or two if waiting for a keeper would fill the other disks. The grace period is only a
- * kindness to readers, who can also go on from a newer root, so it is kept in memory. Jobs that are
- * dead when a term begins get only a little of it: a whole one for each term would let them fill
- * the disks while indexers keep failing.
+ * copies, or two if waiting for a keeper would fill the other disks, and keepers have read them.
+ * The grace period is only a kindness to readers, who can also go on from a newer root, so it is
+ * kept in memory. Jobs that are dead when a term begins get only a little of it: a whole one for
+ * each term would let them fill the disks while indexers keep failing.
  */
 final class Collector {
   private static final int SWEEPS_PER_GRACE = 8;
@@ -39,6 +44,7 @@ final class Collector {
   private final Duration grace;
   private final LongAdder collected;
   private final Set<Stretch> copied = new HashSet<>();
+  private final Set<Stretch> checked = new HashSet<>();
   private final Map<SegmentId.Job, Death> deaths = new LinkedHashMap<>();
   private long trimmedT;
   private long nextSweepNs;
@@ -57,6 +63,7 @@ final class Collector {
   void step() {
     Catalog catalog = term.catalog();
     delete(term.takeAbandoned(catalog));
+    checked.retainAll(new HashSet<>(catalog.log().stretches()));
     long copiedT = copiedT(catalog.log());
     if (host.nowNs() - nextSweepNs >= 0) {
       long graceNs = swept ? grace.toNanos() : inherited(grace).toNanos();
@@ -66,9 +73,45 @@ final class Collector {
       swept = true;
     }
     if (copiedT > trimmedT) {
-      host.await(log.trim(copiedT));
-      trimmedT = copiedT;
+      trim(catalog.log(), copiedT);
     }
+  }
+
+  private void trim(SealedLog sealed, long copiedT) {
+    List<Stretch> takingOver =
+        sealed.stretches().reversed().stream()
+            .filter(stretch -> stretch.afterT() < copiedT)
+            .takeWhile(this::endsInTail)
+            .toList();
+    if (!areSound(takingOver.stream())) {
+      return;
+    }
+    long t = Math.min(copiedT, term.peek().log().lastT());
+    if (t > trimmedT) {
+      host.await(log.trim(t));
+      trimmedT = t;
+    }
+  }
+
+  /** An earlier term may have trimmed further than this one knows. */
+  private boolean endsInTail(Stretch stretch) {
+    if (trimmedT > 0) {
+      return stretch.lastT() > trimmedT;
+    }
+    return host.await(
+        log.read(stretch.lastT() - 1, 1)
+            .handle((_, e) -> e == null || VarveException.from(e).code() != ErrorCode.GONE));
+  }
+
+  /** Has keepers read the stretches that they have not read for this term. */
+  private boolean areSound(Stream<Stretch> stretches) {
+    for (Stretch stretch : stretches.filter(other -> !checked.contains(other)).toList()) {
+      if (!host.await(store.checkCopies(stretch.segments()))) {
+        return false;
+      }
+      checked.add(stretch);
+    }
+    return true;
   }
 
   /** Returns the t up to which every stretch has all the copies that it can be given. */
@@ -91,16 +134,31 @@ final class Collector {
   private void sweep(Catalog catalog, long copiedT, long nowNs, long graceNs) {
     List<SegmentId.Job> dead = catalog.dead(host.await(store.jobs()));
     deaths.keySet().retainAll(new HashSet<>(dead));
-    List<SegmentId.Job> due = new ArrayList<>();
+    List<SegmentId.Job> runs = new ArrayList<>();
+    List<SegmentId.Job> stretches = new ArrayList<>();
     for (SegmentId.Job job : dead) {
       Death death =
           deaths.computeIfAbsent(job, _ -> new Death(nowNs + graceNs, catalog.log().lastT()));
-      if (nowNs - death.dueNs() >= 0
-          && (Term.Kind.of(job) == Term.Kind.RUN || copiedT >= death.sealedT())) {
-        due.add(job);
+      if (nowNs - death.dueNs() < 0) {
+        continue;
+      }
+      if (Term.Kind.of(job) == Term.Kind.RUN) {
+        runs.add(job);
+      } else if (copiedT >= death.sealedT()) {
+        stretches.add(job);
       }
     }
-    delete(due);
+    delete(runs);
+    if (stretches.isEmpty()) {
+      return;
+    }
+    // The catalog does not say what took a stretch's place, but that job began after it.
+    SegmentId.Job oldest = Collections.min(stretches, Tombstones.AGE);
+    if (areSound(
+        catalog.log().stretches().stream()
+            .filter(s -> Tombstones.AGE.compare(s.job(), oldest) > 0))) {
+      delete(term.peek().dead(stretches));
+    }
   }
 
   /**

@@ -84,6 +84,14 @@ final class Term {
     return catalog;
   }
 
+  /**
+   * Returns a catalog that storage has, which takes no quorum. Blocks. After a recovery that this
+   * term has not heard of, storage may need what the term's own catalog has let go.
+   */
+  Catalog peek() {
+    return Catalog.decode(host.await(refs.peek(Catalog.REF)));
+  }
+
   CompletableFuture<Unit> ended() {
     return ended;
   }

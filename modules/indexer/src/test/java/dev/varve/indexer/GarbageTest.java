@@ -2,6 +2,8 @@ package dev.varve.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.index.log.Stretch;
+import dev.varve.index.root.Catalog;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.SegmentId;
 import java.time.Duration;
@@ -73,5 +75,60 @@ class GarbageTest {
     rig.filling = true;
     rig.world.runFor(Duration.ofSeconds(2));
     assertThat(rig.log.trimmedT()).isEqualTo(20);
+  }
+
+  @Test
+  void theTailStaysUntilKeepersHaveReadWhatTakesItsPlace() {
+    rig.sound = false;
+    rig.start("a");
+    rig.write(20);
+    rig.awaitIndexed();
+    rig.world.runFor(Duration.ofSeconds(2));
+    assertThat(rig.log.trimmedT()).isZero();
+    rig.sound = true;
+    rig.world.runFor(Duration.ofSeconds(2));
+    assertThat(rig.log.trimmedT()).isEqualTo(20);
+  }
+
+  @Test
+  void mergedStretchesStayUntilKeepersHaveReadWhatTakesTheirPlace() {
+    rig.config = IndexerConfig.tiny();
+    rig.sound = false;
+    Rig.Node first = rig.start("a");
+    rig.write(200);
+    rig.awaitIndexed();
+    rig.world.runFor(Duration.ofSeconds(20));
+    assertThat(dead()).anyMatch(job -> Term.Kind.of(job) == Term.Kind.STRETCH);
+    rig.sound = true;
+    rig.world.runFor(Duration.ofSeconds(20));
+    assertThat(dead()).isEmpty();
+
+    first.host().kill();
+    rig.checked.clear();
+    rig.start("a");
+    rig.world.runFor(Duration.ofSeconds(20));
+    assertThat(rig.checked).as("what a successor has read with nothing to drop").isEmpty();
+  }
+
+  @Test
+  void anIndexerThatMissedARecoveryDropsNothingByTheCatalogThatWasLost() {
+    rig.config = IndexerConfig.tiny();
+    rig.copying = false;
+    rig.start("a");
+    rig.write(5);
+    rig.awaitIndexed();
+    Catalog earlier = rig.catalog();
+    rig.write(200);
+    rig.awaitIndexed();
+    rig.world.network().drop(SimNetwork.requests("swap"));
+    rig.world.network().drop(SimNetwork.requests("ref"));
+    rig.world.runFor(Duration.ofSeconds(1));
+    rig.lose(earlier.root().runs().stream().map(run -> new SegmentId(run.job(), 0, 0)).toList());
+    rig.recover(earlier);
+    rig.copying = true;
+    rig.world.runFor(Duration.ofSeconds(20));
+    assertThat(rig.log.trimmedT()).isLessThanOrEqualTo(5);
+    assertThat(rig.segments.jobs().join())
+        .containsAll(earlier.log().stretches().stream().map(Stretch::job).toList());
   }
 }

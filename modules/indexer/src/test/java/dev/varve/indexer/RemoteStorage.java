@@ -120,6 +120,12 @@ final class RemoteStorage implements LogStore, Refs, SegmentStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> checkCopies(List<SegmentId> ids) {
+    rig.checked.addAll(ids);
+    return CompletableFuture.completedFuture(rig.sound);
+  }
+
+  @Override
   public CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids) {
     return call("unseen", () -> rig.segments.unseen(ids));
   }

@@ -68,6 +68,8 @@ final class Rig {
   RefReader.Ref staleRef;
   boolean copying = true;
   boolean filling;
+  boolean sound = true;
+  final List<SegmentId> checked = new ArrayList<>();
   Supplier<Duration> putTime = () -> Duration.ZERO;
   Map<String, Duration> extraPutTime = Map.of();
   Position position;
@@ -117,6 +119,12 @@ final class Rig {
     }
     last = now;
     return result;
+  }
+
+  /** Puts an earlier catalog back, as a recovery from a member that was behind does. */
+  void recover(Catalog earlier) {
+    refs.compareAndSet(Catalog.REF, refs.read(Catalog.REF).join().version(), earlier.encode());
+    last = earlier;
   }
 
   /** Loses every copy of these segments. */

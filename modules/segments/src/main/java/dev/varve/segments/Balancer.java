@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,7 +31,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Sees to it that what this node holds is on the nodes that should hold it. One rule does repair,
  * rebalancing and draining: offer each segment to its owners, who fetch what they lack, and drop a
- * copy that this node does not own once every owner has confirmed its own under the same list.
+ * copy that this node does not own once every owner has read and confirmed its own under the same
+ * list.
  *
  * <p>Owners never drop. A node that confirms under one list drops only under a later one, after
  * that list's owners have confirmed, so the confirmations can never form a circle.
@@ -203,6 +205,7 @@ final class Balancer implements AutoCloseable {
     List<SegmentId> held = ids.stream().filter(shelf::has).toList();
     Map<Keeper, Map<SegmentId, Holding>> replies = survey(keepers, me, held, offer);
     Set<SegmentId.Job> deleted = new LinkedHashSet<>();
+    Set<Keeper> mute = new HashSet<>();
     for (SegmentId id : held) {
       List<Keeper> owners = keepers.owners(id.shard());
       List<String> lacking = new ArrayList<>(0);
@@ -215,17 +218,43 @@ final class Balancer implements AutoCloseable {
           lacking.add(owner.name());
         }
       }
-      lackingOwners.put(id, lacking);
-      if (lacking.isEmpty()
-          && !owners.contains(me)
-          && host.await(shelf.drop(id, keepers.version()))) {
-        droppedCount.increment();
+      if (lacking.isEmpty() && !owners.contains(me)) {
+        lacking.addAll(failingToRead(keepers, id, mute));
+        if (lacking.isEmpty() && host.await(shelf.drop(id, keepers.version()))) {
+          droppedCount.increment();
+        }
       }
+      lackingOwners.put(id, lacking);
     }
     if (!deleted.isEmpty()) {
       host.await(shelf.delete(List.copyOf(deleted)));
     }
     return lackingOwners;
+  }
+
+  /**
+   * Has a segment's owners read their copies, and names those that do not find them sound.
+   *
+   * @param mute gathers those that give no answer under this list, so that a pass waits only once
+   */
+  private List<String> failingToRead(Keepers keepers, SegmentId id, Set<Keeper> mute) {
+    List<Keeper> owners = keepers.owners(id.shard());
+    if (owners.stream().anyMatch(mute::contains)) {
+      return owners.stream().filter(mute::contains).map(Keeper::name).toList();
+    }
+    Map<Keeper, CompletableFuture<Map<SegmentId, Holding>>> calls = new LinkedHashMap<>();
+    owners.forEach(owner -> calls.put(owner, client.check(owner, keepers.version(), List.of(id))));
+    List<String> failing = new ArrayList<>();
+    calls.forEach((owner, call) -> {
+      Holding holding = host.await(call.exceptionally(_ -> Map.of())).get(id);
+      if (holding == null) {
+        mute.add(owner);
+      }
+      if (holding != Holding.SOUND) {
+        failing.add(owner.name());
+      }
+    });
+    return failing;
   }
 
   private static Map<SegmentId, List<String>> withNoneLacking(Collection<SegmentId> ids) {

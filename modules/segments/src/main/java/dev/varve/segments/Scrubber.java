@@ -53,7 +53,12 @@ final class Scrubber implements AutoCloseable {
       loop.schedule(config.scrubPause(), this::startPass);
       return;
     }
-    SegmentId id = rest.next();
+    long pauseNs = scrub(rest.next()) * 1_000_000_000L / config.scrubBytesPerSecond();
+    loop.schedule(Duration.ofNanos(pauseNs), () -> step(rest));
+  }
+
+  /** Reads one segment now, reports any damage, and returns what that cost in bytes. Blocks. */
+  long scrub(SegmentId id) {
     long bytes = LEAST_COST_BYTES;
     try (Disk.LookupFile file = host.disk().openForLookups(Shelf.path(id))) {
       bytes = Math.max(bytes, file.size());
@@ -61,8 +66,7 @@ final class Scrubber implements AutoCloseable {
     } catch (IOException | VarveException e) {
       mender.damaged(id, e.toString());
     }
-    long pauseNs = bytes * 1_000_000_000L / config.scrubBytesPerSecond();
-    loop.schedule(Duration.ofNanos(pauseNs), () -> step(rest));
+    return bytes;
   }
 
   private void check(SegmentFile format, Disk.LookupFile file) throws IOException {

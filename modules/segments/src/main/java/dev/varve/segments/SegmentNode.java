@@ -90,6 +90,7 @@ public final class SegmentNode implements AutoCloseable {
     node.serve(SegmentProtocol.READ, node::read);
     node.serve(SegmentProtocol.PUT, node::put);
     node.serve(SegmentProtocol.SURVEY, node::survey);
+    node.serve(SegmentProtocol.CHECK, node::check);
     node.serve(SegmentProtocol.JOBS, _ -> host.spawn(node::jobs));
     node.serve(
         SegmentFolder.LIST,
@@ -243,6 +244,17 @@ public final class SegmentNode implements AutoCloseable {
 
   private CompletableFuture<Holdings> survey(Survey survey) {
     return reach(survey.keepersVersion()).thenCompose(_ -> host.spawn(() -> holdings(survey)));
+  }
+
+  private CompletableFuture<Holdings> check(Survey survey) {
+    return reach(survey.keepersVersion())
+        .thenCompose(_ -> host.spawnHeavy("check", () -> checkedHoldings(survey)));
+  }
+
+  /** A copy that arrives meanwhile has just been checked in memory. */
+  private Holdings checkedHoldings(Survey survey) {
+    survey.ids().stream().filter(id -> shelf.holding(id) == Holding.SOUND).forEach(scrubber::scrub);
+    return holdings(survey);
   }
 
   private Holdings holdings(Survey survey) {

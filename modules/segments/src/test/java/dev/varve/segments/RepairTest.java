@@ -240,4 +240,29 @@ class RepairTest {
     assertThat(w.world.network().calls().get("segments.survey")).isEqualTo(52);
     assertThat(w.world.await(w.client.jobs())).hasSize(100);
   }
+
+  @Test
+  void aDrainingKeeperMendsDamageThatNobodyHasMetBeforeItDropsItsCopy() {
+    SegmentWorld w = new SegmentWorld(12, 2);
+    List<SegmentId> ids = w.fill(5);
+    ids.forEach(id -> flip(w, "s0", id, 50));
+    w.admin.drain("s1");
+    w.world.runFor(Duration.ofSeconds(30));
+    assertThat(w.admin.list().named("s1")).isEmpty();
+    w.checkPlacement();
+    ids.forEach(id -> w.check(w.client, id));
+  }
+
+  @Test
+  void aCopyIsKeptWhileAnOwnerCannotReadItsOwn() {
+    SegmentWorld w = new SegmentWorld(13, 2);
+    List<SegmentId> ids = w.fill(5);
+    try (var _ = w.world.network().drop(message -> message.rpc().equals("segments.check"))) {
+      w.admin.drain("s1");
+      w.world.runFor(Duration.ofMinutes(2));
+      assertThat(ids).allSatisfy(id -> assertThat(w.holders(id)).contains("s1"));
+    }
+    w.world.runFor(Duration.ofMinutes(1));
+    w.checkPlacement();
+  }
 }

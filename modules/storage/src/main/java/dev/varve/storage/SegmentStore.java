@@ -30,6 +30,14 @@ public interface SegmentStore extends SegmentReader {
     return CompletableFuture.completedFuture(false);
   }
 
+  /**
+   * Has keepers read their copies of these segments, and tells whether two of each were sound, or
+   * the only keeper's. The other calls count a copy as sound until something has met its damage.
+   */
+  default CompletableFuture<Boolean> checkCopies(List<SegmentId> ids) {
+    return unseen(ids).thenApply(List::isEmpty);
+  }
+
   /** Returns those of these segments of which no node that answers reports a sound copy. */
   CompletableFuture<List<SegmentId>> unseen(List<SegmentId> ids);
 

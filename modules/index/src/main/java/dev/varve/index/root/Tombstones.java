@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 public record Tombstones(SegmentId.Job before, List<SegmentId.Job> except) {
   static final Tombstones NONE = new Tombstones(new SegmentId.Job(0, 0), List.of());
 
-  private static final Comparator<SegmentId.Job> AGE =
+  /** Orders jobs as they began. */
+  public static final Comparator<SegmentId.Job> AGE =
       Comparator.comparingLong(SegmentId.Job::epoch).thenComparingLong(SegmentId.Job::number);
 
   boolean cover(SegmentId.Job job) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -30,6 +31,9 @@ import java.util.function.Function;
  */
 public final class SegmentClient implements SegmentStore {
   private static final int SURVEY_PAGE = 2048;
+
+  /** Reading one segment fits in the time of any other call. */
+  private static final int CHECK_PAGE = 1;
 
   private static final Duration ROOM_TIMEOUT = Duration.ofSeconds(1);
 
@@ -108,7 +112,28 @@ public final class SegmentClient implements SegmentStore {
                 : CompletableFuture.completedFuture(false));
   }
 
+  @Override
+  public CompletableFuture<Boolean> checkCopies(List<SegmentId> ids) {
+    Keepers keepers = roster.keepers();
+    return haveCopies(
+        keepers,
+        ids,
+        Math.min(2, keepers.copies()),
+        (keeper, wanted) -> check(keeper, keepers.version(), wanted));
+  }
+
   private CompletableFuture<Boolean> haveCopies(Keepers keepers, List<SegmentId> ids, int copies) {
+    return haveCopies(
+        keepers, ids, copies, (keeper, wanted) -> survey(keeper, keepers.version(), false, wanted));
+  }
+
+  private static CompletableFuture<Boolean> haveCopies(
+      Keepers keepers,
+      List<SegmentId> ids,
+      int copies,
+      BiFunction<
+              Keeper, List<SegmentId>, CompletableFuture<Map<SegmentId, SegmentProtocol.Holding>>>
+          ask) {
     Map<Keeper, List<SegmentId>> asks = new LinkedHashMap<>();
     Map<SegmentId, Integer> lacking = new HashMap<>();
     for (SegmentId id : new LinkedHashSet<>(ids)) {
@@ -121,7 +146,7 @@ public final class SegmentClient implements SegmentStore {
     List<CompletableFuture<?>> surveys = new ArrayList<>();
     asks.forEach((keeper, wanted) ->
         surveys.add(
-            survey(keeper, keepers.version(), false, wanted)
+            ask.apply(keeper, wanted)
                 .thenAccept(holdings -> {
                   if (countCopies(holdings, lacking)) {
                     result.complete(true);
@@ -176,15 +201,44 @@ public final class SegmentClient implements SegmentStore {
    */
   public CompletableFuture<Map<SegmentId, SegmentProtocol.Holding>> survey(
       Keeper keeper, long keepersVersion, boolean offer, List<SegmentId> ids) {
+    return inPages(
+        keepersVersion,
+        ids,
+        SURVEY_PAGE,
+        page -> {
+          var survey = new SegmentProtocol.Survey(keepersVersion, offer, page);
+          return roster.call(keeper, SegmentProtocol.SURVEY, survey, config.callTimeout());
+        });
+  }
+
+  /**
+   * As {@link #survey}, but the keeper first reads its copies, and mends those that are damaged.
+   */
+  public CompletableFuture<Map<SegmentId, SegmentProtocol.Holding>> check(
+      Keeper keeper, long keepersVersion, List<SegmentId> ids) {
+    return inPages(
+        keepersVersion,
+        ids,
+        CHECK_PAGE,
+        page -> {
+          var survey = new SegmentProtocol.Survey(keepersVersion, false, page);
+          return host.network()
+              .call(keeper.address(), SegmentProtocol.CHECK, survey, config.callTimeout());
+        });
+  }
+
+  private CompletableFuture<Map<SegmentId, SegmentProtocol.Holding>> inPages(
+      long keepersVersion,
+      List<SegmentId> ids,
+      int pageSize,
+      Function<List<SegmentId>, CompletableFuture<SegmentProtocol.Holdings>> ask) {
     Map<SegmentId, SegmentProtocol.Holding> found = new LinkedHashMap<>();
     CompletableFuture<?> pages = Unit.done();
-    for (int from = 0; from < ids.size(); from += SURVEY_PAGE) {
-      List<SegmentId> page = ids.subList(from, Math.min(ids.size(), from + SURVEY_PAGE));
-      var survey = new SegmentProtocol.Survey(keepersVersion, offer, page);
+    for (int from = 0; from < ids.size(); from += pageSize) {
+      List<SegmentId> page = ids.subList(from, Math.min(ids.size(), from + pageSize));
       pages =
           pages
-              .thenCompose(
-                  _ -> roster.call(keeper, SegmentProtocol.SURVEY, survey, config.callTimeout()))
+              .thenCompose(_ -> ask.apply(page))
               .thenAccept(reply -> {
                 roster.learn(reply.keepers());
                 if (reply.keepers().version() == keepersVersion) {

@@ -24,6 +24,10 @@ public final class SegmentProtocol {
   public static final Rpc<Put, Receipt> PUT = internal("put", Put.class, Receipt.class);
   public static final Rpc<Survey, Holdings> SURVEY =
       internal("survey", Survey.class, Holdings.class);
+
+  /** As {@link #SURVEY}, once the node has read every byte of the copies that it calls sound. */
+  public static final Rpc<Survey, Holdings> CHECK = internal("check", Survey.class, Holdings.class);
+
   public static final Rpc<Unit, Jobs> JOBS = internal("jobs", Unit.class, Jobs.class);
   public static final Rpc<Unit, Disk.Room> ROOM = internal("room", Unit.class, Disk.Room.class);
   public static final Rpc<Jobs, Unit> DELETE = internal("delete", Jobs.class, Unit.class);
