@@ -17,6 +17,8 @@ A model that tested the core.
 `get` and `contains?` find a key in one way. Only a caller can write a map or a set, so the keys of one that was taken out of another count as given
 too.
 
+The first version found a key such as `:else` for -1, which stands for "no entity". `contains?` and `=` had that fault already, and all three are mended.
+
 ## Cost
 
 A key that is not found is compared with each of the map's. Not measured.

@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import dev.varve.db.Db;
+import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Values;
 import java.math.BigDecimal;
@@ -70,9 +71,14 @@ final class Ordering {
     if (a instanceof Number x
         && b instanceof Number y
         && (left instanceof Given || right instanceof Given)) {
-      return Numbers.compare(x, y) == 0;
+      return Numbers.compare(x, y) == 0 && !namesNobody(left, x) && !namesNobody(right, y);
     }
     return compare(a, b) == 0;
+  }
+
+  /** A name with no entity sorts as {@link Ids#NONE}, but is not that number. */
+  private static boolean namesNobody(@Nullable Object held, Number typed) {
+    return held instanceof Given given && Given.namesEntity(given.raw()) && typed.equals(Ids.NONE);
   }
 
   /** Chooses between spellings of one value, such as 1.0 and 1.00, whichever was met first. */

@@ -104,6 +104,10 @@ class GivenValuesTest {
           ?s ?l :in $ % ?d :where [?c :claim/number 3] [(get-else $ ?c :claim/label ?d) ?l] [?o :claim/number 2] [(get-else $ ?o :claim/status ?d) ?s] | "hail" | [[:hail "hail"]]
           ?x :in $ % ?m :where [_ :claim/number ?n] [(+ ?n 2022) ?y] [(get ?m ?y 0) ?x] | {"2023" 2 "2024" 3 "else" 4} | [[0] [2] [3]]
           ?x :in $ % ?m :where [(get ?m "rates") ?r] [(inc 2022) ?y] [(get ?r ?y) ?x] [(contains? ?r ?y)] | {"rates" {"2023" 2}} | [[2]]
+          ?x :in $ % ?m :where [(dec 0) ?y] [(get ?m ?y "other") ?x] | {1 "low" :else "high"} | [["other"]]
+          ?c :in $ % ?m :where [(dec 0) ?y] [(contains? ?m ?y) ?c] | [:else] | [[false]]
+          ?n :in $ % $t :where [$t ?n ?k] [?c :claim/number ?n] [?c :claim/reserve ?r] (not [(= ?r ?k)]) | [[1 500] [2 71]] | [[2]]
+          ?n (sum ?k) :in $ % $t :where [$t ?n ?k] [?c :claim/number ?n] [?c :claim/reserve ?r] [(> ?r ?k)] | [[1 5] [1 6] [2 71]] | [[1 11]]
           ?x :in $ % :where [_ :claim/reserve ?r] [(* ?r 1) ?k] [(get {70 "low"} ?k) ?x] | | [["low"]]
           """)
   void aGivenValueTakesTheTypeThatItMeetsInEachRow(String query, String args, String answer) {
