@@ -11,12 +11,15 @@ import java.util.Objects;
 public final class Lookups {
   private Lookups() {}
 
-  /** Returns the scans behind the plain lookup refs among some entities. */
+  /**
+   * Returns the scans behind the plain lookup refs among some entities. It passes over an attribute
+   * that this value lacks, since the one that resolves them may have it.
+   */
   public static List<Scan> scans(Db db, List<?> entities) {
     List<Scan> scans = new ArrayList<>();
     for (Object entity : entities) {
       if (entity instanceof List<?> ref && ref.size() == 2 && ref.getFirst() != null) {
-        Attribute attribute = db.attribute(ref.getFirst());
+        Attribute attribute = Names.attribute(db.schema(), ref.getFirst());
         if (attribute != null
             && attribute.isUnique()
             && !attribute.isRef()
