@@ -7,6 +7,9 @@ public interface PulledEntity {
   /** Returns the name of the attribute under a key, which {@code :as} may have hidden. */
   Keyword nameOf(Keyword key);
 
+  /** Tells whether its pattern names a key, whether or not this entity has a value for it. */
+  boolean selects(Keyword key);
+
   /** As {@link #nameOf(Keyword)}, for a map that may have another origin. */
   static Keyword nameOf(Map<?, ?> map, Keyword key) {
     return map instanceof PulledEntity pulled ? pulled.nameOf(key) : key;

@@ -321,6 +321,93 @@ class RecordsTest {
   }
 
   @Test
+  void severalValuesAreNoTupleAndAPulledEntityIsNoAmount() {
+    record Text(@Ident("note/body") Object body) {}
+    record Visits(@Ident("claim/visits") long visits) {}
+    record Tag(Keyword tag) {}
+    record OneNote(@Ident("claim/notes") Text note) {}
+    record OneClaim(@Ident("claim/_party") Optional<Visits> claim) {}
+    record OneTag(@Ident("claim/tags") Tag tag) {}
+    Database db = connection.db();
+    String pulls = "[:find (pull ?c %s) %s :where [?c :claim/party]]";
+
+    assertThatThrownBy(() -> db.pull(OneNote.class, CLAIM))
+        .hasMessageStartingWith("OneNote.note has a list of values");
+    assertThatThrownBy(() -> db.pull(OneClaim.class, List.of("party/name", "Shop")))
+        .hasMessageStartingWith("OneClaim.claim has a list of values");
+    assertThatThrownBy(() -> db.pull(OneTag.class, CLAIM))
+        .hasMessageStartingWith("OneTag.tag has a list of values");
+    for (String keys : List.of("", ":keys visits")) {
+      assertThatThrownBy(() -> db.query(Visits.class, pulls.formatted("[*]", keys)))
+          .hasMessageStartingWith("Visits.visits is a number, and its column is a pull");
+    }
+    assertThat(db.query(Visits.class, pulls.formatted("[:db/id]", "")))
+        .containsExactly(new Visits(db.entity(CLAIM).id()));
+  }
+
+  @Test
+  void aCollectionHoldsOnlyWhatItsTypeSays() {
+    record Bounded(@Ident("claim/notes") List<? extends Note> notes) {}
+    record Twice(@Ident("claim/notes") Optional<List<Note>> notes) {}
+    record Plain(@Ident("claim/tags") Optional<List<Keyword>> tags) {}
+    Database db = connection.db();
+
+    assertThat(db.pull(Bounded.class, CLAIM)).isEqualTo(new Bounded(List.of(new Note("Hail"))));
+    assertThat(db.pull(Plain.class, CLAIM).tags()).contains(List.of(Keyword.of("peril/hail")));
+    assertThatThrownBy(() -> db.pull(Twice.class, CLAIM)).hasMessageStartingWith("Twice.notes ");
+  }
+
+  @Test
+  void anUnknownAttributeIsRefusedWhateverThePattern() {
+    @Ident("claim")
+    record Misspelt(String number, List<Long> nots) {}
+    @Ident("claim")
+    record Lacking(long id, BigDecimal reserve, @Ident("party/_parent") List<Long> below) {}
+    @Ident("claim")
+    record Aliased(String number, BigDecimal amount) {}
+    Database db = connection.db();
+    String query = "[:find [(pull ?c %s) ...] :where [?c :claim/party]]";
+
+    assertThatThrownBy(() -> db.query(Misspelt.class, query.formatted("[*]")))
+        .hasMessage("Misspelt.nots stands for the unknown attribute :claim/nots");
+    assertThat(db.query(Lacking.class, query.formatted("[*]")))
+        .containsExactly(new Lacking(db.entity(CLAIM).id(), null, List.of()));
+    assertThat(db.query(Aliased.class, query.formatted("[* [:claim/reserve :as :amount]]")))
+        .containsExactly(new Aliased("C-1", null));
+  }
+
+  @Test
+  void aValueIsReadIntoARecordWhoseAttributeCameLater() {
+    @Ident("claim")
+    record Later(String number, String region) {}
+    Database held = connection.db();
+    connection.transact(
+        "[{:db/ident :claim/region :db/valueType :db.type/string :db/cardinality :db.cardinality/one}]");
+
+    assertThat(held.pull(Later.class, CLAIM)).isEqualTo(new Later("C-1", null));
+    assertThat(held.query(Later.class, "[:find [(pull ?c [*]) ...] :where [?c :claim/party]]"))
+        .containsExactly(new Later("C-1", null));
+  }
+
+  @Test
+  void aSpeculationPullsManyByAnAttributeOfItsOwn() {
+    Map<String, Object> code =
+        Map.of(
+            "db/ident", "claim/code",
+            "db/valueType", "long",
+            "db/cardinality", "one",
+            "db/unique", "identity");
+    Database defined = connection.db().with(TxRequest.of(List.of(code))).after();
+    Database coded =
+        defined.with(TxRequest.of(List.of(List.of("db/add", CLAIM, "claim/code", 7)))).after();
+
+    assertThat(coded.pullMany("[:claim/code]", List.of(List.of("claim/code", 7), CLAIM)))
+        .containsOnly(Map.of(Keyword.of("claim/code"), 7L));
+    assertThatThrownBy(() -> coded.pullMany("[*]", List.of(List.of("claim/cod", 7), CLAIM)))
+        .hasMessageContaining("unknown attribute");
+  }
+
+  @Test
   void aCycleIsRefusedAndNotCutShortWithNulls() {
     Object shop = List.of("party/name", "Shop");
     TxRequest loop = TxRequest.of(List.of(Map.of("party/name", "Group", "party/parent", shop)));

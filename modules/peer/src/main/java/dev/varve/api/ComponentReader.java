@@ -8,6 +8,8 @@ import dev.varve.model.VarveException;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.lang.reflect.WildcardType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -26,20 +28,16 @@ final class ComponentReader {
 
   private final RecordComponent component;
   private final Class<?> declared;
+  private final Type item;
   private final Class<?> target;
   private final Map<String, Object> constants = new HashMap<>();
 
   ComponentReader(RecordComponent component) {
     this.component = component;
     this.declared = component.getType();
-    if (declared != List.class && declared != Set.class && declared != Optional.class) {
-      this.target = MethodType.methodType(declared).wrap().returnType();
-    } else if (component.getGenericType() instanceof ParameterizedType holder
-        && holder.getActualTypeArguments()[0] instanceof Class<?> item) {
-      this.target = item;
-    } else {
-      this.target = Object.class;
-    }
+    boolean holds = declared == List.class || declared == Set.class || declared == Optional.class;
+    this.item = holds ? itemOf(component.getGenericType()) : component.getGenericType();
+    this.target = holds ? classOf(item) : MethodType.methodType(declared).wrap().returnType();
     if (target.isEnum()) {
       for (Object constant : target.getEnumConstants()) {
         constants.put(plain(((Enum<?>) constant).name()), constant);
@@ -56,13 +54,29 @@ final class ComponentReader {
     return target == Keyword.class || target == String.class || target.isEnum();
   }
 
+  /** A record would otherwise take several values for a tuple. */
+  void checkTakesSeveral() {
+    if (target.isRecord() && declared != List.class && declared != Set.class) {
+      throw refusal("has a list of values: declare it as List<" + target.getSimpleName() + ">");
+    }
+  }
+
+  /** As {@link #read}, for a query's column. Only a pull of nothing else stands for an id there. */
+  @Nullable Object readColumn(@Nullable Object value, PulledNames names) {
+    if (target == Long.class && value instanceof Map<?, ?> pulled && pulled.size() > 1) {
+      throw refusal(
+          "is a number, and its column is a pull: to read each pull as the record, find [(pull ...) ...]");
+    }
+    return read(value, names);
+  }
+
   @Nullable Object read(@Nullable Object value, PulledNames names) {
     if (declared == List.class || declared == Set.class) {
       Collection<?> given =
           value instanceof Collection<?> many ? many : value == null ? List.of() : List.of(value);
       List<@Nullable Object> items = new ArrayList<>(given.size());
-      for (Object item : given) {
-        items.add(item == null ? null : convert(item, names));
+      for (Object one : given) {
+        items.add(one == null ? null : convert(one, names));
       }
       return declared == List.class ? Collections.unmodifiableList(items) : new ValueSet(items);
     }
@@ -75,6 +89,10 @@ final class ComponentReader {
 
   private Object convert(Object value, PulledNames names) {
     if (target.isInstance(value)) {
+      if (!itemsFit(item, value)) {
+        throw refusal(
+            "is of type " + item.getTypeName() + ", and cannot hold " + Coercion.describe(value));
+      }
       return value;
     }
     Object converted =
@@ -104,11 +122,32 @@ final class ComponentReader {
     return converted;
   }
 
+  /** The items of a collection within another are not converted. */
+  private static boolean itemsFit(Type type, Object value) {
+    Type each = itemOf(type);
+    return !(value instanceof Collection<?> items)
+        || items.stream()
+            .allMatch(one -> one == null || (classOf(each).isInstance(one) && itemsFit(each, one)));
+  }
+
+  private static Type itemOf(Type holder) {
+    Type item =
+        holder instanceof ParameterizedType known
+            ? known.getActualTypeArguments()[0]
+            : Object.class;
+    return item instanceof WildcardType any ? any.getUpperBounds()[0] : item;
+  }
+
+  private static Class<?> classOf(Type type) {
+    Type raw = type instanceof ParameterizedType known ? known.getRawType() : type;
+    return raw instanceof Class<?> plain ? plain : Object.class;
+  }
+
   private static String plain(String name) {
     return name.toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  private VarveException refusal(String why) {
+  VarveException refusal(String why) {
     return VarveException.invalid(
         component.getDeclaringRecord().getSimpleName() + "." + component.getName() + " " + why);
   }

@@ -14,6 +14,22 @@ record PulledNames(Schema schema, Schema newest) {
   /** For a result that came without its schema. */
   static final PulledNames UNKNOWN = new PulledNames(Schema.BUILT_IN, Schema.BUILT_IN);
 
+  /** Tells whether a name may be an attribute's, forwards or backwards. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean mayBeAttribute(Keyword name) {
+    return this == UNKNOWN
+        || name.equals(ComponentReader.ID)
+        || schema.attribute(name) != null
+        || newest.attribute(name) != null
+        || (name.name().startsWith("_")
+            && mayBeAttribute(new Keyword(name.text().replaceFirst("(^|/)_", "$1"))));
+  }
+
+  boolean isMany(Keyword name) {
+    Attribute attribute = schema.attribute(name);
+    return attribute != null && attribute.many();
+  }
+
   /** Returns the name under which a wildcard gave an attribute. */
   Keyword atBasis(Keyword name) {
     Attribute known = (schema.attribute(name) != null ? schema : newest).attribute(name);

@@ -151,11 +151,13 @@ final class RecordShape {
         if (components.get(i).reader().target() == type && map.containsKey(WHOLE)) {
           refuseCycle(value);
         }
-        values[i] = components.get(i).reader().read(value, names);
+        ComponentReader reader = components.get(i).reader();
+        values[i] =
+            map instanceof KeyedRow ? reader.readColumn(value, names) : reader.read(value, names);
       }
     } else if (result instanceof List<?> row && row.size() == values.length) {
       for (int i = 0; i < values.length; i++) {
-        values[i] = components.get(i).reader().read(row.get(i), names);
+        values[i] = components.get(i).reader().readColumn(row.get(i), names);
       }
     } else {
       throw VarveException.invalid(
@@ -204,7 +206,15 @@ final class RecordShape {
     }
     for (Object key : keys) {
       if (map.containsKey(key)) {
-        return map.get(key);
+        Object value = map.get(key);
+        // Only the schema tells several values from a tuple, which holds no pulled entity.
+        if (!isRow
+            && value instanceof List<?> items
+            && (items.stream().anyMatch(Map.class::isInstance)
+                || (key instanceof Keyword name && names.isMany(PulledEntity.nameOf(map, name))))) {
+          component.reader().checkTakesSeveral();
+        }
+        return value;
       }
     }
     // A pull leaves out what has no value, so only a key that nothing takes shows a wrong name.
@@ -212,6 +222,15 @@ final class RecordShape {
       throw VarveException.invalid(
           "%s needs a column named %s, and the row has only %s"
               .formatted(type.getSimpleName(), component.columns().getLast(), map.keySet()));
+    }
+    if (map instanceof PulledEntity pulled
+        && keys.stream()
+            .noneMatch(key ->
+                key instanceof Keyword name
+                    && (names.mayBeAttribute(name) || pulled.selects(name)))) {
+      throw component
+          .reader()
+          .refusal("stands for the unknown attribute " + component.spellings().getFirst());
     }
     return null;
   }

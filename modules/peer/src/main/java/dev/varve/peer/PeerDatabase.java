@@ -221,8 +221,15 @@ final class PeerDatabase implements Database {
   @Override
   public <R extends Record> List<R> query(Class<R> type, String edn, Object... args) {
     List<R> records = new ArrayList<>();
+    Schema newest = origin.db().schema();
     for (Object row : query(Query.of(edn, args))) {
-      records.add(Records.read(type, row, schema(), origin.db().schema()));
+      try {
+        records.add(Records.read(type, row, schema(), newest));
+      } catch (VarveException _) {
+        // The record may use names that are newer than this value.
+        newest = time.read(shared.bases()::today);
+        records.add(Records.read(type, row, schema(), newest));
+      }
     }
     return records;
   }

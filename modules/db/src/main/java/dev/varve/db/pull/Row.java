@@ -4,6 +4,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.PulledEntity;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -36,6 +37,12 @@ final class Row extends AbstractMap<Keyword, Object> implements PulledEntity {
       }
     }
     return key;
+  }
+
+  @Override
+  public boolean selects(Keyword key) {
+    return plan != null
+        && Arrays.stream(plan.steps).anyMatch(step -> step.selection().options().key().equals(key));
   }
 
   @Override
