@@ -193,6 +193,9 @@ class Checker:
             if is_embedded(call.peer) and call.call not in ("transact", "checkpoint"):
                 # Reaching the basis is a call of its own.
                 limit = min(limit, (call.reply.get("basisMs") or 0) / 1000 if call.status else limit)
+                if isinstance(call.body.get("asOf"), str):  # So is looking a date up.
+                    date_s = (call.reply.get("dateMs") or 0) / 1000 if call.status else inf
+                    limit += min(date_s, READ_LIMIT_S + GRACE_S)
                 limit += (timeout if call.call == "query" else READ_LIMIT_S) + GRACE_S
         if end - start > 1:
             woken = (until for since, until in self.pauses[call.peer] if since < end and until > start)

@@ -85,7 +85,7 @@ def _delay(name: str, embedded: bool, seconds: float) -> Spoil:
     def spoil(s: Sample) -> None:
         call = s.call(name, lambda c: is_embedded(c.peer) == embedded and _is_plain(c))
         call.tags.pop("stalled", None)
-        call.done = call.tags["wrote"] + seconds + call.reply.get("basisMs", 0) / 1000
+        call.done = call.tags["wrote"] + seconds + sum(call.reply.get(part, 0) for part in ("basisMs", "dateMs")) / 1000
 
     return spoil
 

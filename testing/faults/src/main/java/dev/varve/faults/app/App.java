@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -209,16 +210,14 @@ public final class App {
       }
       return new Answer(200, json(reply));
     } catch (RuntimeException e) {
-      return failure(
-          e instanceof CompletionException ? requireNonNull(e.getCause()) : e,
-          reply.get("basisMs"));
+      return failure(e instanceof CompletionException ? requireNonNull(e.getCause()) : e, reply);
     } finally {
       running.remove(Thread.currentThread());
     }
   }
 
   /** By docs/java.md, only one code leaves a write open. */
-  private static Answer failure(Throwable thrown, @Nullable Object basisMs) {
+  private static Answer failure(Throwable thrown, Map<Object, @Nullable Object> partial) {
     String code = thrown instanceof VarveException e ? e.code().label() : "not-a-varve-exception";
     Map<Object, @Nullable Object> error = object("code", code, "message", thrown.toString());
     if (thrown instanceof ConflictException e) {
@@ -235,7 +234,16 @@ public final class App {
     if (status == 500) {
       thrown.printStackTrace();
     }
-    return new Answer(status, json(object("error", error, "basisMs", basisMs)));
+    return new Answer(
+        status,
+        json(
+            object(
+                "error",
+                error,
+                "basisMs",
+                partial.get("basisMs"),
+                "dateMs",
+                partial.get("dateMs"))));
   }
 
   // The calls.
@@ -255,15 +263,9 @@ public final class App {
   }
 
   private void read(String call, Map<?, ?> fields, Map<Object, @Nullable Object> reply) {
-    long startNs = System.nanoTime();
     Basis basis = basis(fields);
-    Database db;
-    try {
-      db = varve.db(basis);
-    } finally {
-      reply.put("basisMs", (System.nanoTime() - startNs) / 1_000_000);
-    }
-    reply.put("t", db.t());
+    Database db = timed(() -> varve.db(basis), "basisMs", reply);
+    reply.put("t", timed(db::t, "dateMs", reply));
     switch (call) {
       case "pull" ->
           reply.put("result", db.pull(given(fields, "pattern"), given(fields, "entity")));
@@ -297,6 +299,16 @@ public final class App {
       }
       case "checkpoint" -> reply.put("checkpoint", varve.checkpoint(basis).toString());
       default -> throw new IllegalArgumentException(call);
+    }
+  }
+
+  /** Notes how long a call took that has a time limit of its own. */
+  private static <T> T timed(Supplier<T> call, String name, Map<Object, @Nullable Object> reply) {
+    long startNs = System.nanoTime();
+    try {
+      return call.get();
+    } finally {
+      reply.put(name, (System.nanoTime() - startNs) / 1_000_000);
     }
   }
 
