@@ -242,7 +242,8 @@ class ImportTest {
             return items.next();
           }
         };
-    CompletableFuture<Import.Progress> done = start(quiet, quiet.peer, Import.of("f", late));
+    CompletableFuture<Import.Progress> done =
+        start(quiet, quiet.peer, Import.of("f", late).inAnyOrder());
     quiet.run(190_000);
     quiet.a.host.kill();
     quiet.failOver();
