@@ -14,7 +14,7 @@ It asked for health over HTTP, which such a node still gives.
 
 ## Fix
 
-It also calls the standby as a node would, which fails for a revoked certificate.
+It also calls the standby as a node would, which fails for a revoked certificate. Neither it nor `handover` counts one whose health is failing.
 
 ## Cost
 

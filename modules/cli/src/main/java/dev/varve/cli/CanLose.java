@@ -67,7 +67,8 @@ final class CanLose implements Callable<Integer> {
     return needed
             && new Client(dir)
                 .health(others).stream()
-                    .noneMatch(other -> other.isUp() && isAccepted(host, other.node()))
+                    .noneMatch(other ->
+                        other.isUp() && !other.isFailing() && isAccepted(host, other.node()))
         ? List.of("no other " + node.role().label() + " is up, with credentials that hold")
         : List.of();
   }

@@ -89,10 +89,13 @@ final class Handover implements Callable<Integer> {
   }
 
   private static Cluster.Node standby(ClusterDir dir) {
-    List<Client.Health> transactors = new Client(dir).health(dir.cluster().nodes(Role.TRANSACTOR));
+    return standby(new Client(dir).health(dir.cluster().nodes(Role.TRANSACTOR)));
+  }
+
+  static Cluster.Node standby(List<Client.Health> transactors) {
     Client.Health writer = Client.writer(transactors);
     return transactors.stream()
-        .filter(node -> node.isUp() && !node.equals(writer))
+        .filter(node -> node.isUp() && !node.isFailing() && !node.equals(writer))
         .max(Client.BY_T)
         .orElseThrow(() -> new VarveException(ErrorCode.UNAVAILABLE, "no standby transactor is up"))
         .node();

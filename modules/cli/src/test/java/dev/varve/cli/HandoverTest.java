@@ -3,6 +3,7 @@ package dev.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -11,6 +12,7 @@ import dev.varve.runtime.Role;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxProtocol.Standing;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,6 +46,14 @@ class HandoverTest {
     say(standby, () -> new Standing(0, false, true, false, false, List.of()));
     assertThatThrownBy(() -> Handover.awaitFit(admin, cluster, cluster.node("b")))
         .hasMessageContaining("b lacks [claims/pay], which a has");
+  }
+
+  @Test
+  void itChoosesNoStandbyThatIsFailing() {
+    Client.Health failing =
+        new Client.Health(node("a"), ErrorCode.UNAVAILABLE, Map.of("t", 9L), "no storage");
+    Client.Health sound = new Client.Health(node("b"), null, Map.of("t", 8L), "");
+    assertThat(Handover.standby(List.of(failing, sound))).isEqualTo(node("b"));
   }
 
   private static void say(Host transactor, Supplier<Standing> standing) {
