@@ -48,9 +48,23 @@ final class AccessSync {
       boolean same = ref.version() > 0 && merged.equals(shared);
       if (same || admin.await(refs.compareAndSet(AccessList.REF, ref.version(), merged.encode()))) {
         new RevocationList(dir).publish(admin, refs);
+        new Replacements(dir, admin, refs).publish(merged.revokedCertificates());
         return new Merged(merged, same ? ref.version() : ref.version() + 1);
       }
     }
+  }
+
+  /**
+   * Revokes, in the directory, what other copies of it have issued under a name. Returns whether
+   * there is anything new to send.
+   */
+  static boolean revokeReplacements(ClusterDir dir, Host admin, String name) {
+    Refs refs = new QuorumClient(admin, dir.cluster(), LogConfig.defaults()).refs();
+    List<String> others = new Replacements(dir, admin, refs).elsewhere(name);
+    AccessFiles files = new AccessFiles(dir);
+    boolean known = files.read().revokedCertificates().containsAll(others);
+    files.extend(_ -> new AccessList(List.of(), List.of(), others));
+    return !known;
   }
 
   /** As {@link #merge(ClusterDir, Host)}, and fails at once if storage is plainly not there. */

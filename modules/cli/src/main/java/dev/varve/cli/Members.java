@@ -281,6 +281,7 @@ final class Members {
               .formatted(old.name(), dir.credentials(old.name())));
     }
     new AccessFiles(dir).revoke(Credentials.load(dir.credentials(old.name())));
+    AccessSync.revokeReplacements(dir, admin.host(), old.name());
     AccessSync.merge(dir, admin.host());
   }
 

@@ -5,6 +5,7 @@ import dev.varve.node.CertificateAuthority;
 import dev.varve.node.KeyFiles;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -96,6 +97,12 @@ final class Secrets {
             old.holder().name(), old.holder().role(), pem, hosts.toArray(String[]::new));
       }
       new AccessSync(dir).enforce(name);
+      try (Host admin = dir.admin()) {
+        if (AccessSync.revokeReplacements(dir, admin, name)) {
+          list.refresh();
+          new AccessSync(dir).enforce(name);
+        }
+      }
       Console.print(replace ? pem.toString() : "Revoked " + name);
       Console.note(
           "HTTPS clients refuse the old certificate once they have %s, which nodes serve as /authority.crl.%s"

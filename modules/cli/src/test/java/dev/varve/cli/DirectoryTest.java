@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.cli.Shell.Result;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Revocations;
 import dev.varve.server.Access;
 import dev.varve.server.TokenFile.Token;
 import java.io.File;
@@ -107,6 +108,19 @@ class DirectoryTest {
     assertThat(
             Credentials.load(dir.credentials("moved")).certificate().getSubjectAlternativeNames())
         .containsExactly(List.of(2, "new.example"));
+  }
+
+  @Test
+  void anOlderCopyRevokesWhatHasReplacedItsCredentials() throws Exception {
+    varve.ok("credentials", "app");
+    Shell older = copy(home, "before-replace");
+    varve.ok("credentials", "app", "--replace");
+    String present = Revocations.entry(Credentials.load(dir.credentials("app")));
+    varve.ok("token sync");
+    assertThat(new AccessFiles(dir).read().revokedCertificates()).doesNotContain(present);
+    older.ok("credentials", "app", "--revoke");
+    varve.ok("token sync");
+    assertThat(new AccessFiles(dir).read().revokedCertificates()).contains(present);
   }
 
   @Test
