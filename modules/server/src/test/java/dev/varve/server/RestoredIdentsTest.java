@@ -146,6 +146,15 @@ public class RestoredIdentsTest {
         .isEqualTo("410 lost-history");
   }
 
+  /** The fixture's own restore was by such a release, and its notes were made after that. */
+  @Test
+  @ExpectedToFail("C49: a restore by release 0.3.0 or earlier gave ordinary ids again")
+  void anOrdinaryIdThatAnOldRestoreGaveAgainNeedsItToo() {
+    Object note = varve.db().query("[:find (min ?n) . :where [_ :claim/notes ?n]]");
+    assertThat(http.post("pull", "{'entity': " + note + ", 'pattern': ['*']}").outcome())
+        .isEqualTo("410 lost-history");
+  }
+
   @Test
   void soDoesEachOfManyThatArePulled() {
     assertThatThrownBy(() -> varve.db().pullMany("[*]", List.of(1L, code)))
