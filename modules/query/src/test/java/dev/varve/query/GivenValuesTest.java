@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that the caller wrote, where no one type or entity can be known before the query runs. */
 class GivenValuesTest {
@@ -133,6 +134,23 @@ class GivenValuesTest {
               ask(desk.live.latest(), "?n :in $ % ?v :where [?c :claim/number ?n] " + where, text))
           .isEqualTo("[[3]]");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      "W93: a value that a rule or a function passes on has one type for two attributes")
+  void aValueThatIsPassedOnServesAttributesOfTwoTypes() {
+    String either = " (or [?c :claim/status ?k] [?c :claim/label ?k]) [?c :claim/number ?n]";
+    Db db = desk.live.latest();
+
+    assertThat(
+            List.of(
+                ask(
+                    db,
+                    "?n :in $ % $t :where (or [$t ?k] [$t _ ?k])" + either,
+                    "[[\"hail\" \"x\"]]"),
+                ask(db, "?n :in $ % ?p :where [(first ?p) ?k]" + either, "[\"hail\"]")))
+        .containsOnly("[[1] [2]]");
   }
 
   /** Also asks by random plans. */
