@@ -164,10 +164,10 @@ public final class Checker {
         }
       }
       case Outcome.Conflict(long actual) -> {
-        // A resend is told what an earlier attempt was, whose answer may have been lost.
-        long askedNs =
-            Math.min(swap.sentNs(), firstAttempts.getOrDefault(swap.key(), swap).sentNs());
-        long fromT = shown.highestBefore(askedNs);
+        // Over HTTP a resend is told what an earlier attempt was, whose answer may have been lost.
+        Call.Swap judged =
+            connections.contains(swap.peer()) ? swap : firstAttempts.getOrDefault(swap.key(), swap);
+        long fromT = shown.highestBefore(Math.min(swap.sentNs(), judged.sentNs()));
         long toT = sent.firstAbove(swap.doneNs()) - 1;
         if (entry != null && firstAttempts.containsKey(swap.key()) && !isSentAnew(swap, entry)) {
           report(Kind.REFUSED_BUT_SAVED, swap, "is in the log as " + entry);

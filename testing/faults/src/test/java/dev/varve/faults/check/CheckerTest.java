@@ -111,6 +111,18 @@ class CheckerTest {
   }
 
   @Test
+  void catchesAStaleConflictUnlessItRepeatsALostAnswerOverHttp() {
+    calls.add(swap(50, 60, 0, 9, new Outcome.Conflict(1)));
+    assertThat(broken()).containsExactly(Kind.FALSE_CONFLICT);
+
+    calls.add(swap(22, 28, 0, 9, failed(ErrorCode.UNKNOWN_OUTCOME)));
+    assertThat(broken()).isEmpty();
+
+    calls.add(read(70, 71, new Moment.AfterOwnWrite(3), 3, 2));
+    assertThat(broken()).as("on a Java connection").containsExactly(Kind.FALSE_CONFLICT);
+  }
+
+  @Test
   void catchesAWriteThatNobodySent() {
     calls.removeLast();
     assertThat(broken()).containsExactly(Kind.ALTERED_WRITE);
