@@ -66,6 +66,7 @@ public final class ImportMarks {
    */
   public Numbering numbering(Source source) {
     Catalog catalog = Catalog.decode(patiently(host, () -> host.await(refs.read(Catalog.REF))));
+    host.network().era().require(catalog.root().database().era(), "the catalog");
     DatabaseInfo database = catalog.root().database();
     Schema schema = database.forks().isEmpty() ? Schema.BUILT_IN : patiently(host, source::schema);
     return new Numbering(

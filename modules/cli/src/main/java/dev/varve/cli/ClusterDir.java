@@ -1,6 +1,7 @@
 package dev.varve.cli;
 
 import dev.varve.audit.Backup;
+import dev.varve.index.root.Catalog;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.node.CertificateAuthority;
@@ -9,12 +10,15 @@ import dev.varve.node.KeyFiles;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.SmallFiles;
 import dev.varve.runtime.SystemHost;
+import dev.varve.runtime.Unit;
 import dev.varve.server.TokenFile;
+import dev.varve.storage.tail.TailClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
@@ -301,19 +305,40 @@ record ClusterDir(Path root) {
 
   /** Starts a host that makes calls as the operator. */
   Host admin() {
-    return operator(Credentials.load(credentials(ADMIN)));
+    return operator(Credentials.load(credentials(ADMIN)), Era.ANY);
+  }
+
+  /** As {@link #admin}, for work that builds on what it has saved. A recovery closes the host. */
+  Host adminUntilRecovery() {
+    for (Era era = Era.first(); ; era = era.next().join()) {
+      Host host = operator(Credentials.load(credentials(ADMIN)), era);
+      // Any answer tells the era. If there is none, the caller's own calls will say why.
+      host.await(new TailClient(host, cluster()).peek(Catalog.REF).handle((_, _) -> Unit.UNIT));
+      if (!era.hasPassed()) {
+        Runnable stop =
+            () -> {
+              Console.note(
+                  "The log has been recovered, and may have lost some of this: run it again.");
+              host.close();
+            };
+        era.next().thenRunAsync(stop, host.newLoop("era"));
+        return host;
+      }
+      host.close();
+    }
   }
 
   /** As {@link #admin}, and is heard by storage nodes that cannot yet tell who has been revoked. */
   Host recoverer() {
     return operator(
         CertificateAuthority.load(credentials("authority"))
-            .issue(Revocations.RECOVERY, Role.ADMIN, List.of()));
+            .issue(Revocations.RECOVERY, Role.ADMIN, List.of()),
+        Era.ANY);
   }
 
-  private Host operator(Credentials credentials) {
+  private Host operator(Credentials credentials, Era era) {
     return SystemHost.start(
-        ADMIN, cluster(), null, null, credentials, Revocations.beside(clusterFile()));
+        ADMIN, cluster(), null, null, credentials, Revocations.beside(clusterFile()), era);
   }
 
   @Nullable String setting(String name) {

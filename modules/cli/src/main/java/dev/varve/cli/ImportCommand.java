@@ -81,7 +81,7 @@ final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Map<String, DataFile> imports = imports();
     if (!imports.isEmpty()) {
-      try (Host host = dirOption.get().admin();
+      try (Host host = dirOption.get().adminUntilRecovery();
           Closeable _ = turn()) {
         Cluster cluster = dirOption.get().cluster();
         ImportMarks marks = new ImportMarks(host, cluster);

@@ -12,6 +12,7 @@ import dev.varve.peer.Varve;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,7 +43,10 @@ class RecoverTest {
     ClusterDir dir = new ClusterDir(home.resolve("db"));
     String query = "[:find [?doc ...] :where [_ :db/doc ?doc] [(= ?doc \"lost\")]]";
     varve.ok("up", "--port", "0", "--transactors", "1", "--peers", "1");
+    Process pipe = varve.builder("import", "--key", "k", "-").redirectInput(Redirect.PIPE).start();
     try (Connection app = Varve.connect(dir.root())) {
+      // More than a pipe holds, so the import has begun once it is written.
+      pipe.outputWriter().append(" ".repeat(200_000)).flush();
       app.transact("[{:db/doc \"kept\"}]");
       varve.ok("can-lose", "storage-2", "--wait");
       varve.ok("down", "storage-3");
@@ -65,6 +69,8 @@ class RecoverTest {
       assertThat(app.db().query(query)).isEqualTo(List.of());
       assertThatThrownBy(() -> app.db().asOf(lost)).hasMessageContaining("up to transaction 1");
       awaitPeer(varve, next);
+      pipe.outputWriter().append("[{:db/doc \"after a gap\"}]\n").close();
+      assertThat(pipe.waitFor()).isOne();
       assertThat(varve.ok("query", query, "--sync").at("result")).isEqualTo(List.of());
       assertThat(varve.run("query", query, "--as-of", "2").err()).contains("lost-history");
       Files.writeString(home.resolve("kept"), varve.ok("checkpoint").out());
@@ -72,6 +78,7 @@ class RecoverTest {
       assertThat(Main.run("verify", "--backup", home + "/b", "--checkpoint", home + "/kept"))
           .isZero();
     } finally {
+      pipe.destroy();
       varve.run("down");
     }
     try (Connection restored = restore(home)) {

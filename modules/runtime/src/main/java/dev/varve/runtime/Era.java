@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * whose era has passed must be replaced by a new one. Thread-safe.
  */
 public final class Era {
-  /** For storage nodes and commands, which keep nothing that a recovery could outdate. */
+  /** For storage nodes and most commands, which keep nothing that a recovery could outdate. */
   public static final Era ANY = new Era(-1);
 
   private final long number;
