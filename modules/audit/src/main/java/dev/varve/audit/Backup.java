@@ -80,16 +80,14 @@ public final class Backup {
     Host host = source.host;
     SegmentFolder folder = new SegmentFolder(target, BackupManifest.PIECES, database);
     Backup backup = new Backup(source, folder, new Findings(host, progress));
-    Catalog catalog = source.outlastCollection(backup::copy);
+    Set<SegmentId.Job> earlier = previous == null ? Set.of() : BackupSource.jobs(previous);
+    Catalog catalog = source.outlastCollection(newest -> backup.copy(newest, earlier));
     BackupManifest manifest =
         backup.sealTail(catalog, goal, previous == null ? 1 : previous.generation() + 1);
     BackupSource made = new BackupSource(host, manifest, folder);
     backup.check(made, previous, progress);
     manifest.write(target);
-    Set<SegmentId.Job> needed = BackupSource.jobs(manifest);
-    host.await(
-        folder.delete(
-            host.await(folder.jobs()).stream().filter(job -> !needed.contains(job)).toList()));
+    backup.keepOnly(BackupSource.jobs(manifest));
     List<SegmentId> all = made.segmentsOf(catalog);
     return new Result(
         database,
@@ -144,7 +142,17 @@ public final class Backup {
     return previous;
   }
 
-  private Catalog copy(Catalog catalog) {
+  private void keepOnly(Set<SegmentId.Job> needed) {
+    List<SegmentId.Job> held = source.host.await(folder.jobs());
+    source.host.await(folder.delete(held.stream().filter(job -> !needed.contains(job)).toList()));
+    sound.removeIf(id -> !needed.contains(id.job()));
+  }
+
+  /** What failed attempts left goes first, unless it is of use, since it may fill the disk. */
+  private Catalog copy(Catalog catalog, Set<SegmentId.Job> earlier) {
+    Set<SegmentId.Job> needed = Source.jobs(catalog);
+    needed.addAll(earlier);
+    keepOnly(needed);
     List<SegmentId> left =
         source.segmentsOf(catalog).stream().filter(id -> !sound.contains(id)).toList();
     LongConsumer done = findings.stage("Copying or rereading", left.size(), "segments");

@@ -18,6 +18,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
+import dev.varve.segments.SegmentFolder;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
@@ -365,6 +366,19 @@ class BackupTest {
     world.host("b", Role.ADMIN).disk().delete(BackupManifest.FILE);
     assertThat(backUp(rig, "b").end().t()).isEqualTo(t);
     assertThat(Rig.problems(open("b"))).isEmpty();
+  }
+
+  @Test
+  void piecesThatFailedBackupsLeftMakeRoomForTheNext() throws IOException {
+    rig.settle();
+    backUp(rig, "b");
+    Disk disk = world.host("b", Role.ADMIN).disk();
+    SegmentId merged = new SegmentId(new SegmentId.Job(1, 1_000_000), 0, 0);
+    disk.replace(BackupManifest.PIECES + "/" + SegmentFolder.fileName(merged), new byte[4 << 20]);
+    long t = rig.write(10).t();
+    rig.settle();
+    world.disk("b").capacity(world.disk("b").usedBytes());
+    assertThat(backUp(rig, "b").end().t()).isEqualTo(t);
   }
 
   private Backup.Result backUp(Rig from, String disk) throws IOException {
