@@ -45,6 +45,9 @@ final class Flusher {
 
   private static final int MOST_SMALL_FLUSHES = 3;
 
+  /** Sorting takes about 50 bytes a fact however small it is, so none counts for less than this. */
+  private static final int LEAST_FACT_BYTES = 8;
+
   private final Host host;
   private final Term term;
   private final LogTail tail;
@@ -112,7 +115,7 @@ final class Flusher {
       progressNs = host.nowNs();
     }
     boolean caughtUp = batch.size() < config.limits().readBytes() / 2;
-    if (waitingBytes >= config.limits().flushBytes()) {
+    if (isFull()) {
       flush();
     } else if (caughtUp && isSurging()) {
       flush();
@@ -125,6 +128,10 @@ final class Flusher {
       }
     }
     return caughtUp ? config.timing().poll() : Duration.ZERO;
+  }
+
+  private boolean isFull() {
+    return Math.max(waitingBytes, waitingFacts * LEAST_FACT_BYTES) >= config.limits().flushBytes();
   }
 
   /**
@@ -191,8 +198,7 @@ final class Flusher {
   }
 
   private void flush() {
-    boolean full = waitingBytes >= config.limits().flushBytes();
-    Piece piece = new Piece(waiting, full, schema(), tree, tree.plus(waiting), position);
+    Piece piece = new Piece(waiting, isFull(), schema(), tree, tree.plus(waiting), position);
     CompletableFuture<Unit> previous = flushes.isEmpty() ? Unit.done() : flushes.getLast();
     flushes.add(
         host.spawnHeavy("flush", () -> term.retry("a flush", () -> publish(piece, previous))));

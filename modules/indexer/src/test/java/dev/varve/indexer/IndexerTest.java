@@ -289,4 +289,24 @@ class IndexerTest {
     return world.run(
         () -> new TreeReader(world.host("prover", Role.PEER), rig.reader).hashes(subtrees));
   }
+
+  @Test
+  void aFlushOfVerySmallFactsIsBoundedInFactsToo() {
+    Rig small = new Rig(1, false);
+    IndexerConfig tiny = small.config;
+    small.config =
+        new IndexerConfig(
+            tiny.flushAfterFacts(),
+            tiny.timing(),
+            new IndexerConfig.Limits(2048, 32 << 10, 1, 1 << 20),
+            new Tiering(3, 30, 30),
+            tiny.logTiers(),
+            tiny.runs(),
+            tiny.stretches());
+    small.write(1);
+    small.write(300, 60);
+    small.start("a");
+    small.awaitIndexed();
+    assertThat(small.catalog().root().runs()).allMatch(run -> run.datoms() < 4096 + 512);
+  }
 }

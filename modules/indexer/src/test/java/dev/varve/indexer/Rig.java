@@ -147,6 +147,11 @@ final class Rig {
 
   /** Commits transactions. The first of all defines the attribute that the rest use. */
   void write(int count) {
+    write(count, 0);
+  }
+
+  /** As {@link #write(int)}, with so many more facts in each, which take a few bytes apiece. */
+  void write(int count, int smallFacts) {
     for (int i = 0; i < count; i++) {
       long t = position.t() + 1;
       long micros = Math.max(0, position.settledMicros()) + 10;
@@ -165,6 +170,9 @@ final class Rig {
       for (int left = t == 1 ? 0 : world.random().nextInt(6); left > 0; left--) {
         long e = Ids.of(1 + world.random().nextInt(50), 0);
         datoms.add(new Datom(e, AMOUNT, world.random().nextLong(), t, true));
+      }
+      for (long v = 0; v < smallFacts; v++) {
+        datoms.add(new Datom(Ids.of(100 + t, 0), AMOUNT, v, t, true));
       }
       position = new Position(t, micros, position.live());
       writer.append(new Batch(List.of(Frame.of(t, micros, datoms, Map.of(), 0)), position)).join();
