@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  * <p>Each client has a series of files, with its lines in order of time. A file's name is a number
  * of microseconds since 1970 that is no later than its first line, and then the client's name, if
  * it has one. When the folder is full the largest series loses its oldest file, so no client can
- * crowd out those that log less.
+ * crowd out those that log less. A file is a small part of a client's share, however many there
+ * are.
  */
 final class ReadFiles {
   private static final int LARGEST_FILE_BYTES = 8 << 20;
@@ -74,6 +75,7 @@ final class ReadFiles {
   private final long fileBytes;
   private final Map<String, Open> open = new HashMap<>();
   private long bytesSinceTrim;
+  private int clients;
 
   ReadFiles(Path folder, long maxBytes) {
     this.folder = folder;
@@ -85,7 +87,8 @@ final class ReadFiles {
   /** After a failure, which may have left part of a line, the client gets a new file. */
   void append(String client, byte[] lines, long firstMicros) throws IOException {
     Open file = open.remove(client);
-    if (file == null || file.bytes() >= fileBytes) {
+    if (file == null
+        || file.bytes() >= Math.min(fileBytes, maxBytes / 8 / Math.max(clients, open.size() + 1))) {
       file =
           new Open(
               folder.resolve(firstMicros + (client.isEmpty() ? "" : "-") + client + SUFFIX), 0);
@@ -124,6 +127,7 @@ final class ReadFiles {
       Collections.max(all, Comparator.comparingLong(series -> series.bytes)).dropOldest();
     }
     bytesSinceTrim = 0;
+    clients = all.size();
   }
 
   private static final class Series {

@@ -64,9 +64,14 @@ public final class ReadLog implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("read-log").factory());
 
-  /** Guards appends to the files, and the field after it. It is taken before this object's lock. */
+  /**
+   * Guards appends to the files, and the fields after it. It is taken before this object's lock.
+   */
   private final Object disk = new Object();
 
+  private final LostReads unreported;
+
+  /** How much of {@link #lost} the log tells of. It starts below 0 if an earlier life left some. */
   private long lostBefore;
 
   private Map<String, Batch> unwritten = new HashMap<>();
@@ -84,6 +89,8 @@ public final class ReadLog implements AutoCloseable {
           folder,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       Files.delete(Files.createTempFile(folder, "probe", null));
+      unreported = new LostReads(folder);
+      lostBefore = -unreported.recorded();
     } catch (IOException e) {
       throw VarveException.invalid(
           "cannot keep the read log in " + folder + ": " + e + ". --read-log names another folder");
@@ -220,12 +227,13 @@ public final class ReadLog implements AutoCloseable {
           files.append(client, batch.bytes.toByteArray(), batch.firstMicros);
           lostBefore += isGap ? missing : 0;
         } catch (IOException e) {
-          if (missing == 0) {
+          if (missing == 0 || (!isGap && lost.sum() == 0)) {
             LOG.error("Reads are not being logged in {}: {}", folder, e.toString());
           }
           lost.add(isGap ? 0 : batch.lines);
         }
       });
+      unreported.record(lost.sum() - lostBefore);
     }
   }
 

@@ -195,6 +195,42 @@ class ReadLogTest {
         .containsExactly("conflict");
   }
 
+  @Test
+  void readsThatWereLostAreCountedOnceAcrossRestarts() throws IOException {
+    http.close();
+    Path obstacle = Files.createSymbolicLink(dir.resolve("reads/1-x.jsonl"), dir.resolve("none"));
+    for (int life = 0; life < 2; life++) {
+      serve();
+      pull("C-1");
+      pull("C-2");
+      http.close();
+    }
+    Files.delete(obstacle);
+    for (int life = 0; life < 2; life++) {
+      serve();
+      http.close();
+    }
+    serve();
+    assertThat(http.ok("reads", "{}", admin).column("lost")).containsExactly(4L);
+  }
+
+  @Test
+  void manyClientsEachKeepTheirNewestLines() throws IOException {
+    ReadFiles many = new ReadFiles(Files.createDirectory(dir.resolve("many")), 64 << 10);
+    byte[] line = ("x".repeat(99) + "\n").getBytes(StandardCharsets.UTF_8);
+    for (int round = 0; round < 100; round++) {
+      for (int client = 0; client < 16; client++) {
+        many.append("c" + client, line, round);
+      }
+      assertThat(many.series())
+          .extracting(
+              parts -> parts.stream().mapToLong(part -> part.path().toFile().length()).sum())
+          .hasSize(16)
+          .filteredOn(bytes -> bytes < 2000)
+          .hasSize(round < 19 ? 16 : 0);
+    }
+  }
+
   private void serve() {
     http = new TestServer(dir, connection, ServerConfig.defaults());
     admin = new String[] {"Authorization", "Bearer " + http.addToken("chief", Access.ADMIN)};
@@ -206,7 +242,7 @@ class ReadLogTest {
 
   private List<Path> files() throws IOException {
     try (Stream<Path> files = Files.list(dir.resolve("reads"))) {
-      return files.sorted().toList();
+      return files.filter(file -> file.toString().endsWith(".jsonl")).sorted().toList();
     }
   }
 }
