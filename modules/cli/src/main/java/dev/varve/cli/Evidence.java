@@ -1,6 +1,7 @@
 package dev.varve.cli;
 
 import dev.varve.api.Export;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.PublicKey;
@@ -113,10 +114,30 @@ final class Evidence {
         subject(entity);
       }
       put("transactions", transactions.isEmpty() ? null : transactions);
-      put("since", since == null ? null : checkpoint(since).size());
+      Checkpoint kept = since == null ? null : checkpoint(since);
+      put("since", kept == null ? null : kept.size());
       putMoment("asOf", asOf);
       put("sync", !fields.containsKey("asOf"));
-      return post(client, "/v1/export");
+      Client.Answer answer = post(client, "/v1/export");
+      if (kept != null) {
+        checkNotLost(kept, Export.fromJson(answer.body()));
+      }
+      return answer;
+    }
+
+    /** The call takes only a size, which past a fork is that of another history here. */
+    private static void checkNotLost(Checkpoint kept, Export export) {
+      try {
+        if (!kept.origin().equals(export.checkpoint().origin())) {
+          export.checkExtends(kept);
+        }
+      } catch (VarveException e) {
+        throw new VarveException(
+            ErrorCode.LOST_HISTORY,
+            "the checkpoint at t = %d is of %s, whose history up to there is not this database's"
+                .formatted(kept.size(), kept.origin()),
+            e);
+      }
     }
   }
 

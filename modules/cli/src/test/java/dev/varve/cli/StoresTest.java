@@ -66,6 +66,7 @@ class StoresTest {
                   .ok("verify", "--checkpoint", "kept", FIXTURE.resolve("checkpoint").toString())
                   .out())
           .contains("2 checkpoints");
+      refusesAParentsCheckpointPastTheFork(varve, home);
       replacesTheKey(varve, home, dir);
       varve.ok("backup", "--to", "b");
       varve.ok("down");
@@ -141,6 +142,19 @@ class StoresTest {
     assertThatThrownBy(() -> Embedded.open(backup).close()).hasMessageContaining("holds a backup");
     assertThat(new Shell(home).run("init", "--storage=a", "--transactors=a", "--indexers=a").err())
         .contains("holds a backup");
+  }
+
+  private static void refusesAParentsCheckpointPastTheFork(Shell varve, Path home)
+      throws Exception {
+    Path parents = FIXTURE.resolve("checkpoint");
+    varve.ok("export", "--since", parents.toString());
+    long pastFork = Evidence.checkpoint(home.resolve("kept")).size() + 1;
+    Files.writeString(
+        home.resolve("lost"),
+        Files.readString(parents).replaceFirst("\n\\d+\n", "\n" + pastFork + "\n"));
+    Shell.Result refused = varve.run("export", "--since", "lost");
+    assertThat(refused.err()).contains("lost-history");
+    assertThat(refused.out()).isEmpty();
   }
 
   private static void replacesTheKey(Shell varve, Path home, ClusterDir dir) throws Exception {
