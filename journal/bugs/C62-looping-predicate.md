@@ -6,7 +6,7 @@
 
 **Cause.** Predicates run only in the serial stage, which waits out the whole limit on calls. A looping function is caught in preparation.
 
-**Fix.** Predicates run in the rehearsal too, on a frame with a stand-in for its author and instant. One that overruns there refuses its transaction, which then never runs in the serial stage. As with a function, one that loops only on a state that the rehearsal did not see still holds that stage for 30 s. So does one whose rehearsal ends early: at a refusal that later goes, or at a large retraction. `db/ensure` is not tried ahead beside a change to the schema.
+**Fix.** Predicates run in the rehearsal too, on a frame with a stand-in for its author and instant. One that overruns there refuses its transaction, which then never runs in the serial stage. As with a function, one that loops only on a state that the rehearsal did not see still holds that stage for 30 s. So does one whose rehearsal ends early: at a refusal that later goes, or at a large retraction. `db/ensure` is not tried ahead beside a change to the schema, and no predicate is in an import (C95).
 
 **Cost.** Each predicate runs twice. Not measured.
 

@@ -186,18 +186,27 @@ final class Preparation {
 
   /** Rehearses attempts that have been fetched for, on the newest database. */
   void rehearse(List<Attempt> attempts) {
+    rehearse(attempts, false);
+  }
+
+  /** Rehearses one that waits for no other, and so tries its predicates too. */
+  void rehearseAlone(Attempt attempt) {
+    rehearse(List.of(attempt), true);
+  }
+
+  private void rehearse(List<Attempt> attempts, boolean mayBeNext) {
     Db db = latest.get();
     long rulesT = lastRulesT.getAsLong();
     for (Attempt attempt : attempts) {
       Draft draft = attempt.draft;
       if (attempt.saved == Ids.NONE && (draft == null || !draft.stands(rulesT, recent))) {
         attempt.draft = null;
-        tentatively(attempt, () -> rehearse(attempt, db, rulesT));
+        tentatively(attempt, () -> rehearse(attempt, db, rulesT, mayBeNext));
       }
     }
   }
 
-  private void rehearse(Attempt attempt, Db db, long rulesT) {
+  private void rehearse(Attempt attempt, Db db, long rulesT, boolean mayBeNext) {
     Plan plan = attempt.plan;
     if (plan == null || !plan.hasRulesOf(rulesT)) {
       // What it uses may have been defined since it was fetched for.
@@ -205,7 +214,7 @@ final class Preparation {
       plan = rules.plan(db, attempt.request, plan);
       attempt.plan = plan;
     }
-    rules.rehearse(db, plan, recent);
+    rules.rehearse(db, plan, recent, mayBeNext);
   }
 
   private static void tentatively(Attempt attempt, Runnable step) {

@@ -424,7 +424,7 @@ final class Term {
   }
 
   private void rehearse(Attempt attempt, List<String> named) {
-    preparation.rehearse(List.of(attempt));
+    preparation.rehearseAlone(attempt);
     attempt.preparedNs = OptionalLong.of(host.nowNs());
     if (named.isEmpty()) {
       applier.offer(attempt);

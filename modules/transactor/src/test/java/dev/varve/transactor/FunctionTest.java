@@ -36,7 +36,7 @@ public class FunctionTest {
     }
   }
 
-  /** Waits for ever on the host that a claim's text, or a value, names. */
+  /** Waits for ever on the host that a claim's text, or a value, names, if any. */
   public static final class Stuck implements EntityPredicate, AttributePredicate {
     @Override
     public String name() {
@@ -50,8 +50,10 @@ public class FunctionTest {
 
     @Override
     public boolean test(Object value) {
-      Host host = Objects.requireNonNull(SlowIncrement.HOSTS.get(value));
-      host.await(host.delay(Duration.ofHours(1)));
+      Host host = SlowIncrement.HOSTS.get(value);
+      if (host != null) {
+        host.await(host.delay(Duration.ofHours(1)));
+      }
       return true;
     }
   }

@@ -89,6 +89,18 @@ class ImportTest {
   }
 
   @Test
+  void aPredicateSeesNoTransactionWithoutThoseBeforeIt() {
+    SlowIncrement.HOSTS.put("ring", rig.a.host);
+    rig.a.commit("rules", "{:db/ident :claim/valid :db.entity/preds test/stuck}");
+    rig.a.commit("open", "{:claim/number \"C\" :claim/text \"ring\"}");
+    List<String> story =
+        List.of(
+            "{:claim/number \"C\" :claim/text \"sound\"}",
+            "{:claim/number \"C\" :claim/count 1 :db/ensure :claim/valid}");
+    assertThat(run(rig, job(story)).t()).isEqualTo(5);
+  }
+
+  @Test
   void givesTheSameLogAsOneTransactionAtATime() {
     List<String> story = story(1500);
     story.add(700, "{:db/ident :claim/late :db/valueType :long :db/cardinality :one}");

@@ -202,6 +202,16 @@ public final class TxRules {
    * @throws VarveException a refusal, which a later database may not repeat, or a failure to read
    */
   public void rehearse(Db db, Plan plan, RecentChanges recent) {
+    rehearse(db, plan, recent, false);
+  }
+
+  /**
+   * As {@link #rehearse(Db, Plan, RecentChanges)}.
+   *
+   * @param mayBeNext whether it could follow this very database. Only then are its predicates
+   *     tried, which must see no state that could never be
+   */
+  public void rehearse(Db db, Plan plan, RecentChanges recent, boolean mayBeNext) {
     plan.notes.advance(db.t(), recent);
     if (savedAs(db, plan) != Ids.NONE) {
       return;
@@ -215,7 +225,9 @@ public final class TxRules {
       return;
     }
     List<Change> toSchema = changes.stream().filter(SchemaRules::covers).toList();
-    tryPredicates(db, plan, resolver, changes, toSchema.isEmpty());
+    if (mayBeNext) {
+      tryPredicates(db, plan, resolver, changes, toSchema.isEmpty());
+    }
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions);
       rules.check(toSchema);
