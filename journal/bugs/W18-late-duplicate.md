@@ -16,7 +16,7 @@ A request was dated by its connection, so a late copy on a new one looked like a
 
 An HTTP request has an `attempt`, 0 unless given. Once a key has been refused, only a higher attempt commits. That holds for a changed request too, since one that was held up and one that was mended look alike. Calls from Java and imports cannot be late copies, and need no number. `varve transact` raises it by itself.
 
-`Verdicts` keeps each key's highest refused attempt, and what each request was told, so that a copy is told the same. They are stored before anyone hears of them, compressed, in 32 refs of 256 KiB. A page makes way only when its room is needed, and never within 10 minutes. With no room, a refusal is not given: the answer is `overloaded`, which settles nothing. The last quarter of the room is paced, so that a flood slows refusals and does not stop them. A standby reads the pages ahead of a takeover.
+`Verdicts` keeps each key's highest refused attempt, and what each request was told, so that a copy is told the same. They are stored before anyone hears of them, compressed, in 32 refs of 256 KiB. A page makes way only when its room is needed, and never within 10 minutes. With no room, a refusal is not given: the answer is `overloaded`, which settles nothing. The last quarter of the room is paced, so that a flood of short refusals slows them and does not stop them. Long ones that do not compress can fill it, and then all are `overloaded` until a page is 10 minutes old. A standby reads the pages ahead of a takeover.
 
 Three things are beyond it. A proxy that opens a new connection for a request after its refusal has been forgotten cannot be told from a new sender, unless every refused key is kept for ever. A refusal whose particulars pass 4 KiB is final, but is not repeated word for word. And what a peer refuses by itself, such as a body that it cannot parse, has no key that the writer hears of.
 

@@ -59,6 +59,8 @@ final class Refusals {
 
   private static final int MOST_NEWEST = 2 * 128;
 
+  private static final long KEEP_TIME_NS = 2_000_000_000;
+
   final Verdicts verdicts;
   private final Host host;
 
@@ -126,7 +128,16 @@ final class Refusals {
   synchronized void add(Entry entry, boolean lasting) {
     unconfirmed.add(new Unconfirmed(entry, lasting));
     lastUnconfirmed.put(entry.key, entry);
-    lastMoment = entry.moment;
+    lastMoment = Math.max(lastMoment, entry.moment);
+  }
+
+  /** Stores the moment now and then while verdicts age, or a successor would count it all again. */
+  synchronized void keepTime(long moment) {
+    if (moment - lastMoment >= KEEP_TIME_NS && verdicts.holdsRoomAt(lastMoment)) {
+      lastMoment = moment;
+      changed = true;
+      stored();
+    }
   }
 
   /**

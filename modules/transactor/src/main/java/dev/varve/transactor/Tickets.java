@@ -74,6 +74,11 @@ final class Tickets {
     return new Ticket(epoch, nextMoment());
   }
 
+  /** Call it every so often. */
+  void keepTime() {
+    refusals.keepTime(nextMoment());
+  }
+
   boolean isExpired(Ticket ticket) {
     return ticket.epoch() != epoch
         || ticket.moment() <= refusals.forgotten()

@@ -531,6 +531,7 @@ public final class Transactor implements AutoCloseable {
           return new VarveException(
               ErrorCode.INTERNAL, "one transaction has run for more than " + config.stallLimit());
         }
+        applier.tickets().keepTime();
         Optional<String> better = adopter.step().or(lookout::betterWriter);
         if (better.isPresent()) {
           host.await(atMost(DRAIN_LIMIT, CompletableFuture.anyOf(begun.drain(), ended)));

@@ -172,6 +172,11 @@ final class Verdicts {
     return true;
   }
 
+  /** Tells whether any page could not make way at some moment. */
+  synchronized boolean holdsRoomAt(long moment) {
+    return IntStream.range(0, PAGES).anyMatch(slot -> !isFree(slot, moment));
+  }
+
   /** As {@link Refusals#confirm}. */
   synchronized void confirm(long moment) {
     confirmed = Math.max(confirmed, moment);

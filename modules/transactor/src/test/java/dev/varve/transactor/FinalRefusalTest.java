@@ -179,6 +179,20 @@ class FinalRefusalTest {
         .isEqualTo("t=5");
   }
 
+  @Test
+  void aFloodThatIsOverTakesNoRoomFromASuccessor() {
+    assertThat(flood(rig.a, "first")).contains("overloaded");
+    rig.run(TxProtocol.REFUSALS_KEPT.toMillis() + 5000);
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(
+            IntStream.range(0, 3000)
+                .mapToObj(i -> rig.b.offer("later-" + i, SWAP, Duration.ZERO))
+                .toList())
+        .extracting(rig::outcome)
+        .containsOnly("cas");
+  }
+
   /** The first is handed back for its ticket's age, or for its key's refusal. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
