@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Hash;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.SegmentId;
@@ -36,13 +37,13 @@ final class CopyCheck {
   private final Findings findings;
   private final List<Source.Holder> reachable = new CopyOnWriteArrayList<>();
   private final Map<SegmentId, Map<String, SegmentFolder.Copy>> seen = new ConcurrentHashMap<>();
-  private final int holders;
+  private final List<String> holders;
 
   CopyCheck(Source source, Findings findings) {
     this.source = source;
     this.findings = findings;
     List<Source.Holder> all = source.holders();
-    this.holders = all.size();
+    this.holders = names(all);
     source.forEach(
         all,
         all.size(),
@@ -60,6 +61,19 @@ final class CopyCheck {
     return reachable;
   }
 
+  /** Is false if that cannot be learnt, so that what was found stands. */
+  boolean holdersHaveChanged() {
+    try {
+      return source.isRunning() && !names(source.holders()).equals(holders);
+    } catch (VarveException _) {
+      return false;
+    }
+  }
+
+  private static List<String> names(List<Source.Holder> holders) {
+    return holders.stream().map(Source.Holder::name).toList();
+  }
+
   long files() {
     return seen.values().stream().mapToLong(Map::size).sum();
   }
@@ -67,7 +81,7 @@ final class CopyCheck {
   /** Takes the segments that must be there, from a catalog that was read before this call. */
   void run(List<SegmentId> needed) {
     // A holder that cannot be reached has been reported once, and is not blamed for each file.
-    int copies = source.copies() - (holders - reachable.size());
+    int copies = source.copies() - (holders.size() - reachable.size());
     inspect(_ -> true, true);
     List<SegmentId> lacking = lacking(needed, copies);
     for (int waits = 0; !lacking.isEmpty() && source.isRunning() && waits < MAX_WAITS; waits++) {

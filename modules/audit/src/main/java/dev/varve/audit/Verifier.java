@@ -5,6 +5,7 @@ import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.DatomDigest;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.DatabaseInfo;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
@@ -71,7 +72,15 @@ public final class Verifier {
     // Copies come first: a running node mends one as soon as a read meets damage in it.
     copies.run(source.outlastCollection(verifier::needed));
     copies.reachable().forEach(holder -> verifier.tailOf(holder, lastT));
-    return verifier.content(Math.max(lastT, first.log().lastT()), kept, Set.of(), copies.files());
+    Report report =
+        verifier.content(Math.max(lastT, first.log().lastT()), kept, Set.of(), copies.files());
+    if (!report.problems().isEmpty() && copies.holdersHaveChanged()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "storage nodes joined or left while this ran, so run it again. That may explain what it found:\n  "
+              + String.join("\n  ", report.problems()));
+    }
+    return report;
   }
 
   /** Checks what a backup has added to some jobs that an earlier one checked. */

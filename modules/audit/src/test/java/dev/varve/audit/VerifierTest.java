@@ -1,15 +1,19 @@
 package dev.varve.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Basis;
 import dev.varve.index.run.DatomDigest;
 import dev.varve.model.Bytes;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
+import dev.varve.segments.KeeperAdmin;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
@@ -26,6 +30,24 @@ import org.junit.jupiter.api.Test;
 
 class VerifierTest {
   private final Rig rig = Rig.withClaims(1, 60);
+
+  @Test
+  void aNodeThatIsRemovedMeanwhileIsNotCalledDamage() {
+    rig.settle();
+    Consumer<String> remove =
+        stage -> {
+          if (stage.startsWith("Reading every copy") && stage.endsWith("files")) {
+            rig.admin.await(rig.quorum.exchangeMembers("storage-3", null));
+            rig.host("storage-3").kill();
+            new KeeperAdmin(rig.admin, rig.cluster, rig.quorum.refs())
+                .release("storage-3", () -> {});
+          }
+        };
+    assertThatThrownBy(() -> rig.world.run(() -> Verifier.verify(rig.running(), List.of(), remove)))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE))
+        .hasMessageContaining("joined or left");
+  }
 
   @Test
   void aSoundDatabasePassesRunningOrStoppedAndIsNotChanged() throws IOException {
