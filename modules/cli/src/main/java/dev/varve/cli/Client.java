@@ -301,7 +301,8 @@ final class Client {
         boolean refused =
             EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.NOT_READY)
                 .contains(e.code());
-        if (!(sent && refused) || passedOn.getAsBoolean()) {
+        boolean stopping = e.getMessage().startsWith("this peer is stopping");
+        if (!((sent || stopping) && refused) || passedOn.getAsBoolean()) {
           throw e;
         }
         problems.add(e.getMessage());

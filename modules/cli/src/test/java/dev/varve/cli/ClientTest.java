@@ -78,6 +78,15 @@ class ClientTest {
   }
 
   @Test
+  void aCallThatAStoppingPeerHandsBackGoesToTheNext() throws IOException {
+    String stopping =
+        "{\"error\":{\"code\":\"unavailable\",\"message\":\"this peer is stopping: ask another\"}}";
+    Client client =
+        client(call -> reply(call, 503, stopping), call -> reply(call, 200, "{\"t\":7}"));
+    assertThat(client.call("/v1/query", Map.of(), Format.JSON, LIMIT).field("t")).isEqualTo(7L);
+  }
+
+  @Test
   void aWriteWithAnUnknownTokenSaysSo() throws IOException {
     Client client = client(call -> reply(call, 401, "{}"));
     assertThatThrownBy(() -> client.call("/v1/transact", Map.of(), Format.JSON, LIMIT))
