@@ -149,6 +149,25 @@ class DeadlineTest {
   }
 
   @Test
+  void aPeerIsSoonBackWithARelayThatHasFailedItAgainAndAgain() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.restart("p1");
+          for (int claim = 0; claim < 4; claim++) {
+            try (var _ =
+                stage.network.drop(
+                    Stage.from("p1", Timed.READ.name()).and(m -> m.to().equals("r1")))) {
+              assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(claim))).isTrue();
+            }
+            assertThat(stage.rig.figure("p1", "peer_relays_passed")).isEqualTo(1);
+            stage.world.runFor(Duration.ofSeconds(10));
+            assertThat(stage.rig.figure("p1", "peer_relays_passed")).isZero();
+          }
+        });
+  }
+
+  @Test
   void aKnownBasisIsReadWhileOnlyTheRelaysAreSlow() {
     Stage.play(
         1,

@@ -81,10 +81,12 @@ final class Relays {
    */
   private static final int TRIED_PER_READ = 2;
 
-  /** A failure may have been the peer's own, as after a pause, so the first rest is short. */
-  private static final Duration LONGEST_FIRST_REST = Duration.ofSeconds(2);
+  /**
+   * Its peers are back within 10 s of its mending. One that is too early loses only an opinion's
+   * wait.
+   */
+  private static final Duration LONGEST_REST = Duration.ofSeconds(3);
 
-  private static final Duration FAILURE_REMEMBERED = Duration.ofMinutes(2);
   private static final Duration LONG_WAIT = Duration.ofMillis(500);
 
   /** A refused read looks this often whether its relay has been left. */
@@ -113,7 +115,6 @@ final class Relays {
   private final Supplier<Read> probe;
   private final Watchdog watchdog;
   private final long[] nextProbeNs;
-  private final long[] failedNs;
   private final AtomicBoolean seeingThrough = new AtomicBoolean();
   private final AtomicBoolean askingNext = new AtomicBoolean();
   private final AtomicBoolean askingStorage = new AtomicBoolean();
@@ -140,8 +141,6 @@ final class Relays {
     nextClockNs = movedNs;
     nextProbeNs = new long[order.size()];
     Arrays.fill(nextProbeNs, movedNs);
-    failedNs = new long[order.size()];
-    Arrays.fill(failedNs, movedNs - FAILURE_REMEMBERED.toNanos());
     leadsNs = new AtomicLongArray(LongStream.generate(() -> UNKNOWN).limit(size()).toArray());
     calls = host.metrics().counter("peer_relay_calls", "Calls that reads made to relays");
     refusals =
@@ -474,12 +473,8 @@ final class Relays {
   /** Moves past a relay that has failed a read which the next source answered. */
   private synchronized void rest(int place, Duration waited, String why) {
     if (current == place) {
-      boolean again = host.nowNs() - failedNs[place] < FAILURE_REMEMBERED.toNanos();
-      failedNs[place] = host.nowNs();
-      Duration longest =
-          again ? Backoff.READ_TIMEOUT.multipliedBy(REST_PER_WAIT) : LONGEST_FIRST_REST;
       Duration rest = waited.multipliedBy(REST_PER_WAIT);
-      move(place, place + 1, rest.compareTo(longest) < 0 ? rest : longest, why);
+      move(place, place + 1, rest.compareTo(LONGEST_REST) < 0 ? rest : LONGEST_REST, why);
     }
   }
 
