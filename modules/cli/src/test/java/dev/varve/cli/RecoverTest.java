@@ -63,11 +63,21 @@ class RecoverTest {
         signal(dir, "-CONT");
       }
 
-      Bookmark next = app.bookmark(writeOnceItCan(app));
-      assertThat(next.t()).isEqualTo(lost.t());
-      assertThat(next.database()).isNotEqualTo(lost.database());
-      assertThat(app.db().query(query)).isEqualTo(List.of());
-      assertThatThrownBy(() -> app.db().asOf(lost)).hasMessageContaining("up to transaction 1");
+      while (!String.valueOf(app.status().staleBecause()).contains("connect again")) {
+        Thread.sleep(100);
+      }
+      assertThat(app.bookmark(lost.t())).isEqualTo(lost);
+      assertThatThrownBy(app::db).hasMessageContaining("connect again");
+      assertThatThrownBy(() -> writeOnceItCan(app)).hasMessageContaining("connect again");
+
+      Bookmark next;
+      try (Connection again = Varve.connect(dir.root())) {
+        next = again.bookmark(writeOnceItCan(again));
+        assertThat(next.t()).isEqualTo(lost.t());
+        assertThat(next.database()).isNotEqualTo(lost.database());
+        assertThat(again.db().query(query)).isEqualTo(List.of());
+        assertThatThrownBy(() -> again.db().asOf(lost)).hasMessageContaining("up to transaction 1");
+      }
       awaitPeer(varve, next);
       pipe.outputWriter().append("[{:db/doc \"after a gap\"}]\n").close();
       assertThat(pipe.waitFor()).isOne();

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param writer the transactor that it last heard was writing, or null
  * @param basisAge how long ago it was last known to hold everything committed. It checks every
  *     second, with the log group, so this stays low while there is no writer
- * @param staleBecause why the age is over {@link #MAX_BASIS_AGE}, or null if it is not
+ * @param staleBecause why the age is over {@link #MAX_BASIS_AGE}, or that a recovery has closed the
+ *     connection. Otherwise null
  */
 public record PeerStatus(
     Position position,

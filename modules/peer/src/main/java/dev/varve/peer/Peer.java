@@ -57,6 +57,8 @@ import org.slf4j.LoggerFactory;
 /** A {@link Connection} on a host of the caller's. Applications use {@link Varve} instead. */
 public final class Peer implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+  private static final String RECOVERED =
+      "the database has been recovered, and has a new identity: connect again";
   private static final int MOST_LOG_FETCHES = 8;
   private static final Duration CONNECT_RETRY = Duration.ofMillis(100);
 
@@ -270,7 +272,7 @@ public final class Peer implements Connection {
         follower.noveltyDatoms(),
         heard == null ? null : heard.name(),
         freshness.age(),
-        freshness.staleBecause());
+        wasClosedByRecovery() ? RECOVERED : freshness.staleBecause());
   }
 
   @Override
@@ -299,7 +301,14 @@ public final class Peer implements Connection {
             reached.exceptionally(_ -> follower.position()), host.delay(CATCH_UP_PATIENCE)));
   }
 
+  private boolean wasClosedByRecovery() {
+    return closed.get() && host.network().era().hasPassed();
+  }
+
   private void requireOpen() {
+    if (wasClosedByRecovery()) {
+      throw new VarveException(ErrorCode.LOST_HISTORY, RECOVERED);
+    }
     if (closed.get()) {
       throw new VarveException(ErrorCode.UNAVAILABLE, "the connection has been closed");
     }

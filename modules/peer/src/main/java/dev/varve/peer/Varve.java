@@ -1,6 +1,7 @@
 package dev.varve.peer;
 
 import dev.varve.api.Connection;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
@@ -31,15 +32,24 @@ public final class Varve {
 
   /**
    * Connects, and returns once this peer can read. That needs one storage node with the log and the
-   * segments' nodes, but no writer.
+   * segments' nodes, but no writer. The connection has one identity for life, so a recovery closes
+   * it: its calls then fail with lost-history, and the application must connect again.
    *
-   * @throws dev.varve.model.VarveException unavailable, if storage did not answer in time
+   * @throws VarveException unavailable, if storage did not answer in time
    */
   public static Connection connect(Path clusterFile, Path credentials, PeerConfig config) {
     Cluster cluster = ClusterFile.read(clusterFile);
     Credentials own = Credentials.load(credentials);
     Revocations revoked = Revocations.beside(clusterFile);
-    return new LastingConnection(era -> start(cluster, own, revoked, config, era));
+    for (Era era = Era.first(); ; era = era.next().join()) {
+      try {
+        return start(cluster, own, revoked, config, era);
+      } catch (VarveException e) {
+        if (!era.hasPassed()) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static Connection start(
