@@ -3,20 +3,22 @@ Status: open
 
 ## Found by
 
-A model that tested imports.
+A model that tested imports, and a model that fixed the log.
 
 ## How it showed
 
-Up to about 70,000 transactions that had arrived were not saved until more came or the pipe ended. None had been acknowledged, and none is lost.
+Up to about 70,000 transactions that had arrived were not saved until more came or the pipe ended. A single one that was piped to
+`varve import --key k -` was saved only when the pipe closed. None had been acknowledged, and none is lost.
 
 ## Cause
 
-`ImportEncoder`, `ImportOrder` and `Importer` each fill a batch from an iterator that blocks. `ImportOrder` also reads 65,536 transactions past the
-first new one, so as to refuse inserted ones before any is saved.
+`ImportEncoder`, `ImportOrder` and `Importer` each fill a batch from an iterator that blocks: the encoder lists several batches ahead, and a call is
+sent only once it is full. `ImportOrder` also reads 65,536 transactions past the first new one, so as to refuse inserted ones before any is saved.
 
 ## Fix
 
-None was built. The batches could be sent when a reader of the pipe, on a thread of its own, finds it quiet. The look ahead cannot be cut short
+None was built. The batches could be sent when a reader of the pipe, on a thread of its own, finds it quiet, so that each stage goes on with
+what it has after a short wait. The look ahead cannot be cut short
 without saving inserted transactions out of order, for good, within the limit that the manual states. The manual now tells of the wait.
 
 ## Cost
@@ -25,4 +27,4 @@ None.
 
 ## Tests
 
-`QuietImportTest` is expected to fail.
+`ImportTest.whatHasArrivedIsSavedWhileItsInputIsQuiet` is expected to fail.

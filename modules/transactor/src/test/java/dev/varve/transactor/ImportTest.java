@@ -265,7 +265,7 @@ class ImportTest {
   }
 
   @Test
-  @ExpectedToFail("C101: what a pipe has given waits for more input")
+  @ExpectedToFail("C94: an import holds transactions back while its input is quiet")
   void whatHasArrivedIsSavedWhileItsInputIsQuiet() {
     Rig quiet = new Rig(1, true, TransactorConfig.defaults());
     Iterator<ImportItem> slow =
