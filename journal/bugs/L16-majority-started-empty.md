@@ -33,4 +33,4 @@ Writes wait for the disks or an operator where they went on with a loss. One mor
 
 `RestartTest`: `twoEmptyDisksDoNotMakeALaggingLogTheTruth`, `anOperatorGivesUpWhatTwoEmptyDisksHeld`, `aLoneMemberThatOnceHadOthersDoesNotVoteEmpty`.
 `MembershipSimulationTest.aMajorityThatStartsWithoutItsDisksLosesNothing`. The check `backup_after_empty_start`.
-`PlantedFaultTest.syncsThatDoNothing` had been caught through this very bug, so its syncs now work for a member's first half second.
+`PlantedFaultTest` had caught syncs that do nothing through this very bug. They now stall the run, and those that work for half a second break an invariant.

@@ -96,7 +96,9 @@ public final class Recovery {
     DatabaseInfo child =
         parent.recoveredAs(era, admin.random().nextInt(), end.position, recoveredMicros);
     set(IdRanges.REF, rangesAfter(end.ranges, lastT).encode());
-    requireWritten(admin.await(ParentEnd.write(refs, parentLastT)));
+    // One bound serves every fork, so an earlier one's still holds, known or not.
+    long earlier = parent.forks().isEmpty() ? 0 : admin.await(ParentEnd.read(refs));
+    requireWritten(admin.await(ParentEnd.write(refs, Math.max(earlier, parentLastT))));
     // An indexer may be at work, so the catalog is read at the last moment.
     RefReader.Ref ref = admin.await(refs.read(Catalog.REF));
     Catalog last = Catalog.decode(ref);

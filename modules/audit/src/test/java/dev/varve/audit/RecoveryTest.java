@@ -10,12 +10,14 @@ import dev.varve.index.root.Catalog;
 import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
+import dev.varve.storage.Refs;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
@@ -89,6 +91,20 @@ class RecoveryTest {
     assertThat(peer.log(1, Long.MAX_VALUE)).hasSize(17);
     rig.settle();
     assertThat(rig.catalog().log().lastT()).isEqualTo(17);
+  }
+
+  @Test
+  void aLaterForkDoesNotLowerTheBoundOfAnEarlierOne() {
+    recoverOn(copyDisks());
+    Catalog catalog = rig.catalog();
+    DatabaseInfo restored =
+        new DatabaseInfo(new UUID(7, 7)).restoredAs(parent, Position.start(true), 0);
+    Refs refs = rig.quorum.refs();
+    long version = rig.world.await(refs.read(Catalog.REF)).version();
+    rig.world.await(refs.compareAndSet(Catalog.REF, version, catalog.forkedAs(restored).encode()));
+    rig.world.await(ParentEnd.write(refs, 20));
+    finish(11);
+    assertThat(rig.world.await(ParentEnd.peek(rig.quorum.refs()))).isEqualTo(20);
   }
 
   private Map<String, SimDisk.Image> copyDisks() {

@@ -183,6 +183,6 @@ final class Recover implements Callable<Integer> {
     Console.note(
         "A transaction number after "
             + fork.t()
-            + " needs this identity, db, unless it is above --parent-last-t.");
+            + " needs this identity, db, unless it is above the --parent-last-t of this and every earlier fork.");
   }
 }

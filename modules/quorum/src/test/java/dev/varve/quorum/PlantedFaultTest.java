@@ -1,6 +1,7 @@
 package dev.varve.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.VarveException;
 import dev.varve.quorum.Protocol.Report;
@@ -30,23 +31,33 @@ class PlantedFaultTest {
     @Nullable Object apply(Object[] arguments, Callable<@Nullable Object> real) throws Exception;
   }
 
-  /** They work at first, since members that have kept nothing at all do not vote. */
+  /** Members that have kept nothing at all do not vote, so this shows as a run that stalls. */
   @Test
-  void syncsThatDoNothing() {
-    caught(host -> {
-      long fromNs = host.nowNs() + 500_000_000;
-      Tamper skip = (_, real) -> host.nowNs() - fromNs < 0 ? real.call() : null;
-      return after(
-          Host.class,
-          host,
-          "disk",
-          disk ->
-              after(
-                  Disk.class,
-                  (Disk) disk,
-                  "create",
-                  file -> around(Disk.OpenFile.class, (Disk.OpenFile) file, "sync", skip)));
-    });
+  void syncsThatNeverDoAnything() {
+    assertThatThrownBy(() ->
+            LongStream.range(0, 100)
+                .forEach(n -> SimulationTest.simulate(6 * n, host -> syncingFor(0, host))))
+        .isInstanceOfAny(AssertionError.class, VarveException.class);
+  }
+
+  @Test
+  void syncsThatSoonDoNothing() {
+    caught(host -> syncingFor(500_000_000, host));
+  }
+
+  private static Host syncingFor(long ns, Host host) {
+    long fromNs = host.nowNs() + ns;
+    Tamper skip = (_, real) -> host.nowNs() - fromNs < 0 ? real.call() : null;
+    return after(
+        Host.class,
+        host,
+        "disk",
+        disk ->
+            after(
+                Disk.class,
+                (Disk) disk,
+                "create",
+                file -> around(Disk.OpenFile.class, (Disk.OpenFile) file, "sync", skip)));
   }
 
   @Test

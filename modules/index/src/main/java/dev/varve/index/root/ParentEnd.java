@@ -17,8 +17,16 @@ public final class ParentEnd {
   private ParentEnd() {}
 
   public static CompletableFuture<Long> peek(RefReader refs) {
-    return refs.peek(REF)
-        .thenApply(ref -> ref.version() == 0 ? UNKNOWN : ByteBuffer.wrap(ref.bytes()).getLong());
+    return refs.peek(REF).thenApply(ParentEnd::decode);
+  }
+
+  /** As {@link #peek}, from a quorum. */
+  public static CompletableFuture<Long> read(Refs refs) {
+    return refs.read(REF).thenApply(ParentEnd::decode);
+  }
+
+  private static long decode(RefReader.Ref ref) {
+    return ref.version() == 0 ? UNKNOWN : ByteBuffer.wrap(ref.bytes()).getLong();
   }
 
   /**
