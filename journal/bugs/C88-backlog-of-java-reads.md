@@ -14,7 +14,7 @@ The first 64 KiB of a read are not counted, and only the HTTP server bounded the
 
 ## Fix
 
-While 16,384 threads wait on a peer, a new read or `db` is `overloaded`. Only waits are counted, so a read from the cache writes nothing that is shared.
+While 16,384 threads wait in reads on a peer, a new read is `overloaded`. Waits for a newer basis have a limit of their own. Only waits are counted, so a read from the cache writes nothing that is shared.
 
 ## Cost
 
@@ -22,4 +22,4 @@ A read that the cache could answer is refused too, behind such a backlog. Speed 
 
 ## Tests
 
-`BacklogTest`.
+`TimeLimitTest` and `BacklogTest`.

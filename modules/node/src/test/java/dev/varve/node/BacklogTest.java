@@ -1,7 +1,6 @@
 package dev.varve.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Database;
@@ -22,7 +21,7 @@ class BacklogTest {
   private static final List<String> CLAIM = List.of("claim/number", "C-1");
 
   @Test
-  void newReadsAreRefusedUntilTheWaitingOnesHaveEnded(@TempDir Path folder)
+  void waitsForANewerBasisAreBoundedAndKeepNoReadOut(@TempDir Path folder)
       throws InterruptedException {
     try (Claims claims = new Claims(folder)) {
       Database db = claims.varve.db();
@@ -43,20 +42,13 @@ class BacklogTest {
             });
           }
           assertThat(refusals.await(1, TimeUnit.MINUTES)).isTrue();
-          assertThatThrownBy(
-                  () -> {
-                    // A waiter that has just woken leaves room for a moment.
-                    for (int i = 0; i < 1000; i++) {
-                      db.pull("[*]", CLAIM);
-                    }
-                  })
-              .hasMessageContaining("calls are waiting");
+          assertThat(claims.varve.db().pull("[*]", CLAIM)).isNotEmpty();
         } finally {
           claims.varve.transact("[{:claim/number \"C-4\"}]");
         }
       }
 
-      assertThat(db.pull("[*]", CLAIM)).isNotEmpty();
+      assertThat(claims.varve.db(next).t()).isEqualTo(db.t() + 1);
     }
   }
 }

@@ -16,6 +16,7 @@ import dev.varve.runtime.Host;
 import dev.varve.storage.RefReader;
 import java.time.Instant;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Waits until a peer may answer at a basis, and refuses the bases that a restore has lost. */
@@ -23,6 +24,7 @@ final class Bases {
   final Numbering numbering;
 
   private final Host host;
+  private final Semaphore waiting = new Semaphore(TimeLimit.MOST_WAITING);
   private final DatabaseInfo database;
   private final Following follower;
   private final WriterClient writer;
@@ -58,6 +60,20 @@ final class Bases {
     if (!basis.sync() && view.position().t() >= t && view.position().settledMicros() >= micros) {
       return view;
     }
+    // These are counted apart from reads, which have to go on while the writer is away.
+    if (!waiting.tryAcquire()) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED,
+          TimeLimit.MOST_WAITING + " calls are waiting for a newer basis on this peer: try again");
+    }
+    try {
+      return await(basis, t, micros);
+    } finally {
+      waiting.release();
+    }
+  }
+
+  private Follower.View await(Basis basis, long t, long micros) {
     long startNs = host.nowNs();
     Position synced =
         basis.sync() ? host.await(writer.sync(basis.timeout())) : Position.start(false);

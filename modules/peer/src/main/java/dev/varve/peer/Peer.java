@@ -157,7 +157,6 @@ public final class Peer implements Connection {
   @Override
   public Database db(Basis basis) {
     requireOpen();
-    TimeLimit.admit(host);
     Database reached =
         PeerDatabase.of(shared.withNumbersFrom(basis.database()), bases.reach(basis));
     if (basis.asOfT() != null) {

@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** The time that each public read has, for all the waits beneath it. */
 record TimeLimit(Host host, Duration limit) {
   /** Each holds some kilobytes that no allowance counts. */
-  private static final int MOST_WAITING = 1 << 14;
+  static final int MOST_WAITING = 1 << 14;
 
   /** Refuses a new call behind a backlog, since nothing else bounds an application's threads. */
-  static void admit(Host host) {
+  private static void admit(Host host) {
     if (host.waiters() >= MOST_WAITING && host.deadline() == null) {
       throw new VarveException(
-          ErrorCode.OVERLOADED, MOST_WAITING + " calls are waiting on this peer: try again");
+          ErrorCode.OVERLOADED, MOST_WAITING + " reads are waiting on this peer: try again");
     }
   }
 

@@ -80,7 +80,10 @@ public interface Host extends AutoCloseable {
    */
   <T> T await(CompletableFuture<T> future);
 
-  /** Returns about how many threads are waiting through this host. A simulated one says none. */
+  /**
+   * Returns about how many threads are waiting under a {@link #deadline}. A simulated one says
+   * none.
+   */
   default int waiters() {
     return 0;
   }

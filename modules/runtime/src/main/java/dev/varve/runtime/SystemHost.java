@@ -25,6 +25,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -62,6 +63,7 @@ public final class SystemHost implements Host {
   private final ExecutorService heavyThreads;
   private final Set<ExecutorService> executors = ConcurrentHashMap.newKeySet();
   private final Map<Thread, CompletableFuture<?>> awaited = new ConcurrentHashMap<>();
+  private final LongAdder limitedWaits = new LongAdder();
   private volatile boolean closed;
 
   SystemHost(
@@ -229,7 +231,7 @@ public final class SystemHost implements Host {
 
   @Override
   public int waiters() {
-    return awaited.size();
+    return limitedWaits.intValue();
   }
 
   /** The waiting thread keeps the time itself, which saves waking the timers' thread twice. */
@@ -335,7 +337,9 @@ public final class SystemHost implements Host {
   /** Returns the future once it is done or time is up, unless the deadline comes first. */
   private <T> CompletableFuture<T> block(CompletableFuture<T> wait, long limitNs) {
     Hurry.beforeSlowWork();
+    int limited = deadline() == null ? 0 : 1;
     awaited.put(Thread.currentThread(), wait);
+    limitedWaits.add(limited);
     try {
       if (closed) {
         return CompletableFuture.failedFuture(closedError());
@@ -358,6 +362,7 @@ public final class SystemHost implements Host {
       Thread.currentThread().interrupt();
       throw new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e);
     } finally {
+      limitedWaits.add(-limited);
       awaited.remove(Thread.currentThread());
     }
   }
