@@ -192,23 +192,31 @@ class Checker:
             limit = timeout + GRACE_S
             if is_embedded(call.peer) and call.call not in ("transact", "checkpoint"):
                 # Reaching the basis is a call of its own.
-                limit = min(limit, (call.reply.get("basisMs") or 0) / 1000 if call.status else limit)
+                parts = {"basisMs": limit}
                 if isinstance(call.body.get("asOf"), str):  # So is looking a date up.
-                    date_s = (call.reply.get("dateMs") or 0) / 1000 if call.status else inf
-                    limit += min(date_s, READ_LIMIT_S + GRACE_S)
-                limit += (timeout if call.call == "query" else READ_LIMIT_S) + GRACE_S
+                    parts["dateMs"] = READ_LIMIT_S + GRACE_S
+                limit, at = (timeout if call.call == "query" else READ_LIMIT_S) + GRACE_S, start
+                for part, most in parts.items():
+                    took = (call.reply.get(part) or 0) / 1000
+                    self._check_span(call, at, at + took, most + allowed)
+                    limit, at = limit + (min(took, most) if call.status else most), at + took
         if end - start > 1:
-            woken = (until for since, until in self.pauses[call.peer] if since < end and until > start)
-            start = max([start, *woken])
+            start = self._awake_from(call.peer, start, end)
             kind = f"{'Java' if is_embedded(call.peer) else 'HTTP'} {call.call}"
             if tags.get("timeout_ms", 0) <= TIMEOUT_MS:
                 found.longest[kind] = max(found.longest[kind], end - start)
-            if end - start > limit + allowed:
-                self.late.append((call, start, end, limit + allowed))
+            self._check_span(call, start, end, limit + allowed)
         if call.status == SILENCE and "hang_up_s" not in tags and "late" not in tags:
             for since, until in self.stops[call.peer]:
                 if start + SLACK_S < since < call.done < until + SLACK_S:
                     found.add("BAD_STOP", "its peer had begun it, and stopped without a reply", call)
+
+    def _awake_from(self, peer: str, start: float, end: float) -> float:
+        return max([start, *(until for since, until in self.pauses[peer] if since < end and until > start)])
+
+    def _check_span(self, call: Call, start: float, end: float, limit: float) -> None:
+        if end - start > limit and end - (awake := self._awake_from(call.peer, start, end)) > limit:
+            self.late.append((call, awake, end, limit))
 
     # The log by itself.
 

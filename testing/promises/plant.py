@@ -153,9 +153,11 @@ def _answer_otherwise(s: Sample) -> None:
     s.calls.append(replace(call, reply=call.reply | {"result": {"db/id": 1}}))
 
 
-def _conflict_on_a_retry_then_save(s: Sample) -> None:
+def _conflict_on_a_retry_then_save(s: Sample, fits: Callable[[Call], Any] = bool) -> None:
     # A register starts at 0, so only a swap that expects another value could have conflicted then.
-    call = s.write(lambda c: _is_swap(c) and c.body["data"][0][2] == "register/value" and c.body["data"][0][3])
+    call = s.write(
+        lambda c: fits(c) and _is_swap(c) and c.body["data"][0][2] == "register/value" and c.body["data"][0][3]
+    )
     error = {"code": "conflict", "reason": "cas", "actual": 0}
     early = s.call("transact", lambda c: c.reply["t"] == 4)
     s.calls.append(replace(call, sent=early.sent, status=409, tags={"retry": True}, reply={"error": error}))
@@ -208,6 +210,48 @@ def _lines_of(calls: list[Call]) -> list[str]:
         for c in calls
         if c.status == 200 and c.call != "transact" and not is_embedded(c.peer)
     ]
+
+
+def _slow_part(part: str, ms: int) -> Spoil:
+    """One of a Java read's own calls overruns, though they are in time together."""
+
+    def spoil(s: Sample) -> None:
+        call = s.call("pull", lambda c: is_embedded(c.peer) and _is_plain(c) and _is_date(c))
+        call.tags.pop("stalled", None)
+        call.reply |= {"basisMs": 0, "dateMs": 0, part: ms}
+        call.done = call.tags["wrote"] + ms / 1000
+
+    return spoil
+
+
+def _saved_with_the_same_attempt(s: Sample) -> None:
+    """A call over HTTP begins after its key's conflict, and is saved with no higher attempt."""
+    _conflict_on_a_retry_then_save(s, lambda c: not is_embedded(c.peer))
+    s.calls[-1].tags = {}
+
+
+def _conflict_once_saved(s: Sample) -> None:
+    """A true conflict is told again after its key was known to be saved."""
+    _conflict_on_a_retry_then_save(s, lambda c: not is_embedded(c.peer))
+    late = max(call.done for call in s.calls) + 1
+    s.calls.append(replace(s.calls[-1], sent=late, done=late + 0.01))
+
+
+def _stale_conflict(**tags: int) -> Spoil:
+    """A conflict is told again long after its cause, though not to the same attempt over HTTP."""
+
+    def spoil(s: Sample) -> None:
+        call = s.call("transact", lambda c: _is_swap(c) and c.body["data"][0][2] == "register/value", 409)
+        peer = "peer-1" if tags else "app-1"
+        early = s.call("transact", lambda c: c.reply["t"] == 4)
+        error = {"code": "conflict", "reason": "cas", "actual": 0}
+        body = {"key": "stale", "data": [[*call.body["data"][0][:3], -1, -2]]}
+        first = replace(call, peer="peer-1", body=body, sent=early.sent, done=early.done, tags={})
+        late = max(c.done for c in s.calls) + 1
+        first.reply = {"error": error}
+        s.calls += [first, replace(first, peer=peer, sent=late, done=late + 0.01, tags=dict(tags))]
+
+    return spoil
 
 
 def _fail_at_last(s: Sample) -> None:
@@ -278,6 +322,12 @@ PLANTS: list[tuple[str, Spoil]] = [
     ("CONFLICT_NOT_FINAL", _conflict_on_a_retry_then_save),
     ("UNEXPECTED_ERROR", lambda s: s.call("pull").reply.update(error={"code": "corrupt"})),
     ("NODE_EXITED", lambda s: s.events.append({"event": "exit", "node": "relay-1", "at": 0})),
+    ("OVERDUE", _slow_part("basisMs", 5100)),
+    ("OVERDUE", _slow_part("dateMs", 7100)),
+    ("CONFLICT_NOT_FINAL", _saved_with_the_same_attempt),
+    ("FALSE_CONFLICT", _conflict_once_saved),
+    ("FALSE_CONFLICT", _stale_conflict()),
+    ("FALSE_CONFLICT", _stale_conflict(attempt=1)),
     ("NO_RECOVERY", _fail_at_last),
     ("HEALTH_WRONG", _note("health", peer="peer-1", status=200, said={"t": 4})),
     ("HEALTH_WRONG", _note("health", peer="peer-1", status=503, said={})),

@@ -178,7 +178,7 @@ def main():
     seen = Counter(f"{call} {status}" for call, _, status, _ in db.record)
     print(dict(seen), dict(db.faults))
     finish(
-        not found,
+        not found and not missed,
         f"{found.total()} violations {dict(found)} in {len(db.record)} calls, {len(log)} transactions and {db.faults.total()} faults; "
         f"{len(spoils.PLANTS) - len(missed)} of {len(spoils.PLANTS)} planted errors caught {missed or ''}",
     )

@@ -2,6 +2,7 @@ package dev.varve.faults;
 
 import dev.varve.faults.check.Checker;
 import dev.varve.faults.check.Stall;
+import dev.varve.runtime.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -144,6 +145,9 @@ final class LocalRun {
         .filter(lines -> !lines.isEmpty() && lines.stream().allMatch(nemesis::caused))
         .isPresent()) {
       LOG.info("varve verify found the damage: {}", found.get());
+      if (!Workload.eventually(() -> isMended(cluster))) {
+        return List.of("the damage that varve verify found is not mended");
+      }
       found = cluster.findings(command);
     }
     if (found.isPresent()) {
@@ -151,6 +155,11 @@ final class LocalRun {
     }
     LOG.info("varve verify found nothing, with {} kept checkpoints", kept.size());
     return List.of();
+  }
+
+  private static boolean isMended(LocalCluster cluster) {
+    return cluster.running(Role.STORAGE).stream()
+        .allMatch(node -> cluster.metric(node, "segments_damaged").orElse(1) == 0);
   }
 
   private static Path record(Path dir) {

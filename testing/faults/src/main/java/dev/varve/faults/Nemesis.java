@@ -48,7 +48,7 @@ final class Nemesis {
   private final Workload workload;
   private final Dice dice;
   private final Duration longest;
-  private final List<String> flipped = new ArrayList<>();
+  private final List<Pattern> flipped = new ArrayList<>();
 
   /** The storage node whose disk is at risk. */
   private String weak;
@@ -86,10 +86,9 @@ final class Nemesis {
     return inflict(faults);
   }
 
-  /** Says whether a finding of {@code varve verify} is about a file that was damaged on purpose. */
+  /** Says whether a finding of {@code varve verify} is about a copy that was damaged on purpose. */
   boolean caused(String finding) {
-    return flipped.stream()
-        .anyMatch(file -> finding.matches(".*\\b" + Pattern.quote(file) + "\\b.*"));
+    return flipped.stream().anyMatch(damage -> damage.matcher(finding).find());
   }
 
   /** As {@link #round}, but hurts only relays and the writer. */
@@ -317,7 +316,8 @@ final class Nemesis {
     List<String> files = new ArrayList<>(Disks.flipBytes(segments, FLIPPED_SEGMENTS, dice));
     files.addAll(Disks.flipBytes(cluster.data(weak).resolve("log"), 1, dice));
     LOG.info("Flipped a byte in {} of {}", files, weak);
-    flipped.addAll(files);
+    files.forEach(file ->
+        flipped.add(Pattern.compile("^%s: .*\\b%s\\b".formatted(weak, Pattern.quote(file)))));
     startWeakAndLoseWriter();
   }
 

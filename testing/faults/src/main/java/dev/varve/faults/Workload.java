@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -128,21 +129,18 @@ final class Workload implements AutoCloseable {
 
   /** Waits until every peer passes the {@link Probes}, and lists those that do not. */
   List<String> awaitRecovery() {
-    Probes probes = new Probes();
-    eventually(() -> {
-      for (Target target : targets) {
-        long fromNs = nowNs();
-        if (probes.complaint(target.name()).isPresent() && clients.works(target)) {
-          probes.passed(target.name(), nowNs() - fromNs);
-        }
-      }
-      return complaints(probes).isEmpty();
-    });
-    return complaints(probes);
+    Probes probes = new Probes(targets.stream().map(Target::name).toList());
+    eventually(() -> probes.round(this::probe));
+    return probes.complaints();
   }
 
-  private List<String> complaints(Probes probes) {
-    return targets.stream().flatMap(target -> probes.complaint(target.name()).stream()).toList();
+  private Optional<Duration> probe(String peer) {
+    Target target =
+        targets.stream().filter(each -> each.name().equals(peer)).findAny().orElseThrow();
+    long fromNs = nowNs();
+    return clients.works(target)
+        ? Optional.of(Duration.ofNanos(nowNs() - fromNs))
+        : Optional.empty();
   }
 
   /**

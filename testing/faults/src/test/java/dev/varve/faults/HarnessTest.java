@@ -14,10 +14,14 @@ import dev.varve.oracle.load.StandardLoad;
 import dev.varve.oracle.load.Write;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,16 +54,22 @@ class HarnessTest {
 
   @Test
   void aPeerThatStaysSlowHasNotRecovered() {
-    Probes probes = new Probes();
-    probes.passed("slow", Duration.ofMillis(900).toNanos());
-    probes.passed("quick", Duration.ofMillis(400).toNanos());
-    assertThat(probes.complaint("silent")).isPresent();
-    assertThat(probes.complaint("slow")).as("while all are slow").isEmpty();
+    assertThat(recovers(List.of(10), List.of(290))).isTrue();
+    assertThat(recovers(List.of(10), List.of())).as("a silent one").isFalse();
+    assertThat(recovers(List.of(400, 400, 400), List.of(900, 900, 900))).as("all slow").isTrue();
+    assertThat(recovers(List.of(400, 10), List.of(900, 900, 900))).isFalse();
+    assertThat(recovers(List.of(400, 10), List.of(900, 900, 290))).isTrue();
+  }
 
-    probes.passed("quick", Duration.ofMillis(10).toNanos());
-    assertThat(probes.complaint("slow")).isPresent();
-    probes.passed("slow", Duration.ofMillis(290).toNanos());
-    assertThat(probes.complaint("slow")).isEmpty();
+  /** Takes the milliseconds of each of two peers' probes, after which they fail. */
+  private static boolean recovers(List<Integer> first, List<Integer> second) {
+    Map<String, Queue<Integer>> left =
+        Map.of("a", new ArrayDeque<>(first), "b", new ArrayDeque<>(second));
+    Probes probes = new Probes(List.of("a", "b"));
+    return IntStream.range(0, 5)
+        .anyMatch(_ ->
+            probes.round(peer ->
+                Optional.ofNullable(left.get(peer)).map(Queue::poll).map(Duration::ofMillis)));
   }
 
   @Test
