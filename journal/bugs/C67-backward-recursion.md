@@ -15,7 +15,7 @@ guess was the whole attribute. The plan therefore scanned the link first, and ma
 
 ## Fix
 
-Such a body is guessed to give a few rows, like one with no pattern, so the recursion runs first.
+Such a body is guessed to give less than the scan, so the recursion runs first. The first guess, four rows, caused C105.
 
 ## Cost
 

@@ -15,7 +15,7 @@ Only the record's own pattern checked its attributes.
 ## Fix
 
 A component that finds no value must stand for an attribute of the schema, or for a key that the pattern gave with `:as`. A name that is newer than
-the database value is looked for in today's schema.
+the database value is looked for in the query's other sources, since the first fix refused an attribute that only a speculation has, and then in today's schema.
 
 ## Cost
 
@@ -23,4 +23,4 @@ Some look-ups in the schema for each missing value. Not measured.
 
 ## Tests
 
-`RecordsTest.anUnknownAttributeIsRefusedWhateverThePattern` and `aValueIsReadIntoARecordWhoseAttributeCameLater`.
+`RecordsTest.aRecordMayNameAnAttributeThatOnlyASpeculationHas`, `anUnknownAttributeIsRefusedWhateverThePattern` and `aValueIsReadIntoARecordWhoseAttributeCameLater`.

@@ -16,14 +16,15 @@ A cell was given one type and then counted as stored. Numbers were left untyped 
 ## Fix
 
 A column that no one type serves stays given, as an argument does. Every other clause with its variable waits for it, so no plan can bind it from the
-database first. A number that stops being given before it is compared, because a function or a rule passes it on, takes the type that it is compared
-with. A cell that is a number must fit.
+database first. A number that is passed on
+is compared by value too (see W97). A cell that is a number must fit.
 
-A column that is a parameter of its rule still has one type, and so has a number that is joined with a function's result.
+A column with numbers that is joined with a function's result stays given as well. One call that only binds it may run first, so that the join is
+still by hash. A column that is a parameter of its rule has one type, and a column of texts alone does not match a computed decimal.
 
 ## Cost
 
-A pattern with such a column runs before the others that share it. A number that is passed on comes back in the compared type. Not measured.
+A pattern with such a column runs before the others that share it. Not measured.
 
 ## Tests
 

@@ -377,6 +377,19 @@ class RecordsTest {
   }
 
   @Test
+  void aRecordMayNameAnAttributeThatOnlyASpeculationHas() {
+    @Ident("claim")
+    record Planned(String number, String zone) {}
+    Map<String, String> zone =
+        Map.of("db/ident", "claim/zone", "db/valueType", "string", "db/cardinality", "one");
+    Database db = connection.db();
+    String query = "[:find [(pull $s ?c [*]) ...] :in $ $s :where [$s ?c :claim/party]]";
+
+    assertThat(db.query(Planned.class, query, db.with(TxRequest.of(List.of(zone))).after()))
+        .containsExactly(new Planned("C-1", null));
+  }
+
+  @Test
   void aValueIsReadIntoARecordWhoseAttributeCameLater() {
     @Ident("claim")
     record Later(String number, String region) {}

@@ -226,12 +226,27 @@ final class PeerDatabase implements Database {
       try {
         records.add(Records.read(type, row, schema(), newest));
       } catch (VarveException _) {
-        // The record may use names that are newer than this value.
-        newest = time.read(shared.bases()::today);
+        // The record may use names that are newer than this value, or that only a source has.
+        newest = schemaFor(type, row, args);
         records.add(Records.read(type, row, schema(), newest));
       }
     }
     return records;
+  }
+
+  /** Returns the schema of a source among the arguments that knows a row's names, or today's. */
+  private Schema schemaFor(Class<? extends Record> type, @Nullable Object row, Object[] args) {
+    for (Object arg : args) {
+      if (arg instanceof PeerDatabase source) {
+        try {
+          Records.read(type, row, schema(), source.schema());
+          return source.schema();
+        } catch (VarveException _) {
+          // The row may be from another source.
+        }
+      }
+    }
+    return time.read(shared.bases()::today);
   }
 
   @Override

@@ -83,7 +83,10 @@ record Builtin(
       Object a = Given.like(held.get(i), held.get(j), db);
       Object b = Given.like(held.get(j), held.get(i), db);
       if (a instanceof Number x && b instanceof Number y) {
-        return Numbers.compare(x, y);
+        // A name with no entity sorts before every number.
+        return Ordering.namesNobody(held.get(i), x)
+            ? -1
+            : Ordering.namesNobody(held.get(j), y) ? 1 : Numbers.compare(x, y);
       }
       if (a != null && b != null && Given.typeOf(a) != Given.typeOf(b)) {
         throw VarveException.invalid(

@@ -9,6 +9,7 @@ import dev.varve.model.VarveException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +28,7 @@ final class CallStep implements Step {
   private final Failures failures;
   private final LongConsumer work;
   private final @Nullable Defaults defaults;
+  private final BitSet written;
   private long rowsSeen;
   private @Nullable SingleValues bulk;
 
@@ -37,6 +39,7 @@ final class CallStep implements Step {
     this.args = call.args().toArray(new Term[0]);
     this.failures = failures;
     this.work = context.budget()::work;
+    this.written = context.bodies().written(call);
     this.defaults = call.function().name().equals("get-else") ? new Defaults() : null;
   }
 
@@ -155,6 +158,14 @@ final class CallStep implements Step {
     }
   }
 
+  /** A number that the caller wrote is still compared by value once it has been passed on. */
+  private @Nullable Object asGiven(@Nullable Object held, int place) {
+    return held instanceof Number
+            || (held instanceof List && place == 0 && call.function().name().equals("contains?"))
+        ? new Given(held)
+        : held;
+  }
+
   /**
    * A tuple shares its parts, so tuples of tuples could grow beyond any limit at no cost but for
    * the one here.
@@ -163,7 +174,7 @@ final class CallStep implements Step {
     @Nullable Object[] held = new Object[args.length];
     long made = 0;
     for (int i = 0; i < held.length; i++) {
-      held[i] = args[i].in(row);
+      held[i] = written.get(i) ? asGiven(args[i].in(row), i) : args[i].in(row);
       made += Rows.bytes(Given.plain(held[i]));
       if (made > MAX_ARGUMENT_BYTES && call.binding() != null && i > 0) {
         throw VarveException.invalid(

@@ -76,8 +76,8 @@ final class Ordering {
     return compare(a, b) == 0;
   }
 
-  /** A name with no entity sorts as {@link Ids#NONE}, but is not that number. */
-  private static boolean namesNobody(@Nullable Object held, Number typed) {
+  /** A name with no entity is typed as {@link Ids#NONE}, but is not that number. */
+  static boolean namesNobody(@Nullable Object held, Number typed) {
     return held instanceof Given given && Given.namesEntity(given.raw()) && typed.equals(Ids.NONE);
   }
 

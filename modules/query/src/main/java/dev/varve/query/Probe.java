@@ -125,7 +125,13 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
           : value(db, attribute, held);
     } catch (VarveException e) {
       if (isMisfit(e, attribute.type())) {
-        return null;
+        // Typing has taken a later name if the cell was an error without it.
+        return attribute.isRef()
+                && held instanceof Given given
+                && given.isCell()
+                && given.isNameOfEntity()
+            ? given.value()
+            : null;
       }
       throw e;
     }

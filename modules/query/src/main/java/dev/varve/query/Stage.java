@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Stage implements Rows.Sink {
   private static final int KEPT_DOUBTS = 3;
+  private static final double RECURSION_SHARE = 0.125;
   private static final int STEPS_PER_OPTION = 4;
   private static final int WORTH_THINNING = 64;
   private static final int UNTHINNED_BATCHES = 32;
@@ -232,7 +233,8 @@ final class Stage implements Rows.Sink {
 
   /**
    * Guesses how many rows one row becomes: as many as its most selective pattern finds or, if none
-   * selects anything, as its largest has. There is no guess if a recursion could select instead.
+   * selects anything, as its largest has. If a recursion could select instead, it is taken to find
+   * a share of that: it then runs before a whole scan, and after a pattern that selects.
    */
   OptionalDouble guessRows(List<@Nullable Object[]> sample) {
     List<Step.Estimate> estimates =
@@ -244,7 +246,8 @@ final class Stage implements Rows.Sink {
     if (!estimates.stream().allMatch(Step.Estimate::whole)) {
       return rows.min();
     }
-    return left.stream().anyMatch(this::recursFromKnown) ? OptionalDouble.empty() : rows.max();
+    double share = left.stream().anyMatch(this::recursFromKnown) ? RECURSION_SHARE : 1;
+    return rows.map(all -> all * share).max();
   }
 
   private boolean recursFromKnown(Clause clause) {

@@ -23,7 +23,8 @@ final class TupleJoin implements Step {
   /** A column whose variable came from the database or a function, or -1. */
   private int keyColumn = -1;
 
-  private final Map<Object, List<List<?>>> byKey = new HashMap<>();
+  /** A given value has a key for each class that it is joined with. */
+  private final Map<Class<?>, Map<Object, List<List<?>>>> byKey = new HashMap<>();
 
   TupleJoin(Budget budget, Source.Tuples source, Clause.Pattern pattern, BitSet givenSlots) {
     this.budget = budget;
@@ -52,6 +53,13 @@ final class TupleJoin implements Step {
         if (tuple.size() >= terms.size()
             && IntStream.range(0, terms.size())
                 .allMatch(i -> Rows.unify(next, terms.get(i), cell(tuple, i)))) {
+          for (int i = 0; i < terms.size(); i++) {
+            if (staysGiven(i)
+                && terms.get(i) instanceof Term.Variable at
+                && !(next[at.slot()] instanceof Given)) {
+              next[at.slot()] = cell(tuple, i);
+            }
+          }
           out.add(next);
         }
       }
@@ -67,23 +75,35 @@ final class TupleJoin implements Step {
     for (int column = 0; keyColumn < 0 && column < terms.size(); column++) {
       if (key(row, column) != null) {
         keyColumn = column;
-        budget.hold(80L * tuples.size());
-        tuples.stream()
-            .filter(tuple -> tuple.size() > keyColumn)
-            .forEach(tuple ->
-                byKey
-                    .computeIfAbsent(
-                        keyOf(cell(tuple, keyColumn), keyColumn), _ -> new ArrayList<>(1))
-                    .add(tuple));
       }
     }
     Object key = keyColumn < 0 ? null : key(row, keyColumn);
-    return key == null ? tuples : byKey.getOrDefault(key, List.of());
+    if (key == null) {
+      return tuples;
+    }
+    Object held = Objects.requireNonNull(terms.get(keyColumn).in(row));
+    return byKey
+        .computeIfAbsent(staysGiven(keyColumn) ? held.getClass() : Object.class, _ -> index(held))
+        .getOrDefault(key, List.of());
+  }
+
+  private Map<Object, List<List<?>>> index(Object like) {
+    budget.hold(80L * tuples.size());
+    Map<Object, List<List<?>>> index = new HashMap<>();
+    for (List<?> tuple : tuples) {
+      if (tuple.size() > keyColumn) {
+        Object cell =
+            Objects.requireNonNullElse(
+                Given.like(cell(tuple, keyColumn), like, null), Given.Nil.NIL);
+        index.computeIfAbsent(keyOf(cell, keyColumn), _ -> new ArrayList<>(1)).add(tuple);
+      }
+    }
+    return index;
   }
 
   private @Nullable Object key(@Nullable Object[] row, int column) {
     Object held = terms.get(column).in(row);
-    return held == null || (held instanceof Given && !staysGiven(column))
+    return held == null || (staysGiven(column) ? held instanceof List : held instanceof Given)
         ? null
         : keyOf(held, column);
   }

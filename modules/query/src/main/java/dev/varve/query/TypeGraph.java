@@ -41,8 +41,16 @@ final class TypeGraph {
   /** What the values in some place are. */
   sealed interface Type {}
 
-  /** Values of one type. An entity is a ref, and is named in the database given. */
-  record Stored(ValueType type, @Nullable Db db) implements Type {}
+  /**
+   * Values of one type. An entity is a ref, and is named in the database given.
+   *
+   * @param pulled whether only the answer's pull asks for it, which {@link Checks} does not see
+   */
+  record Stored(ValueType type, @Nullable Db db, boolean pulled) implements Type {
+    Stored(ValueType type, @Nullable Db db) {
+      this(type, db, false);
+    }
+  }
 
   record AttributeName(Db db) implements Type {}
 
@@ -58,6 +66,9 @@ final class TypeGraph {
    */
   record Other(@Nullable Object constant) implements Type {}
 
+  /** A column of a list of which the query's constants or arguments pick some tuples. */
+  record Picked() implements Type {}
+
   /**
    * A type that a value meets.
    *
@@ -65,9 +76,8 @@ final class TypeGraph {
    * @param compared whether one of those calls only compares the value, outside any tuple
    * @param direct false if the value is only compared with an argument that goes on to meet the
    *     type. It then takes the type if it can, but need not
-   * @param passedOn whether a function passes the value on first, after which it is no longer given
    */
-  record Met(Type type, int distance, boolean compared, boolean direct, boolean passedOn) {}
+  record Met(Type type, int distance, boolean compared, boolean direct) {}
 
   static final class Node {
     private final List<Type> types = new ArrayList<>(1);
@@ -126,14 +136,9 @@ final class TypeGraph {
 
   /** The caller is the outermost one by which the value has come into a rule. */
   private record Visit(
-      Node node,
-      List<Integer> path,
-      boolean compared,
-      boolean direct,
-      boolean passedOn,
-      @Nullable Caller caller) {
+      Node node, List<Integer> path, boolean compared, boolean direct, @Nullable Caller caller) {
     Visit(Node node, List<Integer> path) {
-      this(node, path, false, true, false, null);
+      this(node, path, false, true, null);
     }
   }
 
@@ -164,7 +169,9 @@ final class TypeGraph {
     for (Find.Column column : query.find().columns()) {
       if (column instanceof Find.Pulled pulled
           && context.named().get(pulled.source()) instanceof Source.Facts facts) {
-        node(query.flat(), pulled.variable()).types.add(entity(facts.db()));
+        node(query.flat(), pulled.variable())
+            .types
+            .add(new Stored(ValueType.REF, facts.db(), true));
       }
     }
   }
@@ -187,6 +194,11 @@ final class TypeGraph {
     node.isVariable = term instanceof Term.Variable;
     node.isConstant = term instanceof Term.Constant;
     return node;
+  }
+
+  /** Returns the values that a variable of the query's own body is given, or null. */
+  @Nullable List<Given> argument(Term variable) {
+    return arguments.get(variable);
   }
 
   /** Extends a path. The places that no clause names are all alike. */
@@ -258,6 +270,42 @@ final class TypeGraph {
     return plain;
   }
 
+  /**
+   * Tells whether a value, or a part of it, can only be one that the caller wrote, since nothing
+   * that is stored or computed is joined with it or passed to it.
+   */
+  static boolean isWritten(Node node, List<Integer> path, Budget budget) {
+    Set<Visit> seen = new HashSet<>();
+    Deque<Visit> waiting = new ArrayDeque<>(List.of(new Visit(node, path)));
+    for (Visit visit = waiting.poll(); visit != null; visit = waiting.poll()) {
+      if (visit.node().isConstant || visit.node().isArgument || !seen.add(visit)) {
+        continue;
+      }
+      budget.work(1L + visit.node().edges.size());
+      for (Type type : visit.node().types) {
+        if (appliesAt(type, visit.path()) && !isWritten(type)) {
+          return false;
+        }
+      }
+      for (Edge edge : visit.node().edges) {
+        Visit next = edge.upstream() || edge.way() == Way.OUT_OF_RULE ? follow(visit, edge) : null;
+        if (next != null) {
+          waiting.add(next);
+        }
+      }
+    }
+    return true;
+  }
+
+  static boolean isWritten(Type type) {
+    return type instanceof Other || type instanceof Picked;
+  }
+
+  /** What may be anything may have any parts. */
+  private static boolean appliesAt(Type type, List<Integer> path) {
+    return path.isEmpty() || !(type instanceof Stored || type instanceof AttributeName);
+  }
+
   static boolean isEntity(Type type) {
     return type instanceof AttributeName
         || (type instanceof Stored stored && stored.type() == ValueType.REF);
@@ -282,9 +330,8 @@ final class TypeGraph {
       budget.hold(bytes);
       heldBytes += bytes;
       for (Type type : visit.node().types) {
-        // What may be anything may have any parts.
-        if (visit.path().isEmpty() || !(type instanceof Stored || type instanceof AttributeName)) {
-          met.add(new Met(type, at.distance(), visit.compared(), visit.direct(), visit.passedOn()));
+        if (appliesAt(type, visit.path())) {
+          met.add(new Met(type, at.distance(), visit.compared(), visit.direct()));
         }
       }
       for (Edge edge : visit.node().edges) {
@@ -329,9 +376,7 @@ final class TypeGraph {
     }
     boolean compared = from.compared() || (edge.way() == Way.COMPARED && path.isEmpty());
     boolean direct = from.direct() && !(from.compared() && from.node().isArgument);
-    boolean passedOn =
-        from.passedOn() || (!from.compared() && edge.way() == Way.SAME && !edge.upstream());
-    return new Visit(edge.to(), path, compared, direct, passedOn, caller);
+    return new Visit(edge.to(), path, compared, direct, caller);
   }
 
   private static boolean overlap(int place, int other) {
@@ -374,7 +419,9 @@ final class TypeGraph {
         || pattern.terms().stream()
             .anyMatch(term -> term instanceof Term.Constant || arguments.containsKey(term))) {
       // The pattern picks some of the tuples, and the others may hold anything.
-      pattern.terms().forEach(term -> node(body, term).types.add(new Other(null)));
+      pattern
+          .terms()
+          .forEach(term -> node(body, term).types.add(inRule ? new Other(null) : new Picked()));
     }
   }
 
@@ -442,12 +489,12 @@ final class TypeGraph {
         pass(result, part(args.getFirst(), valueUnder(key)));
         compare(args.get(1), part(args.getFirst(), KEY));
         if (args.size() == 3) {
-          addDefault(result, args.getLast(), call.args().getLast());
+          addDefault(result, args.getLast(), call.args().getLast(), inRule);
         }
       }
       case "get-else" -> {
         addValue(result, context.database(source(call)), call.args().get(2), inRule);
-        addDefault(result, args.getLast(), call.args().getLast());
+        addDefault(result, args.getLast(), call.args().getLast(), inRule);
       }
       case "get-some" -> {
         Db read = context.database(source(call));
@@ -477,9 +524,10 @@ final class TypeGraph {
         : key;
   }
 
-  private static void addDefault(Node result, Node fallback, Term term) {
+  private void addDefault(Node result, Node fallback, Term term, boolean inRule) {
     pass(result, fallback);
-    result.types.add(other(term));
+    List<Given> values = inRule ? List.of() : arguments.getOrDefault(term, List.of());
+    result.types.add(other(values.size() == 1 ? new Term.Constant(values.getFirst()) : term));
   }
 
   private void bind(Body body, Node value, Binding binding) {
@@ -543,7 +591,8 @@ final class TypeGraph {
 
   private static Type other(Term term) {
     return new Other(
-        term instanceof Term.Constant(Given given) && !(given.raw() instanceof Iterable)
+        term instanceof Term.Constant(Given given)
+                && !(given.raw() instanceof Iterable || given.raw() instanceof Map)
             ? given.raw()
             : null);
   }

@@ -7,11 +7,15 @@ import dev.varve.query.TypeGraph.Node;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * typed}. It is filled before the run, and any thread may read it then.
  */
 final class TypedBodies {
+  private static final Set<String> COMPARING =
+      Set.of("=", "!=", "==", "<", "<=", ">", ">=", "compare", "min", "max", "contains?", "get");
+
   private final IdentityHashMap<Body, List<Clause>> clauses = new IdentityHashMap<>();
 
   /** The variables of a clause whose spelling, such as 1.5 or 1.50, may show in what it gives. */
@@ -31,6 +38,9 @@ final class TypedBodies {
 
   /** The variables that a pattern on a list of tuples binds to values that stay given. */
   private final IdentityHashMap<Clause, BitSet> givenCells = new IdentityHashMap<>();
+
+  /** The arguments of a comparison that are variables which only hold what the caller wrote. */
+  private final IdentityHashMap<Clause, BitSet> written = new IdentityHashMap<>();
 
   private final Set<Given> varying = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -47,6 +57,7 @@ final class TypedBodies {
         typed.add(Syntax.at(clause.text(), () -> typed(context, graph, body, clause, bound)));
       }
       clauses.put(body, typed);
+      findWritten(context.budget(), graph, body);
       findSpellings(context.budget(), graph, body, given);
       given = new BitSet();
     }
@@ -66,6 +77,11 @@ final class TypedBodies {
     return givenCells.getOrDefault(pattern, new BitSet());
   }
 
+  /** Returns the places of those arguments of a call whose numbers are compared as given ones. */
+  BitSet written(Clause.Call call) {
+    return written.getOrDefault(call, new BitSet());
+  }
+
   /**
    * Tells whether a clause has to wait for some others, since they could still give a decimal that
    * it reads another spelling, or bind one of its variables as an argument would. Which of them ran
@@ -77,13 +93,29 @@ final class TypedBodies {
       if (other == clause && givenCells.containsKey(clause)) {
         break;
       }
-      if (givenCells(other).intersects(clause.slots())) {
+      if (givenCells(other).intersects(clause.slots()) && !onlyBinds(clause, other, left)) {
         return true;
       }
     }
     BitSet read = spellingsRead.get(clause);
     return read != null
         && left.stream().anyMatch(other -> other != clause && binds(other).intersects(read));
+  }
+
+  /**
+   * Tells whether a call may bind a variable before a pattern does, whose given value then takes
+   * the result's place. Nothing else sees that result.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean onlyBinds(Clause clause, Clause pattern, List<Clause> left) {
+    BitSet shared = clause.slots();
+    shared.and(givenCells(pattern));
+    return clause instanceof Clause.Call call
+        && call.binding() instanceof Binding.Scalar
+        && !Term.slots(call.args()).intersects(shared)
+        && left.stream()
+            .noneMatch(
+                other -> other != clause && other != pattern && binds(other).intersects(shared));
   }
 
   /** Returns a rule's answer for a term, with no say in the spelling if a data pattern has that. */
@@ -137,13 +169,18 @@ final class TypedBodies {
         given.set(variable.slot());
       }
     }
+    boolean picksSome =
+        columns.stream().anyMatch(column -> column.ownTypes().contains(new TypeGraph.Picked()));
+    Predicate<List<?>> asked = picksSome ? askedFor(graph, pattern) : _ -> false;
     List<List<?>> tuples = new ArrayList<>();
     for (List<?> tuple : source.tuples()) {
       if (tuple.size() >= columns.size()) {
+        boolean isPicked = asked.test(tuple);
         List<@Nullable Object> cells = new ArrayList<>(columns.size());
         for (int i = 0; i < columns.size(); i++) {
           boolean staysGiven = pattern.at(i) instanceof Term.Variable at && given.get(at.slot());
-          cells.add(Typing.ofCell(graph, columns.get(i), tuple.get(i), staysGiven, budget));
+          cells.add(
+              Typing.ofCell(graph, columns.get(i), tuple.get(i), staysGiven, isPicked, budget));
         }
         if (picks(pattern, cells)) {
           boolean unchanged = cells.equals(tuple.subList(0, cells.size()));
@@ -161,12 +198,49 @@ final class TypedBodies {
     return typed;
   }
 
+  /**
+   * Accepts the tuples that hold a pattern's constants and arguments just as those were written.
+   */
+  private static Predicate<List<?>> askedFor(TypeGraph graph, Clause.Pattern pattern) {
+    Map<Integer, Set<Object>> wanted = new HashMap<>();
+    for (int i = 0; i < pattern.terms().size(); i++) {
+      List<Given> values =
+          pattern.at(i) instanceof Term.Constant(Given given)
+              ? List.of(given)
+              : graph.argument(pattern.at(i));
+      if (values != null) {
+        wanted.put(i, values.stream().map(Given::raw).collect(Collectors.toSet()));
+      }
+    }
+    return tuple ->
+        !wanted.isEmpty()
+            && wanted.entrySet().stream()
+                .allMatch(column -> column.getValue().contains(tuple.get(column.getKey())));
+  }
+
   private static boolean picks(Clause.Pattern pattern, List<@Nullable Object> cells) {
     return IntStream.range(0, cells.size())
         .allMatch(i ->
             !(pattern.at(i) instanceof Term.Constant(Given given))
                 || Ordering.same(
                     given, Objects.requireNonNullElse(cells.get(i), Given.Nil.NIL), null));
+  }
+
+  private void findWritten(Budget budget, TypeGraph graph, Body body) {
+    for (Clause clause : of(body)) {
+      if (clause instanceof Clause.Call call && COMPARING.contains(call.function().name())) {
+        for (int i = 0; i < call.args().size(); i++) {
+          List<Integer> path =
+              i == 0 && call.function().name().equals("contains?")
+                  ? List.of(TypeGraph.ITEM)
+                  : List.of();
+          if (call.args().get(i) instanceof Term.Variable variable
+              && TypeGraph.isWritten(graph.node(body, variable), path, budget)) {
+            written.computeIfAbsent(call, _ -> new BitSet()).set(i);
+          }
+        }
+      }
+    }
   }
 
   private void findSpellings(Budget budget, TypeGraph graph, Body body, BitSet given) {

@@ -41,6 +41,10 @@ final class Typing {
   private final boolean isCell;
 
   private boolean mustFit = true;
+
+  /** Whether it is in a tuple that the query is known to pick. */
+  private boolean isPicked;
+
   private boolean namesNothing;
   private boolean meetsSeveralTypes;
 
@@ -64,8 +68,14 @@ final class Typing {
 
   /** Types a value of a source that is a list of tuples. */
   static @Nullable Object ofCell(
-      TypeGraph graph, Node node, @Nullable Object raw, boolean staysGiven, Budget budget) {
+      TypeGraph graph,
+      Node node,
+      @Nullable Object raw,
+      boolean staysGiven,
+      boolean isPicked,
+      Budget budget) {
     Typing typing = new Typing(graph, node, budget, staysGiven, true);
+    typing.isPicked = isPicked;
     Object written = Objects.requireNonNullElse(raw, Given.Nil.NIL);
     Object value = typing.meaning(written, List.of());
     return staysGiven
@@ -75,7 +85,8 @@ final class Typing {
 
   /**
    * Tells whether no one type serves the values of a column in a list of tuples: they are matched
-   * with attributes of several types, or are numbers that are only compared with other kinds.
+   * with attributes of several types, or are numbers that are joined with a function's result or
+   * only compared with other kinds.
    */
   static boolean hasNoOneType(TypeGraph graph, Node column, Stream<?> cells, Budget budget) {
     if (column.ownTypes().stream().anyMatch(type -> type instanceof Stored || isEntity(type))) {
@@ -83,21 +94,26 @@ final class Typing {
     }
     List<Met> met =
         graph.met(column, List.of(), budget).stream()
-            .filter(one -> !(one.type() instanceof TypeGraph.Other))
+            .filter(one -> !TypeGraph.isWritten(one.type()))
             .toList();
-    List<Met> matched = met.stream().filter(one -> !one.compared()).toList();
-    if (!matched.isEmpty()) {
-      return areOfSeveralTypes(matched)
-          || matched.stream().anyMatch(one -> one.type() instanceof TypeGraph.AnyFact);
-    }
-    return cells.anyMatch(cell ->
-        cell instanceof Number && !met.stream().allMatch(one -> isOfType(cell, one.type())));
+    List<Met> matched = matched(met);
+    return areOfSeveralTypes(matched)
+        || matched.stream().anyMatch(one -> one.type() instanceof TypeGraph.AnyFact)
+        || cells.anyMatch(cell ->
+            cell instanceof Number
+                && (matched.isEmpty()
+                    ? !met.stream().allMatch(one -> isOfType(cell, one.type()))
+                    : matched.stream().anyMatch(one -> one.type() instanceof TypeGraph.Computed)));
   }
 
   private static boolean isOfType(Object value, TypeGraph.Type type) {
     return isEntity(type)
         ? value instanceof Long
         : type instanceof Stored stored && stored.type() == Given.typeOf(value);
+  }
+
+  private static List<Met> matched(List<Met> met) {
+    return met.stream().filter(one -> !one.compared()).toList();
   }
 
   private @Nullable Object meaning(@Nullable Object raw, List<Integer> path) {
@@ -109,7 +125,8 @@ final class Typing {
     if (staysGiven && met.stream().allMatch(Typing::onlySelectsAttribute)) {
       return parts(raw, path);
     }
-    List<Met> taken = raw instanceof Number && path.isEmpty() ? takenByNumber(met) : met;
+    // Numbers are compared by value, so one that is only compared keeps its type.
+    List<Met> taken = raw instanceof Number && path.isEmpty() ? matched(met) : met;
     meetsSeveralTypes |= staysGiven && areOfSeveralTypes(taken);
     Fit fit = fit(raw, taken, false);
     if (fit.value() == null && fit.misfit() != null && isMistake(raw, path, met)) {
@@ -123,18 +140,6 @@ final class Typing {
     return fit.value() == null
         ? parts(raw, path)
         : fit.value() instanceof Nothing ? raw : fit.value();
-  }
-
-  /**
-   * A given number is compared by value, so it keeps its type while it is given. One that is joined
-   * with a function's result keeps it too.
-   */
-  private List<Met> takenByNumber(List<Met> met) {
-    boolean joined =
-        met.stream().anyMatch(one -> !one.compared() && one.type() instanceof TypeGraph.Computed);
-    return met.stream()
-        .filter(one -> !one.compared() || (!joined && (one.passedOn() || !staysGiven)))
-        .toList();
   }
 
   private boolean isMistake(Object raw, List<Integer> path, List<Met> met) {
@@ -157,8 +162,7 @@ final class Typing {
         break;
       }
       try {
-        // What a data pattern gets as it was written has been checked against today's names.
-        Object value = as(one.type(), raw, laterNames || (!isCell && one.distance() == 0));
+        Object value = as(one.type(), raw, laterNames || wasChecked(one));
         if (value != null && (best == null || suits(value, raw) > suits(best, raw))) {
           nearest = one;
           best = value;
@@ -173,6 +177,13 @@ final class Typing {
       }
     }
     return new Fit(best, misfit);
+  }
+
+  /** What a data pattern gets as it was written has been checked against today's names. */
+  private boolean wasChecked(Met met) {
+    return !isCell
+        && met.distance() == 0
+        && !(met.type() instanceof Stored stored && stored.pulled());
   }
 
   /** What a name means that has no entity at the basis. */
@@ -202,13 +213,15 @@ final class Typing {
     return met.type() instanceof TypeGraph.AttributeName && met.distance() == 0;
   }
 
-  private static boolean mayMeetItsLike(Object raw, List<Met> met) {
+  private boolean mayMeetItsLike(Object raw, List<Met> met) {
     return met.stream()
         .anyMatch(one ->
             one.type() instanceof TypeGraph.AnyFact
                 || one.type() instanceof TypeGraph.Computed
+                || (one.type() instanceof TypeGraph.Picked && !isPicked)
                 || (one.type() instanceof TypeGraph.Other other
-                    && (other.constant() == null || raw.equals(other.constant()))));
+                    && (other.constant() == null
+                        || Ordering.same(new Given(raw), other.constant(), null))));
   }
 
   /** Returns null if the type says nothing of the value, and throws if the value does not fit. */

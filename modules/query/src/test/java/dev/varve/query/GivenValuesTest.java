@@ -79,6 +79,9 @@ class GivenValuesTest {
           [?c :claim/reserve ?r] [(+ ?r 0) ?s] [(= ?s ?k)]     | [[70]]             | [[2 70]]
           (or [?c :claim/reserve ?k] [?c :claim/days ?k])      | [[500]]            | [[1 500] [2 500]]
           (or [?c :claim/status ?k] [?c :claim/label ?k])      | [["hail"]]         | [[1 "hail"] [2 "hail"]]
+          [?c :claim/reserve ?r] [(+ ?r 0) ?k]                 | [[70]]             | [[2 70]]
+          [?c :claim/reserve ?r] [(+ ?r 0) ?k]                 | [[70] ["500.0"]]   | [[1 "500.0"] [2 70]]
+          [?c :claim/reserve ?r] [(+ ?r 0) ?k] [(long ?r) ?k]  | [[70]]             | [[2 70]]
           [?c ?a ?k]                                           | [["hail"]]         | [[1 "hail"] [2 "hail"]]
           """)
   void aValueInAListOfTuplesFindsWhatAnArgumentDoes(String where, String rows, String answer) {
@@ -109,10 +112,69 @@ class GivenValuesTest {
           ?c :in $ % ?m :where [(dec 0) ?y] [(contains? ?m ?y) ?c] | [:else] | [[false]]
           ?n :in $ % $t :where [$t ?n ?k] [?c :claim/number ?n] [?c :claim/reserve ?r] (not [(= ?r ?k)]) | [[1 500] [2 71]] | [[2]]
           ?n (sum ?k) :in $ % $t :where [$t ?n ?k] [?c :claim/number ?n] [?c :claim/reserve ?r] [(> ?r ?k)] | [[1 5] [1 6] [2 71]] | [[1 11]]
+          ?x :in $ % :where (limit ?k) [?c :claim/score ?s] [(< ?s ?k)] [?c :claim/reserve ?r] [(* ?r ?k) ?x] | | [[35000.00M] [250000.00M]]
+          ?x :in $ % :where (limit ?k) [?c :claim/score ?s] [(< ?s ?k)] [(get-else $ ?c :claim/days 0) ?x] [(= ?x ?k)] | | [[500]]
+          ?x :in $ % :where (limit ?k) [_ :claim/reserve ?r] [(< ?r ?k)] [(/ 1001 ?k) ?x] | | [[2]]
+          ?k :in $ % :where (or [(ground 70) ?k] [(ground 3) ?k]) [_ :claim/reserve ?r] [(= ?r ?k)] | | [[70]]
+          ?k :in $ % ?d :where [(get {} 1 ?d) ?k] [_ :claim/rate ?r] [(= ?r ?k)] | 0.1M | [[0.1M]]
+          ?k ?r :in $ % ?k :where [(vector ?k 1) ?l] [_ :claim/reserve ?r] [(contains? ?l ?r)] | 70 | [[70 70.00M]]
+          ?m :in $ % :where [_ :claim/days ?d] [(max ?d 0) ?m] [_ :claim/reserve ?r] [(= ?m ?r)] | | []
+          ?e ?l ?g :in $ % ?x :where [(dec 0) ?y] [(== ?y ?x) ?e] [(<= ?y ?x) ?l] [(>= ?x ?y) ?g] (not [_ :claim/stage ?x]) | [:claim/number 9] | [[false false false]]
           ?x :in $ % :where [_ :claim/reserve ?r] [(* ?r 1) ?k] [(get {70 "low"} ?k) ?x] | | [["low"]]
           """)
   void aGivenValueTakesTheTypeThatItMeetsInEachRow(String query, String args, String answer) {
     assertThat(ask(desk.live.latest(), query, args == null ? "" : args)).isEqualTo(answer);
+  }
+
+  @Test
+  void anAnswerStaysWhenANameThatItPullsIsGiven() {
+    Db then = desk.live.latest();
+    String query =
+        "?n (pull ?s [:db/ident]) :in $ % [?s ...] :where [?c :claim/number ?n] [?c ?a ?v] [(= ?v ?s)]";
+    String before = ask(then, query, "[:stage/new :stage/settled]");
+
+    desk.transact("[[:db/add :stage/other :db/ident :stage/settled]]");
+
+    assertThat(ask(desk.live.latest().asOf(then.t()), query, "[:stage/new :stage/settled]"))
+        .isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          $t :where [$t "live" ?s] [?c :claim/stage ?s]                    | [["live" :stage/open] ["colour" :red]]
+          $t ?g :where [$t ?g ?s] [?c :claim/stage ?s]                     | [["live" :stage/open] ["colour" :red]] "live"
+          $t :where [$t ?s] (or [?c :claim/stage ?s] [?c :claim/days ?s])  | [[:stage/open]]
+          ?d ?w :where [(get-else $ ?c :claim/stage ?d) ?s] [(= ?s ?w)]    | :stage/other :stage/open
+          """)
+  void aLaterNameReadsThePastWhereItCanOnlyBeAnEntitys(String rest, String args) {
+    Db then = desk.live.latest();
+    String query = "?n :in $ % " + rest + " [?c :claim/number ?n]";
+    assertThatThrownBy(() -> ask(then, query, args)).hasMessageContaining(":stage/open");
+
+    desk.transact("[[:db/add :stage/new :db/ident :stage/open]]");
+
+    assertThat(ask(desk.live.latest().asOf(then.t()), query, args)).isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.5", "true", "-0.5M", ":no/such"})
+  void aCellMustFitOneOfItsAttributes(String cell) {
+    String query = "?c :in $ % $t :where [$t ?k] (or [?c :claim/stage ?k] [?c :claim/days ?k])";
+
+    assertThatThrownBy(() -> ask(desk.live.latest(), query, "[[" + cell + "]]"))
+        .hasMessageContaining(cell.replace("M", ""));
+  }
+
+  @Test
+  void aCellNeedsToFitOnlyOneOfItsAttributes() {
+    desk.transact("[{:claim/number 3 :claim/reserve 0.50M}]");
+    String query =
+        "?n :in $ % $t :where [$t ?k] (or [?c :claim/stage ?k] [?c :claim/reserve ?k]) [?c :claim/number ?n]";
+
+    assertThat(ask(desk.live.latest(), query, "[[0.5M]]")).isEqualTo("[[3]]");
   }
 
   @Test
