@@ -16,15 +16,20 @@ A function's result and a rule's answer are plain values, with the one type that
 
 ## Fix
 
-None yet. Such values would have to stay given, and every other clause with their variable would have to wait for them, through rules too. A rule that
-needs other variables first cannot always run that early. No attempt was built.
+Partial. Where a call or a rule can only give what the caller wrote, and its variable is matched with several types, the value is given again. The
+other clauses with that variable wait for it. If one has to run first, it is joined with the given value afterwards, so nothing need run early.
 
-Until then, bind the value in `:in`, or match the list in the query's own body.
+What is passed on is the typed value. A query is refused if that would miss something that the written one matches, as an entity's id misses the
+keyword that named it.
+
+Two forms are left, and still lose rows: a rule that gives stored or computed values too, and a variable that is passed on and matched inside one rule
+of which it is a parameter. Both need to know of each row's value where it came from. Until then, bind the value in `:in`.
 
 ## Cost
 
-None.
+Such a call or rule runs before the clauses that share its variable. Not measured.
 
 ## Tests
 
-`GivenValuesTest.aValueThatIsPassedOnServesAttributesOfTwoTypes` is expected to fail.
+`GivenValuesTest.aValueThatIsPassedOnServesAttributesOfTwoTypes` and the two after it. `aValueThatIsPassedOnAmongStoredOnesServesAttributesOfTwoTypes`
+is expected to fail.

@@ -119,7 +119,7 @@ final class Arguments {
       Syntax.at(
           "the argument for " + bound.name(),
           () -> {
-            apart.bind(new Object[terms.size()], bound.value(), budget, keep);
+            apart.bind(new Object[terms.size()], bound.value(), budget, (_, part) -> part, keep);
             return typed.add(new Typed(terms, ways));
           });
     }

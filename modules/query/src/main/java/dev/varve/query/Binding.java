@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -72,21 +73,27 @@ sealed interface Binding {
   /**
    * Passes on a row for each way in which a checked value fits. The parts of a given value are
    * given too.
+   *
+   * @param held makes what the row holds of a term's part
    */
   default void bind(
-      @Nullable Object[] row, Object value, Budget budget, Consumer<@Nullable Object[]> out) {
+      @Nullable Object[] row,
+      Object value,
+      Budget budget,
+      BiFunction<Term, Object, Object> held,
+      Consumer<@Nullable Object[]> out) {
     budget.tick();
     switch (this) {
       case Scalar(Term term) -> {
         @Nullable Object[] next = row.clone();
-        if (Rows.unify(next, term, value)) {
+        if (Rows.unify(next, term, held.apply(term, value))) {
           out.accept(next);
         }
       }
       case Each(Binding each) ->
-          parts(value, "a collection").forEach(part -> each.bind(row, part, budget, out));
+          parts(value, "a collection").forEach(part -> each.bind(row, part, budget, held, out));
       case Tuple(List<Binding> bindings) ->
-          bindEach(bindings, parts(value, "a tuple"), row, budget, out);
+          bindEach(bindings, parts(value, "a tuple"), row, budget, held, out);
     }
   }
 
@@ -96,6 +103,7 @@ sealed interface Binding {
       List<?> values,
       @Nullable Object[] row,
       Budget budget,
+      BiFunction<Term, Object, Object> held,
       Consumer<@Nullable Object[]> out) {
     if (bindings.isEmpty()) {
       out.accept(row);
@@ -106,12 +114,14 @@ sealed interface Binding {
               row,
               values.getFirst(),
               budget,
+              held,
               next ->
                   bindEach(
                       bindings.subList(1, bindings.size()),
                       values.subList(1, values.size()),
                       next,
                       budget,
+                      held,
                       out));
     }
   }

@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  * @param namesNothing whether some name in it has no entity, and so is still a name in the value
  * @param varies whether it is a constant or a collection that meets several types, so that no one
  *     value serves them all. It then takes the type of a given value too
- * @param isCell whether it is from a list of tuples. It matches nothing in an attribute that it
- *     does not fit
+ * @param isCell whether it is from a list of tuples, or has been passed on. It matches nothing in
+ *     an attribute that it does not fit
  */
 record Given(Object raw, Object value, boolean namesNothing, boolean varies, boolean isCell) {
   /** Stands in a row for a variable that is bound to nil. */

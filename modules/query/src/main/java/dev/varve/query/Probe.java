@@ -92,6 +92,16 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
 
   /** Returns the entity that something in a row stands for, or {@link Ids#NONE}. */
   static long entity(Db db, Object held) {
+    if (held instanceof Given given && given.isCell() && !given.isNameOfEntity()) {
+      try {
+        return Names.knownThen(db).resolve(given.raw());
+      } catch (VarveException e) {
+        if (isMisfit(e, ValueType.REF)) {
+          return Ids.NONE;
+        }
+        throw e;
+      }
+    }
     if (held instanceof Given given) {
       return Names.known(db).resolve(given.raw());
     }

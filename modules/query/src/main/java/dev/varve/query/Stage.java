@@ -327,7 +327,7 @@ final class Stage implements Rows.Sink {
           new RuleStep(
               plan,
               use,
-              use.known(bound),
+              plan.context().bodies().known(use, bound),
               left.size() == 1,
               (row, failure) -> doubt(use, row, failure));
     };

@@ -15,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +77,9 @@ final class TypeGraph {
    * @param compared whether one of those calls only compares the value, outside any tuple
    * @param direct false if the value is only compared with an argument that goes on to meet the
    *     type. It then takes the type if it can, but need not
+   * @param givenAgain whether it is passed on to a variable that holds it as a given value again
    */
-  record Met(Type type, int distance, boolean compared, boolean direct) {}
+  record Met(Type type, int distance, boolean compared, boolean direct, boolean givenAgain) {}
 
   static final class Node {
     private final List<Type> types = new ArrayList<>(1);
@@ -86,10 +88,17 @@ final class TypeGraph {
     private boolean isVariable;
     private boolean isConstant;
 
+    /** Each of its edges that leads to what a call or a rule gives it. */
+    private final List<Binder> binders = new ArrayList<>();
+
+    private final List<Clause> givenBy = new ArrayList<>();
+
     List<Type> ownTypes() {
       return types;
     }
   }
+
+  private record Binder(Clause clause, Edge edge) {}
 
   private enum Way {
     SAME,
@@ -136,9 +145,14 @@ final class TypeGraph {
 
   /** The caller is the outermost one by which the value has come into a rule. */
   private record Visit(
-      Node node, List<Integer> path, boolean compared, boolean direct, @Nullable Caller caller) {
+      Node node,
+      List<Integer> path,
+      boolean compared,
+      boolean direct,
+      boolean givenAgain,
+      @Nullable Caller caller) {
     Visit(Node node, List<Integer> path) {
-      this(node, path, false, true, null);
+      this(node, path, false, true, false, null);
     }
   }
 
@@ -172,6 +186,56 @@ final class TypeGraph {
         node(query.flat(), pulled.variable())
             .types
             .add(new Stored(ValueType.REF, facts.db(), true));
+      }
+    }
+    bodies.forEach(this::findGivenAgain);
+  }
+
+  /** Returns the variables that a call or a rule binds to values that are to be given again. */
+  @SuppressWarnings("ReferenceEquality")
+  BitSet givenAgain(Body body, Clause clause) {
+    return Term.slots(
+        boundBy(clause).stream()
+            .filter(term -> node(body, term).givenBy.stream().anyMatch(by -> by == clause))
+            .toList());
+  }
+
+  private static List<Term> boundBy(Clause clause) {
+    return clause instanceof Clause.Use use
+        ? use.args()
+        : clause instanceof Clause.Call call && call.binding() != null
+            ? call.binding().terms()
+            : List.of();
+  }
+
+  /** No one type serves what the caller wrote, if it is passed on to attributes of several. */
+  @SuppressWarnings("ReferenceEquality")
+  private void findGivenAgain(Body body) {
+    Budget budget = context.budget();
+    for (Clause clause : body.clauses()) {
+      for (Term term : boundBy(clause)) {
+        Node node = node(body, term);
+        List<Edge> sources =
+            node.binders.stream()
+                .filter(binder -> binder.clause() == clause)
+                .map(Binder::edge)
+                .toList();
+        if (node.isVariable
+            && !node.isArgument
+            && (body == bodies.getFirst() || !body.head().contains(term))
+            && node.types.stream().allMatch(type -> type instanceof AnyFact || isWritten(type))
+            && !sources.isEmpty()
+            && sources.stream().allMatch(TypeGraph::givesValue)
+            && isWritten(
+                sources.stream()
+                    .map(edge -> follow(new Visit(node, List.of()), edge))
+                    .filter(Objects::nonNull)
+                    .toList(),
+                node,
+                budget)
+            && Typing.hasNoOneType(search(new Origin(node, List.of()), budget))) {
+          node.givenBy.add(clause);
+        }
       }
     }
   }
@@ -275,10 +339,18 @@ final class TypeGraph {
    * that is stored or computed is joined with it or passed to it.
    */
   static boolean isWritten(Node node, List<Integer> path, Budget budget) {
+    return isWritten(List.of(new Visit(node, path)), null, budget);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isWritten(List<Visit> from, @Nullable Node except, Budget budget) {
     Set<Visit> seen = new HashSet<>();
-    Deque<Visit> waiting = new ArrayDeque<>(List.of(new Visit(node, path)));
+    Deque<Visit> waiting = new ArrayDeque<>(from);
     for (Visit visit = waiting.poll(); visit != null; visit = waiting.poll()) {
-      if (visit.node().isConstant || visit.node().isArgument || !seen.add(visit)) {
+      if (visit.node().isConstant
+          || visit.node().isArgument
+          || visit.node() == except
+          || !seen.add(visit)) {
         continue;
       }
       budget.work(1L + visit.node().edges.size());
@@ -331,7 +403,8 @@ final class TypeGraph {
       heldBytes += bytes;
       for (Type type : visit.node().types) {
         if (appliesAt(type, visit.path())) {
-          met.add(new Met(type, at.distance(), visit.compared(), visit.direct()));
+          met.add(
+              new Met(type, at.distance(), visit.compared(), visit.direct(), visit.givenAgain()));
         }
       }
       for (Edge edge : visit.node().edges) {
@@ -376,7 +449,8 @@ final class TypeGraph {
     }
     boolean compared = from.compared() || (edge.way() == Way.COMPARED && path.isEmpty());
     boolean direct = from.direct() && !(from.compared() && from.node().isArgument);
-    return new Visit(edge.to(), path, compared, direct, caller);
+    boolean givenAgain = from.givenAgain() || (path.isEmpty() && !edge.to().givenBy.isEmpty());
+    return new Visit(edge.to(), path, compared, direct, givenAgain, caller);
   }
 
   private static boolean overlap(int place, int other) {
@@ -404,6 +478,7 @@ final class TypeGraph {
         Node argument = node(body, caller.use.args().get(i));
         Node parameter = node(inner, inner.head().get(i));
         argument.edges.add(new Edge(Way.INTO_RULE, parameter, i, caller, true));
+        noteBinder(argument, caller.use);
         parameter.edges.add(new Edge(Way.OUT_OF_RULE, argument, i, caller, false));
       }
     }
@@ -448,7 +523,7 @@ final class TypeGraph {
     List<Node> args = call.args().stream().map(term -> node(body, term)).toList();
     Node result = new Node();
     if (call.binding() != null) {
-      bind(body, result, call.binding());
+      bind(body, call, result, call.binding());
     }
     Db db = context.database(call);
     if (db != null && call.function().readsDatabase()) {
@@ -530,16 +605,24 @@ final class TypeGraph {
     result.types.add(other(values.size() == 1 ? new Term.Constant(values.getFirst()) : term));
   }
 
-  private void bind(Body body, Node value, Binding binding) {
+  private void bind(Body body, Clause call, Node value, Binding binding) {
     switch (binding) {
-      case Binding.Scalar(Term term) -> pass(node(body, term), value);
-      case Binding.Each(Binding each) -> bind(body, part(value, ITEM), each);
+      case Binding.Scalar(Term term) -> {
+        Node bound = node(body, term);
+        pass(bound, value);
+        noteBinder(bound, call);
+      }
+      case Binding.Each(Binding each) -> bind(body, call, part(value, ITEM), each);
       case Binding.Tuple(List<Binding> parts) -> {
         for (int i = 0; i < parts.size(); i++) {
-          bind(body, part(value, i), parts.get(i));
+          bind(body, call, part(value, i), parts.get(i));
         }
       }
     }
+  }
+
+  private static void noteBinder(Node node, Clause clause) {
+    node.binders.add(new Binder(clause, node.edges.getLast()));
   }
 
   /** Returns a part that is taken from a whole. */

@@ -36,7 +36,7 @@ final class TypedBodies {
   /** The variables of a rule's use that a data pattern beside it will spell, whichever is first. */
   private final IdentityHashMap<Clause, BitSet> spelledByPatterns = new IdentityHashMap<>();
 
-  /** The variables that a pattern on a list of tuples binds to values that stay given. */
+  /** The variables that a list of tuples, a call or a rule binds to given values. */
   private final IdentityHashMap<Clause, BitSet> givenCells = new IdentityHashMap<>();
 
   /** The arguments of a comparison that are variables which only hold what the caller wrote. */
@@ -55,6 +55,10 @@ final class TypedBodies {
       List<Clause> typed = new ArrayList<>(body.clauses().size());
       for (Clause clause : body.clauses()) {
         typed.add(Syntax.at(clause.text(), () -> typed(context, graph, body, clause, bound)));
+        BitSet again = graph.givenAgain(body, clause);
+        if (!again.isEmpty()) {
+          givenCells.put(typed.getLast(), again);
+        }
       }
       clauses.put(body, typed);
       findWritten(context.budget(), graph, body);
@@ -72,9 +76,27 @@ final class TypedBodies {
     return varying;
   }
 
-  /** Returns the variables that a pattern binds to values that stay given. */
-  BitSet givenCells(Clause pattern) {
-    return givenCells.getOrDefault(pattern, new BitSet());
+  /** Returns the variables that a clause binds to given values. */
+  BitSet givenCells(Clause clause) {
+    return givenCells.getOrDefault(clause, new BitSet());
+  }
+
+  /** Returns what a call or a rule gives for a term, as its row is to hold it. */
+  Object held(Clause clause, Term term, Object value) {
+    BitSet given = givenCells.isEmpty() ? null : givenCells.get(clause);
+    return given != null
+            && term instanceof Term.Variable variable
+            && given.get(variable.slot())
+            && !(value instanceof Given)
+        ? new Given(value, value, false, false, true)
+        : value;
+  }
+
+  /** Returns a rule's parameters to pass in. What it gives as given is joined afterwards. */
+  BitSet known(Clause.Use use, BitSet bound) {
+    BitSet without = (BitSet) bound.clone();
+    without.andNot(givenCells(use));
+    return use.known(without.equals(bound) || use.canRun(without) ? without : bound);
   }
 
   /** Returns the places of those arguments of a call whose numbers are compared as given ones. */
@@ -110,7 +132,8 @@ final class TypedBodies {
   private boolean onlyBinds(Clause clause, Clause pattern, List<Clause> left) {
     BitSet shared = clause.slots();
     shared.and(givenCells(pattern));
-    return clause instanceof Clause.Call call
+    return pattern instanceof Clause.Pattern
+        && clause instanceof Clause.Call call
         && call.binding() instanceof Binding.Scalar
         && !Term.slots(call.args()).intersects(shared)
         && left.stream()
@@ -121,9 +144,12 @@ final class TypedBodies {
   /** Returns a rule's answer for a term, with no say in the spelling if a data pattern has that. */
   Object answer(Clause.Use use, Term term, Object value) {
     BitSet spelled = spelledByPatterns.get(use);
-    return spelled != null && term instanceof Term.Variable variable && spelled.get(variable.slot())
+    return spelled != null
+            && term instanceof Term.Variable variable
+            && spelled.get(variable.slot())
+            && !givenCells(use).get(variable.slot())
         ? Ordering.coarsest(value)
-        : value;
+        : held(use, term, value);
   }
 
   /** Takes the variables that come from outside the body, or may. */

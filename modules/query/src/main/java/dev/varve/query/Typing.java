@@ -97,13 +97,18 @@ final class Typing {
             .filter(one -> !TypeGraph.isWritten(one.type()))
             .toList();
     List<Met> matched = matched(met);
-    return areOfSeveralTypes(matched)
-        || matched.stream().anyMatch(one -> one.type() instanceof TypeGraph.AnyFact)
+    return hasNoOneType(met)
         || cells.anyMatch(cell ->
             cell instanceof Number
                 && (matched.isEmpty()
                     ? !met.stream().allMatch(one -> isOfType(cell, one.type()))
                     : matched.stream().anyMatch(one -> one.type() instanceof TypeGraph.Computed)));
+  }
+
+  static boolean hasNoOneType(List<Met> met) {
+    List<Met> matched = matched(met);
+    return areOfSeveralTypes(matched)
+        || matched.stream().anyMatch(one -> one.type() instanceof TypeGraph.AnyFact);
   }
 
   private static boolean isOfType(Object value, TypeGraph.Type type) {
@@ -136,10 +141,30 @@ final class Typing {
         throw fit.misfit();
       }
     }
+    if (fit.value() != null && !(fit.value() instanceof Nothing) && !raw.equals(fit.value())) {
+      checkNothingIsLost(raw, fit.value(), met);
+    }
     namesNothing |= fit.value() instanceof Nothing;
     return fit.value() == null
         ? parts(raw, path)
         : fit.value() instanceof Nothing ? raw : fit.value();
+  }
+
+  /** What is passed on is the typed value, so that has to match whatever the written one does. */
+  private void checkNothingIsLost(Object raw, Object typed, List<Met> met) {
+    for (Met one : met) {
+      Object meant = one.givenAgain() && !one.compared() ? meaningIn(one, raw) : null;
+      if (meant != null && Ordering.compare(meant, meaningIn(one, typed)) != 0) {
+        throw VarveException.invalid(
+            Coercion.describe(raw)
+                + " is passed on by a function or a rule to attributes that read it differently: bind it in :in, or give each attribute a value of its own");
+      }
+    }
+  }
+
+  private @Nullable Object meaningIn(Met met, Object value) {
+    Object meant = fit(value, List.of(met), false).value();
+    return meant instanceof Nothing ? null : meant;
   }
 
   private boolean isMistake(Object raw, List<Integer> path, List<Met> met) {

@@ -22,6 +22,8 @@ class GivenValuesTest {
        [(limit ?k) [(ground 500) ?k]]]
       """;
 
+  private static final String EITHER = " (or [?c :claim/status ?k] [?c :claim/label ?k])";
+
   private final Desk desk = new Desk(1, DbConfig.defaults());
 
   GivenValuesTest() {
@@ -198,21 +200,55 @@ class GivenValuesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          $t :where (or [$t ?k] [$t _ ?k])                             | [["hail" "x"]]
+          ?p :where [(first ?p) ?k]                                    | ["hail"]
+          ?p :where [(identity ?p) [[?k ?x] ...]]                      | [["hail" 1]]
+          ?p :where [(first ?p) ?j] [(identity ?j) ?k]                 | ["hail"]
+          ?p :where [(get ?p ?n) ?k]                                   | {1 "hail" 2 "hail"}
+          ?p :where [(get ?p ?n) ?k] [(first ["hail"]) ?k]             | {1 "hail" 2 "hail"}
+          :where (or [(ground "hail") ?k] [(ground "x") ?k])           | ''
+          """)
+  void aValueThatIsPassedOnServesAttributesOfTwoTypes(String from, String args) {
+    for (String match :
+        List.of(EITHER, " [?c _ ?k]", " (or-join [?c ?k] [?k :claim/parts ?c]" + EITHER + ")")) {
+      String query = "?n ?k :in $ % " + from + match + " [?c :claim/number ?n]";
+
+      assertThat(ask(desk.live.latest(), query, args)).isEqualTo("[[1 \"hail\"] [2 \"hail\"]]");
+    }
+  }
+
+  @Test
+  void aValueIsPassedOnToAClauseThatHasToRunFirst() {
+    String query =
+        "?n :in $ % ?p :where [(get {} ?x ?p) ?k] [(inc ?n) ?x] (or-join [?n ?k] (and [?c :claim/number ?n]"
+            + EITHER
+            + "))";
+
+    assertThat(ask(desk.live.latest(), query, "\"hail\"")).isEqualTo("[[1] [2]]");
+  }
+
+  @Test
+  void aValueThatWouldLoseAMeaningWhenPassedOnIsRefused() {
+    String query =
+        "?c :in $ % ?p :where [(first ?p) ?k] (or [?c :claim/status ?k] [?c :claim/stage ?k])";
+
+    assertThatThrownBy(() -> ask(desk.live.latest(), query, "[\":stage/new\"]"))
+        .hasMessageContaining("read it differently");
+  }
+
   @Test
   @ExpectedToFail(
-      "W93: a value that a rule or a function passes on has one type for two attributes")
-  void aValueThatIsPassedOnServesAttributesOfTwoTypes() {
-    String either = " (or [?c :claim/status ?k] [?c :claim/label ?k]) [?c :claim/number ?n]";
-    Db db = desk.live.latest();
+      "W93: a rule that gives stored values too has one type for those that it passes on")
+  void aValueThatIsPassedOnAmongStoredOnesServesAttributesOfTwoTypes() {
+    String query =
+        "?n :in $ % $t :where (or [$t ?k] [_ :claim/days ?k]) [?c :claim/number ?n]" + EITHER;
 
-    assertThat(
-            List.of(
-                ask(
-                    db,
-                    "?n :in $ % $t :where (or [$t ?k] [$t _ ?k])" + either,
-                    "[[\"hail\" \"x\"]]"),
-                ask(db, "?n :in $ % ?p :where [(first ?p) ?k]" + either, "[\"hail\"]")))
-        .containsOnly("[[1] [2]]");
+    assertThat(ask(desk.live.latest(), query, "[[\"hail\"]]")).isEqualTo("[[1] [2]]");
   }
 
   /** Also asks by random plans. */
