@@ -14,6 +14,8 @@ import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.Datalog;
 import dev.varve.query.GivenNumbers;
+import dev.varve.tx.Doubt;
+import dev.varve.tx.NamedIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -57,6 +59,7 @@ public final class Numbering {
   private final LongSupplier fetchParentEnd;
   private final Supplier<Schema> schema;
   private volatile long parentEnd = ParentEnd.UNKNOWN;
+  private volatile boolean hasFetchedParentEnd;
 
   /**
    * Takes ways to read the {@link ParentEnd} and the newest schema, which only a restored database
@@ -132,13 +135,24 @@ public final class Numbering {
   TxRequest checked(TxRequest request, @Nullable UUID from) {
     checkOwn(from);
     checkNamed(from, true, ids -> ids.operations(request.data()));
-    return withCheckedTransactions(request, from);
+    return withDoubt(withCheckedTransactions(request, from), from);
   }
 
   /** As for a write, but a speculation is a read, and may start from an ancestor's past. */
   TxRequest checkedSpeculation(TxRequest request, @Nullable UUID from) {
     checkNamed(from, ids -> ids.operations(request.data()));
-    return withCheckedTransactions(request, from);
+    return withDoubt(withCheckedTransactions(request, from), from);
+  }
+
+  /** Leaves the arguments of functions to be checked where they run. */
+  private TxRequest withDoubt(TxRequest request, @Nullable UUID from) {
+    if (from != null || database.forks().isEmpty() || !Doubt.concerns(request)) {
+      return request;
+    }
+    // An end that is unknown errs towards refusing, and is not worth a read for every write.
+    long end = hasFetchedParentEnd ? parentEnd : parentEnd();
+    long forkT = database.forks().getFirst().t();
+    return end > forkT ? new Doubt(forkT, end).on(request) : request;
   }
 
   private TxRequest withCheckedTransactions(TxRequest request, @Nullable UUID from) {
@@ -173,17 +187,7 @@ public final class Numbering {
     long forkT = database.forks().getFirst().t();
     search.accept(
         new NamedIds(
-            schema.get(),
-            forkT,
-            writing,
-            e -> {
-              if (parentEnd() > forkT) {
-                throw new VarveException(
-                    ErrorCode.LOST_HISTORY,
-                    "entity %d may be one that was lost: this database was restored from a backup that ends at transaction %d. Name it by its ident, or give the identity (db) that came with the id"
-                        .formatted(e, forkT));
-              }
-            }));
+            schema.get(), forkT, writing, e -> new Doubt(forkT, parentEnd()).checkNamed(e)));
   }
 
   /** Checks the transactions that a caller's data names by their entities. */
@@ -266,16 +270,14 @@ public final class Numbering {
   private long parentEnd() {
     if (parentEnd == ParentEnd.UNKNOWN) {
       parentEnd = fetchParentEnd.getAsLong();
+      hasFetchedParentEnd = true;
     }
     return parentEnd;
   }
 
   private void checkBare(long t, DatabaseInfo.Fork first) {
-    if (t > first.t() && t <= parentEnd()) {
-      throw new VarveException(
-          ErrorCode.LOST_HISTORY,
-          "transaction %d may be one that was lost: this database was restored from a backup that ends at transaction %d. Give the identity (db) that came with the number"
-              .formatted(t, first.t()));
+    if (t > first.t()) {
+      new Doubt(first.t(), parentEnd()).checkTransaction(t);
     }
   }
 }

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Connection;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
 import dev.varve.db.Db;
 import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
+import dev.varve.model.TxRequest;
 import dev.varve.node.Embedded;
 import dev.varve.tx.TxFunction;
 import java.io.IOException;
@@ -32,6 +36,29 @@ public class RestoredIdentsTest {
     @Override
     public List<?> apply(Db before, List<?> arguments) {
       return List.of(List.of("db/add", arguments.get(0), "x/rate", arguments.get(1)));
+    }
+  }
+
+  /** Uses its second argument as its first says. */
+  public static final class Use implements TxFunction {
+    @Override
+    public String name() {
+      return "x/use";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      long given = (Long) arguments.get(1);
+      long own = before.resolve(Keyword.of("code/a"));
+      return switch ((String) arguments.getFirst()) {
+        case "guard" -> List.of(List.of("db/unchangedSince", own, given));
+        case "asOf" -> List.of(Map.of("x/rate", before.asOf(given).facts(own).size()));
+        case "facts" -> List.of(Map.of("x/rate", before.facts(given).size()));
+        case "scan" ->
+            List.of(Map.of("x/rate", before.scan(Scan.refsTo(given, Scan.ANY)).next().t()));
+        case "call" -> List.of(List.of("x/setRate", given, 4));
+        default -> List.of(List.of("db/unchangedSince", own, before.t()));
+      };
     }
   }
 
@@ -102,6 +129,11 @@ public class RestoredIdentsTest {
         "transact 'data': [{'x/codes': [':code/a', #E]}]",
         "transact 'data': [{'x/part': {'x/code': #E}}]",
         "transact 'data': [{'x/rate': 1, 'x/_codes': #E}]",
+        "transact 'data': [['x/setRate', ['x/sole', #E], 5]]",
+        "transact 'data': [['x/use', 'facts', #E]]",
+        "transact 'data': [['x/use', 'scan', #E]]",
+        "transact 'data': [['x/use', 'call', #E]]",
+        "pull 'entity': 1, 'pattern': ['*'], 'with': [['x/setRate', #E, 6]]",
         "transact 'data': [{'x/pairs': [1, #E]}]",
         "transact 'data': [{'x/pairs': [[1, #E]]}]"
       })
@@ -140,10 +172,34 @@ public class RestoredIdentsTest {
   }
 
   @Test
-  @ExpectedToFail("W84: a lost id among a function's arguments names the new entity")
   void aFunctionNeedsItForSuchAnId() {
-    assertThat(http.post("transact", "{'data': [['x/setRate', " + code + ", 2]]}").outcome())
-        .isEqualTo("410 lost-history");
+    String call = "{'key': 'rate', 'data': [['x/setRate', " + code + ", 2]]";
+    assertThat(http.post("transact", call + "}").outcome()).isEqualTo("410 lost-history");
+    http.ok("transact", call + ", 'db': '" + varve.info().id() + "'}");
+    long t = varve.db().t();
+    http.ok("transact", call + "}");
+    assertThat(varve.db().t()).isEqualTo(t);
+  }
+
+  @Test
+  void aFunctionNeedsItForANumberInAGuardOrInARead() {
+    for (String use : List.of("guard", "asOf")) {
+      String call = "{'data': [['x/use', '%s', %d]]".formatted(use, varve.db().t());
+      assertThat(http.post("transact", call + "}").outcome()).isEqualTo("410 lost-history");
+      http.ok("transact", call + ", 'db': '" + varve.info().id() + "'}");
+    }
+  }
+
+  @Test
+  void aFunctionMayUseNumbersOfItsOwn() {
+    http.ok("transact", "{'data': [['x/use', 'own', 1]]}");
+  }
+
+  @Test
+  void anImportedFunctionNeedsItToo() {
+    ImportItem item = () -> TxRequest.of(List.of(List.of("x/setRate", code, 2)));
+    assertThatThrownBy(() -> varve.importAll(Import.of("rates", List.of(item).iterator())))
+        .hasMessageContaining("may be one that was lost");
   }
 
   /** The fixture's own restore was by such a release, and its notes were made after that. */

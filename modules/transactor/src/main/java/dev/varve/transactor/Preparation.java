@@ -3,6 +3,7 @@ package dev.varve.transactor;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.TxRequest;
@@ -233,7 +234,8 @@ final class Preparation {
    * long, would only hold up the serial stage, so that refuses the attempt.
    */
   private static void failed(Attempt attempt, VarveException e) {
-    if (attempt.refusal == null && (!TxRules.isVerdict(e) || TxRules.isOverrun(e))) {
+    boolean isJudgement = TxRules.isVerdict(e) || e.code() == ErrorCode.LOST_HISTORY;
+    if (attempt.refusal == null && (!isJudgement || TxRules.isOverrun(e))) {
       attempt.refusal = e;
     }
   }

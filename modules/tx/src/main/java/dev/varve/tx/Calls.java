@@ -8,6 +8,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class Calls {
   private final Extensions extensions;
   private final Minder minder;
   private volatile @Nullable Current current;
+  private volatile @Nullable DoubtedCall doubted;
   private volatile boolean stopped;
 
   /** What went wrong beneath a read, which says nothing of the transaction. */
@@ -38,6 +40,18 @@ final class Calls {
 
   @Nullable Current current() {
     return current;
+  }
+
+  /** Checks reads and results against a caller's arguments, from now on. */
+  void doubt(DoubtedCall call) {
+    doubted = call;
+  }
+
+  void checkResult(List<Object> operations) {
+    DoubtedCall call = doubted;
+    if (call != null) {
+      call.checkResult(operations);
+    }
   }
 
   /** Makes the next read or call throw. */
@@ -94,6 +108,9 @@ final class Calls {
                 // It may call back into the extension, whose failures are not those of a read.
                 return InvocationHandler.invokeDefault(proxy, method, arguments);
               }
+              if (type == Db.class && arguments != null) {
+                checkRead(method.getName(), arguments);
+              }
               try {
                 return switch (method.invoke(target, arguments)) {
                   case Db other -> watched(other);
@@ -107,6 +124,18 @@ final class Calls {
                 throw thrown;
               }
             }));
+  }
+
+  private void checkRead(String method, @Nullable Object[] arguments) {
+    DoubtedCall call = doubted;
+    try {
+      if (call != null) {
+        call.checkRead(method, arguments);
+      }
+    } catch (VarveException e) {
+      trouble = trouble == null && isTrouble(e) ? e : trouble;
+      throw e;
+    }
   }
 
   private static boolean isTrouble(Throwable thrown) {

@@ -8,6 +8,7 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
+import dev.varve.model.TxRequest;
 import dev.varve.model.ValueType;
 import java.time.Instant;
 import java.util.Collections;
@@ -42,6 +43,7 @@ final class Parser {
   private final @Nullable Calls minded;
   private final Plan plan;
   private final ValueReader reader;
+  private @Nullable Doubt doubt;
   private int callDepth;
   private int calls;
 
@@ -55,16 +57,25 @@ final class Parser {
 
   static boolean callsFunctions(List<?> data) {
     for (Object operation : data) {
-      if (operation instanceof List<?> list
-          && !list.isEmpty()
-          && !BUILT_IN.contains(ValueReader.name(list.getFirst()))) {
+      if (isCall(operation)) {
         return true;
       }
     }
     return false;
   }
 
-  void operations(List<?> data, Place parent) {
+  static boolean isCall(@Nullable Object operation) {
+    return operation instanceof List<?> list
+        && !list.isEmpty()
+        && !BUILT_IN.contains(ValueReader.name(list.getFirst()));
+  }
+
+  void request(TxRequest request) {
+    doubt = Doubt.of(request);
+    operations(Doubt.operations(request), Place.DATA);
+  }
+
+  private void operations(List<?> data, Place parent) {
     int position = 0;
     for (Object operation : data) {
       Place place = parent.at(position++);
@@ -138,7 +149,12 @@ final class Parser {
     calls++;
     Limits.check(place + ": the depth of function calls", ++callDepth, Limits.CALL_DEPTH);
     Calls caller = Objects.requireNonNull(minded);
-    operations(caller.extensions().call(caller, db, op, place), place.reading());
+    if (doubt != null && callDepth == 1) {
+      caller.doubt(new DoubtedCall(doubt, db.schema(), op));
+    }
+    List<Object> result = caller.extensions().call(caller, db, op, place);
+    caller.checkResult(result);
+    operations(result, place.reading());
     callDepth--;
   }
 

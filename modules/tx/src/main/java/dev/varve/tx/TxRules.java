@@ -136,11 +136,11 @@ public final class TxRules {
     Plan plan = new Plan(db.t(), request, digest);
     if (Parser.callsFunctions(request.data())) {
       minder.run(calls -> {
-        new Parser(db, calls, plan).operations(request.data(), Place.DATA);
+        new Parser(db, calls, plan).request(request);
         return Unit.UNIT;
       });
     } else {
-      new Parser(db, null, plan).operations(request.data(), Place.DATA);
+      new Parser(db, null, plan).request(request);
     }
     plan.asserts.sort(Plan.Assert.ORDER);
     return plan;

@@ -1,4 +1,4 @@
-package dev.varve.peer;
+package dev.varve.tx;
 
 import dev.varve.model.Attribute;
 import dev.varve.model.Ids;
@@ -20,26 +20,26 @@ import org.jspecify.annotations.Nullable;
  * Their family is too small for a restore to skip all that the parent gave. Such an id looks like
  * any other small number, so only its place and the schema tell it from an amount.
  */
-final class NamedIds {
+public final class NamedIds {
   private final Schema schema;
   private final Schema atFork;
   private final boolean writing;
   private final LongConsumer found;
 
   /** If {@code writing}, ids that this schema lacks count too, since the writer may have them. */
-  NamedIds(Schema schema, long forkT, boolean writing, LongConsumer found) {
+  public NamedIds(Schema schema, long forkT, boolean writing, LongConsumer found) {
     this.schema = schema;
     this.atFork = schema.asOf(forkT);
     this.writing = writing;
     this.found = found;
   }
 
-  Schema schema() {
+  public Schema schema() {
     return schema;
   }
 
   /** Takes an id, a name or a lookup ref. */
-  void entity(@Nullable Object given) {
+  public void entity(@Nullable Object given) {
     if (given instanceof Number number) {
       id(number, writing);
     } else if (parts(given).size() == 2) {
@@ -48,7 +48,7 @@ final class NamedIds {
   }
 
   /** Takes what may be an entity, or hold some, and may as well not. */
-  void possible(@Nullable Object given) {
+  public void possible(@Nullable Object given) {
     if (given instanceof Number number) {
       id(number, false);
     } else if (isLookupRef(given)) {
@@ -61,7 +61,7 @@ final class NamedIds {
   }
 
   /** Takes the leading components of an index. */
-  void components(Index index, List<?> components) {
+  public void components(Index index, List<?> components) {
     Object name = null;
     Object value = null;
     for (int i = 0; i < Math.min(3, components.size()); i++) {
@@ -75,13 +75,13 @@ final class NamedIds {
   }
 
   /** Takes an attribute and values of it. */
-  void values(@Nullable Object name, @Nullable Object... values) {
+  public void values(@Nullable Object name, @Nullable Object... values) {
     Attribute attribute = attribute(name);
     Arrays.stream(values).forEach(value -> value(attribute, value));
   }
 
   /** Takes a transaction's data. Only a function knows what its own arguments are. */
-  void operations(List<?> data) {
+  public void operations(List<?> data) {
     for (Object operation : data) {
       List<?> op = parts(operation);
       if (operation instanceof Map<?, ?> map) {
@@ -130,7 +130,7 @@ final class NamedIds {
   }
 
   /** An attribute that this schema lacks may be one that the writer already has. */
-  private void value(@Nullable Attribute attribute, @Nullable Object given) {
+  void value(@Nullable Attribute attribute, @Nullable Object given) {
     if (attribute == null) {
       possible(given);
     } else if (attribute.isRef()) {
