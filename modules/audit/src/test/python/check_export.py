@@ -22,7 +22,7 @@ P = 2**255 - 19
 ORDER = 2**252 + 27742317777372353535851937790883648493
 D = -121665 * pow(121666, -1, P) % P
 IDENT, IS_COMPONENT = 1, 5
-STAMP = range(20, 25)
+STAMP, KEY = range(20, 25), 22
 FIRST_USER_ATTRIBUTE = 128
 UNATTESTED, ATTESTED = "varve-export/1", "varve-export/2"
 FIELDS = {UNATTESTED: {"format", "db", "t", "checkpoint", "entity", "transactions", "consistency"}}
@@ -260,11 +260,13 @@ def datoms(frame, expected_t):
 def attested(export, checkpoint, facts, key):
     """Returns the names and the facts of an export in format 2."""
     key.check(statement(export, checkpoint), [export["signature"]])
-    for one in export["excerpts"]:
-        facts += datoms(unspell(one["frame"]), one["t"])
+    whole = {one["t"] for one in export["transactions"]}
+    excerpts = [fact for one in export["excerpts"] for fact in datoms(unspell(one["frame"]), one["t"])]
+    facts += [fact for fact in excerpts if fact[0] not in whole]
+    stamped = {t for t, e, a, _, _ in excerpts if e == 2**52 + t and a == KEY}
 
     def shown(t, e, a):
-        return export["entity"] in (None, e) or e != 2**52 + t or a not in STAMP
+        return export["entity"] in (None, e) or e != 2**52 + t or a not in STAMP or t in stamped
 
     names = {int(a): name for a, name in export["attributes"].items()}
     return names, sorted((fact for fact in facts if shown(*fact[:3])), key=lambda fact: fact[0])

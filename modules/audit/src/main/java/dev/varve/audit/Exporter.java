@@ -14,6 +14,7 @@ import dev.varve.model.BuiltIns;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
+import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
@@ -55,8 +56,12 @@ final class Exporter {
   private static final int PAGE_ROWS = 100_000;
   private static final long CACHE_BYTES = 16 << 20;
 
-  /** What an export shows of one transaction, and the rows of it that the log does not have. */
-  private record Part(Frame frame, boolean whole, List<Datom> unlogged) {}
+  /**
+   * What an export shows of one transaction, and the rows of it that the log does not have.
+   *
+   * @param stamped whether its stamps are rows
+   */
+  private record Part(Frame frame, boolean whole, boolean stamped, List<Datom> unlogged) {}
 
   private record Proven<T>(T value, List<Hash> proof) {}
 
@@ -85,6 +90,9 @@ final class Exporter {
       Frame frame = proven.value().frame();
       if (proven.value().whole()) {
         transactions.add(new Export.Inclusion(frame, proven.proof()));
+        if (proven.value().stamped() && !Objects.equals(entity, Ids.transaction(frame.t()))) {
+          excerpts.add(excerpt(frame, frame.datoms().stream().filter(Export::isStamp).toList()));
+        }
       } else {
         excerpts.add(frame);
       }
@@ -134,7 +142,7 @@ final class Exporter {
           if (seen.put(frame.t(), frame) == null) {
             require(bytes.addAndGet(frame.bytes().length), MAX_BYTES, "bytes");
           }
-          return new Part(frame, true, List.of());
+          return new Part(frame, true, false, List.of());
         });
   }
 
@@ -191,13 +199,15 @@ final class Exporter {
       }
     }
     Set<Long> entities = shown.stream().map(Datom::e).collect(Collectors.toSet());
+    boolean stamped = rows.stream().anyMatch(Export::isKey);
     if (whole && unlogged.isEmpty() && entities.containsAll(frame.tempids().values())) {
-      return new Part(frame, true, List.of());
+      return new Part(frame, true, stamped, List.of());
     }
-    return new Part(
-        Frame.of(frame.t(), frame.instantMicros(), List.copyOf(shown), Map.of(), 0),
-        false,
-        List.copyOf(unlogged));
+    return new Part(excerpt(frame, List.copyOf(shown)), false, stamped, List.copyOf(unlogged));
+  }
+
+  private static Frame excerpt(Frame frame, List<Datom> shown) {
+    return Frame.of(frame.t(), frame.instantMicros(), shown, Map.of(), 0);
   }
 
   /**

@@ -11,9 +11,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -203,9 +205,12 @@ final class Evidence {
                       ? ""
                       : ", and starts with the one that you kept at t = " + earlier.size()));
       if (export.entity() != null && export.attestation() != null) {
+        Set<Long> inPart = new HashSet<>();
+        export.attestation().excerpts().forEach(frame -> inPart.add(frame.t()));
+        export.transactions().forEach(one -> inPart.remove(one.frame().t()));
         Console.note(
             "The signer states that they are the entity's whole history. It has that from its indexes, which only \"varve verify\" proves. Shown whole, and proved by hashes too: %d. Shown in part, on that signature alone: %d."
-                .formatted(export.transactions().size(), export.attestation().excerpts().size()));
+                .formatted(export.transactions().size(), inPart.size()));
       } else if (open) {
         Console.note(
             "NOT PROVED WHOLE: an export of release 0.2.0 cannot show that none was left out. Ask for \"varve export %d --since %s\", and give that as --against."

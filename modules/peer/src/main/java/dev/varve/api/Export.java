@@ -47,7 +47,8 @@ public record Export(
    *
    * @param attributes the name of each attribute that is used, by id
    * @param excerpts the entity's part of each transaction that holds something else too, with its
-   *     instant, author, user and reason, oldest first
+   *     instant, author, user and reason, oldest first. One has its key too only if those are part
+   *     of the history, as a component's are. A whole transaction then has an excerpt of just those
    * @param signature the signature line of {@link Export#statement}
    */
   public record Attestation(
@@ -176,9 +177,20 @@ public record Export(
         && datom.a() <= BuiltIns.TX_REASON;
   }
 
+  /** Tells whether a datom is its transaction's own key. */
+  public static boolean isKey(Datom datom) {
+    return isStamp(datom) && datom.a() == BuiltIns.TX_KEY;
+  }
+
   private List<Change> changes(List<Frame> whole, Attestation attested) {
     List<Frame> frames = new ArrayList<>(whole);
-    frames.addAll(attested.excerpts);
+    Set<Long> wholeTs = whole.stream().map(Frame::t).collect(Collectors.toSet());
+    attested.excerpts.stream().filter(frame -> !wholeTs.contains(frame.t())).forEach(frames::add);
+    Set<Long> stamped =
+        attested.excerpts.stream()
+            .filter(frame -> frame.datoms().stream().anyMatch(Export::isKey))
+            .map(Frame::t)
+            .collect(Collectors.toSet());
     frames.sort(Comparator.comparingLong(Frame::t));
     Map<Integer, Keyword> names = new HashMap<>();
     attested.attributes.forEach((id, name) -> names.put(id, new Keyword(name)));
@@ -187,7 +199,10 @@ public record Export(
       List<Datom> datoms = frame.datoms();
       Provenance provenance = Provenance.of(frame.t(), datoms);
       for (Datom datom : datoms) {
-        if (entity == null || entity == datom.e() || !isStamp(datom)) {
+        if (entity == null
+            || entity == datom.e()
+            || !isStamp(datom)
+            || stamped.contains(frame.t())) {
           Keyword name = Objects.requireNonNull(names.get(datom.a()));
           changes.add(
               new Change(
