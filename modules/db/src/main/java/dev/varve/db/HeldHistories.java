@@ -18,6 +18,11 @@ final class HeldHistories {
   private final IdentityHashMap<Layer, Integer> holders = new IdentityHashMap<>(0);
   private long bytes;
 
+  /**
+   * How far large holds have taken the sum, which one that is nearly alone may take past the limit.
+   */
+  private long largeLevel;
+
   HeldHistories(long limitBytes, HeapBudget.Account heap) {
     this.limitBytes = limitBytes;
     this.heap = heap;
@@ -25,6 +30,15 @@ final class HeldHistories {
 
   synchronized long bytes() {
     return bytes;
+  }
+
+  synchronized void noteLarge() {
+    largeLevel = bytes;
+  }
+
+  /** Small holds have some room beyond what large ones can take. */
+  synchronized long mostForSmall() {
+    return Math.max(limitBytes, largeLevel) + limitBytes / 3;
   }
 
   /** Counts some layers and other bytes, unless what is new in them would pass a limit. */
@@ -54,6 +68,7 @@ final class HeldHistories {
         bytes -= layer.heapBytes();
       }
     }
+    largeLevel = Math.min(largeLevel, bytes);
     heap.hold(HELD, bytes);
   }
 }

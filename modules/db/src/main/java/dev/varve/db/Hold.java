@@ -53,7 +53,7 @@ public final class Hold implements AutoCloseable {
     // Nobody comes between the two steps, so a read that has room keeps it.
     synchronized (all) {
       clear();
-      if (!add(history.layers(), 0, mostForNeeds()) && !closed) {
+      if (!add(history.layers(), 0, mostForNeeds(history.heapBytes())) && !closed) {
         throw refusal();
       }
     }
@@ -61,18 +61,18 @@ public final class Hold implements AutoCloseable {
 
   /** Adds values that were fetched without their histories. Fails as {@link #need(History)}. */
   synchronized void need(long valueBytes) {
-    if (valueBytes >= LARGE_BYTES && !add(valueBytes, mostForNeeds()) && !closed) {
+    if (valueBytes >= LARGE_BYTES && !add(valueBytes, mostForNeeds(valueBytes)) && !closed) {
       throw refusal();
     }
   }
 
   /**
    * Adds facts that are kept and then encoded. The same may be read many times, so it counts no
-   * more than one read may hold. Fails as {@link #need(History)}.
+   * more than leaves the same read's scans nearly alone. Fails as {@link #need(History)}.
    */
   synchronized void keep(long bytes) {
-    long more = Math.min(2 * bytes, all.limitBytes - countedBytes - uncountedBytes);
-    if (more > 0 && !add(more, mostForNeeds()) && !closed) {
+    long more = Math.min(2 * bytes, all.limitBytes / 4 - countedBytes - uncountedBytes);
+    if (more > 0 && !add(more, mostForNeeds(more)) && !closed) {
       throw refusal();
     }
   }
@@ -106,9 +106,11 @@ public final class Hold implements AutoCloseable {
     clear();
   }
 
-  private long mostForNeeds() {
+  private long mostForNeeds(long moreBytes) {
     long ownBytes = countedBytes + (read == null ? 0 : read.bytesBeside(this));
-    return all.bytes() - ownBytes <= all.limitBytes / 4 ? Long.MAX_VALUE : all.limitBytes;
+    return all.bytes() - ownBytes <= all.limitBytes / 4
+        ? Long.MAX_VALUE
+        : isSmallWith(moreBytes) ? all.mostForSmall() : all.limitBytes;
   }
 
   private RuntimeException refusal() {
@@ -133,6 +135,13 @@ public final class Hold implements AutoCloseable {
     layers.addAll(more);
     otherBytes += moreBytes;
     countedBytes = countedBytes + moreBytes + more.stream().mapToLong(Layer::heapBytes).sum();
+    if (!isSmallWith(0)) {
+      all.noteLarge();
+    }
     return true;
+  }
+
+  private boolean isSmallWith(long moreBytes) {
+    return countedBytes + moreBytes <= ReadMemory.SMALL_READ_BYTES;
   }
 }

@@ -153,6 +153,25 @@ class LargeValuesTest {
   }
 
   @Test
+  void aSpeculationLeavesRoomForItsOwnScans() {
+    TieredDb db = storage.open(DbConfig.defaults());
+    try (Allowance read = db.latest().allowance()) {
+      Db kept = ((Snapshot) db.latest()).keptIn(read.hold());
+      documents.forEach(kept::facts);
+      assertThat(kept.scan(Scan.attribute(BODY)).hasNext()).isTrue();
+    }
+  }
+
+  @Test
+  void largeHoldsCrowdOutNoSmallOnesAndThoseHaveALimitToo() {
+    ReadMemory memory = new ReadMemory(3 << 20, new SimWorld(2).host("peer", Role.PEER));
+    memory.hold().growTo(30 << 20);
+    memory.hold().growTo(512 << 10);
+    memory.hold().growTo(512 << 10);
+    assertThatThrownBy(() -> memory.hold().growTo(512 << 10)).hasMessageEndingWith("try again");
+  }
+
+  @Test
   void whatAScopePinsEndsWithIt() {
     Db db = storage.open(DbConfig.defaults()).latest();
     try (Allowance read = db.allowance()) {
