@@ -281,6 +281,17 @@ class ImportTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "W101: a mark passes over other transactions that have the same keys",
+      withExceptions = AssertionError.class)
+  void aMarkIsRefusedWhereItsKeysHoldOtherTransactions() {
+    Import.Mark mark = run(rig, job(story(2))).saved();
+    Rig other = new Rig(1, true, TransactorConfig.defaults());
+    run(other, job(List.of(story(1).getFirst(), story(3).getLast())));
+    assertThatThrownBy(() -> run(other, job(story(2)).from(mark)));
+  }
+
+  @Test
   void waitsForTheIndexerWithinItsMemory() {
     long limit = 4 << 20;
     Rig small = new Rig(1, true, TransactorConfig.defaults().withMemory(1 << 20, limit));
