@@ -35,7 +35,7 @@ class Check:
 
 
 def is_marked(test: str, bug: str) -> bool:
-    mark = re.compile(rf'@ExpectedToFail\(\s*"[^":]*\b{bug}\b')
+    mark = re.compile(rf'@ExpectedToFail\(\s*(value = )?"[^":]*\b{bug}\b')
     return any(mark.search(file.read_text()) for file in Path().glob(f"*/*/src/test/**/{test}.java"))
 
 
