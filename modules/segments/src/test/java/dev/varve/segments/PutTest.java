@@ -20,6 +20,17 @@ import org.junit.jupiter.api.Test;
 
 class PutTest {
   @Test
+  void everyCallIsUnavailableWhileAllKeepersAreSilent() {
+    SegmentWorld w = new SegmentWorld(1, 3);
+    SegmentId id = w.fill(1).getFirst();
+    w.hosts.values().forEach(host -> host.pause());
+
+    var put = w.client.put(SegmentWorld.id(9, 9), SegmentWorld.blocks(w.world.random(), 1, 10));
+    assertThat(List.of(put, w.client.jobs(), w.client.delete(List.of(id.job()))))
+        .allSatisfy(call -> assertThat(w.failure(call)).isEqualTo(ErrorCode.UNAVAILABLE));
+  }
+
+  @Test
   void aConfirmedPutSurvivesPowerLossEverywhereAndTheLossOfOneDisk() {
     for (int seed = 0; seed < 30; seed++) {
       SegmentWorld w = new SegmentWorld(seed, 3);

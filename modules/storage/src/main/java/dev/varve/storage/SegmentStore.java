@@ -44,6 +44,9 @@ public interface SegmentStore extends SegmentReader {
   /** Returns the jobs that have a segment on any node that answers. */
   CompletableFuture<List<SegmentId.Job>> jobs();
 
-  /** Deletes these jobs' segments from every node that answers. They must have been tombstoned. */
+  /**
+   * Deletes these jobs' segments from every node that answers. They must have been tombstoned. If
+   * none answers this is {@code UNAVAILABLE}, though some may have deleted. Repeating is harmless.
+   */
   CompletableFuture<Unit> delete(List<SegmentId.Job> jobs);
 }

@@ -1,5 +1,6 @@
 package dev.varve.storage.segment;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -263,7 +264,7 @@ public final class SegmentClient implements SegmentStore {
     return askAll(SegmentProtocol.DELETE, new SegmentProtocol.Jobs(jobs)).thenApply(_ -> Unit.UNIT);
   }
 
-  /** Returns the replies of the keepers that answer, and fails if none does. */
+  /** Returns the replies of the keepers that answer. Silence from all fails as it does a put. */
   private <Q, R> CompletableFuture<List<R>> askAll(Rpc<Q, R> rpc, Q request) {
     roster.refresh();
     List<CompletableFuture<R>> calls =
@@ -278,7 +279,11 @@ public final class SegmentClient implements SegmentStore {
                   .map(CompletableFuture::join)
                   .toList();
           if (replies.isEmpty()) {
-            throw VarveException.from(failure);
+            VarveException cause = VarveException.from(failure);
+            throw cause.code() == ErrorCode.UNKNOWN_OUTCOME
+                ? new VarveException(
+                    ErrorCode.UNAVAILABLE, "no keeper answers: " + cause.getMessage(), cause)
+                : cause;
           }
           return replies;
         });
