@@ -50,6 +50,7 @@ public final class SegmentNode implements AutoCloseable {
   private final Cluster cluster;
   private final Refs refs;
   private final SegmentConfig config;
+  private final ListReader lists;
   private final Shelf shelf;
   private final Mender mender;
   private final BlockServer server;
@@ -72,6 +73,7 @@ public final class SegmentNode implements AutoCloseable {
     this.config = config;
     UUID database = cluster.database();
     SegmentClient client = new SegmentClient(host, cluster, refs);
+    lists = new ListReader(host, cluster, refs);
     shelf = new Shelf(host, database, config);
     mender = new Mender(host, database, config, shelf, client);
     server = new BlockServer(host, config, shelf, mender::damaged);
@@ -144,21 +146,27 @@ public final class SegmentNode implements AutoCloseable {
   /** The first list must come from a quorum, so that a restart never takes this node backwards. */
   private void poll() {
     if (polling.compareAndSet(false, true)) {
-      (shelf.keepers() == null ? refs.read(Keepers.REF) : refs.peek(Keepers.REF))
-          .thenCompose(this::adopt)
+      Keepers held = shelf.keepers();
+      (held == null ? confirmKeepers(0) : peekKeepers(held))
           .whenComplete((_, _) -> polling.set(false));
     }
   }
 
-  private CompletableFuture<Unit> confirmKeepers() {
-    return refs.read(Keepers.REF).thenCompose(this::adopt);
+  /** Only a quorum can tell a member that lags from a list that has gone back. */
+  private CompletableFuture<Unit> peekKeepers(Keepers held) {
+    return refs.peek(Keepers.REF)
+        .thenApply(ref -> Keepers.of(cluster, ref))
+        .thenCompose(seen -> ListReader.follows(seen, held) ? adopt(seen) : confirmKeepers(0));
   }
 
-  private CompletableFuture<Unit> adopt(RefReader.Ref ref) {
-    if (ref.version() <= shelf.keepersVersion()) {
+  private CompletableFuture<Unit> confirmKeepers(long seenVersion) {
+    return lists.read(shelf.keepers(), seenVersion).thenCompose(this::adopt);
+  }
+
+  private CompletableFuture<Unit> adopt(Keepers keepers) {
+    if (keepers.version() <= shelf.keepersVersion()) {
       return Unit.done();
     }
-    Keepers keepers = Keepers.of(cluster, ref);
     return shelf
         .adopt(keepers)
         .thenApply(newer -> {
@@ -172,7 +180,7 @@ public final class SegmentNode implements AutoCloseable {
 
   /** Catches up first with a caller that has seen a newer list. */
   private CompletableFuture<Unit> reach(long keepersVersion) {
-    return keepersVersion > shelf.keepersVersion() ? confirmKeepers() : Unit.done();
+    return keepersVersion > shelf.keepersVersion() ? confirmKeepers(keepersVersion) : Unit.done();
   }
 
   private RefReader.Ref keepersFor(long callersVersion) {
@@ -186,7 +194,7 @@ public final class SegmentNode implements AutoCloseable {
   }
 
   private CompletableFuture<Answers> read(Read read) {
-    return (read.confirm() ? confirmKeepers() : Unit.done())
+    return (read.confirm() ? confirmKeepers(0) : Unit.done())
         .thenCompose(_ -> server.read(read.ranges(), read.priority()))
         .thenApply(answers -> new Answers(keepersFor(read.keepersVersion()), answers));
   }

@@ -19,6 +19,11 @@ public final class MemoryRefs implements Refs {
     return CompletableFuture.completedFuture(refs.getOrDefault(name, Ref.ABSENT));
   }
 
+  /** Gives a ref an earlier value again, as a recovery may. */
+  public synchronized void putBack(String name, Ref earlier) {
+    refs.put(name, earlier);
+  }
+
   @Override
   public synchronized CompletableFuture<Boolean> compareAndSet(
       String name, long expectedVersion, byte[] bytes) {

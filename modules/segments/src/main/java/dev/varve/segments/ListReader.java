@@ -1,0 +1,83 @@
+package dev.varve.segments;
+
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
+import dev.varve.storage.Refs;
+import dev.varve.storage.segment.Keepers;
+import dev.varve.storage.segment.Keepers.Keeper;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the keeper list from a quorum, and mends it if a recovery has put it back.
+ *
+ * <p>Everybody takes only a higher version, and segments have moved by the lists that were lost. So
+ * the ref is written forward until it is past the lost version, with the keepers that it lacks.
+ */
+final class ListReader {
+  private static final Logger LOG = LoggerFactory.getLogger(ListReader.class);
+
+  private final Host host;
+  private final Cluster cluster;
+  private final Refs refs;
+
+  ListReader(Host host, Cluster cluster, Refs refs) {
+    this.host = host;
+    this.cluster = cluster;
+    this.refs = refs;
+  }
+
+  /**
+   * Returns the committed list, which is the held one or later, and of no version below one seen.
+   * Both must be from before this call, so that only a recovery can make the ref older than they.
+   */
+  CompletableFuture<Keepers> read(@Nullable Keepers held, long seenVersion) {
+    return committed()
+        .thenCompose(found -> {
+          boolean heldIsLost = held != null && !follows(found, held);
+          long lostVersion = Math.max(seenVersion, held == null ? 0 : held.version());
+          if (!heldIsLost && found.version() >= lostVersion) {
+            return CompletableFuture.completedFuture(found);
+          }
+          LOG.warn(
+              "{} restores the keeper list, which has gone back from version {} to {}",
+              host.name(),
+              lostVersion,
+              found.version());
+          List<Keeper> wanted = held != null && heldIsLost ? held.all() : List.of();
+          return host.spawn(() -> writePast(found, lostVersion, wanted));
+        });
+  }
+
+  /** Tells whether a list is the same as another, or may have come after it. */
+  static boolean follows(Keepers list, Keepers earlier) {
+    return list.version() > earlier.version()
+        || (list.version() == earlier.version() && list.all().equals(earlier.all()));
+  }
+
+  private Keepers writePast(Keepers found, long lostVersion, List<Keeper> wanted) {
+    Keepers current = found;
+    while (true) {
+      List<Keeper> members = new ArrayList<>(current.all());
+      for (Keeper keeper : wanted) {
+        if (current.named(keeper.name()).isEmpty()) {
+          members.add(keeper);
+        }
+      }
+      if (current.version() > lostVersion && members.equals(current.all())) {
+        return current;
+      }
+      byte[] next = current.next(members).toRef().bytes();
+      host.await(refs.compareAndSet(Keepers.REF, current.version(), next));
+      current = host.await(committed());
+    }
+  }
+
+  private CompletableFuture<Keepers> committed() {
+    return refs.read(Keepers.REF).thenApply(ref -> Keepers.of(cluster, ref));
+  }
+}

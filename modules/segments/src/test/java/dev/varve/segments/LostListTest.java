@@ -1,0 +1,92 @@
+package dev.varve.segments;
+
+import dev.varve.storage.RefReader;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.segment.Keepers;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A recovery puts the keeper list back, under nodes that have acted on a later one. */
+class LostListTest {
+  private final SegmentWorld w = new SegmentWorld(1, 3);
+  private final List<SegmentId> ids = w.fill(20);
+
+  private void settle() {
+    w.world.runFor(Duration.ofSeconds(30));
+  }
+
+  private void restartKeepers() {
+    for (String name : List.copyOf(w.hosts.keySet())) {
+      w.hosts.get(name).kill();
+      w.start(name);
+    }
+  }
+
+  private void moveAllAndLoseTheList() {
+    List.of("n3", "n4", "n5").forEach(w::add);
+    List.of("s0", "s1", "s2").forEach(w.admin::drain);
+    settle();
+    w.refs.putBack(Keepers.REF, RefReader.Ref.ABSENT);
+  }
+
+  @Test
+  void segmentsThatMovedUnderTheLostListAreFoundAfterARestart() {
+    moveAllAndLoseTheList();
+    settle();
+    restartKeepers();
+    settle();
+
+    ids.forEach(id -> w.check(w.staleReader("peer-" + id.shard()), id));
+    w.checkPlacement();
+  }
+
+  @Test
+  void aVersionThatIsGivenAgainIsNotTakenForTheLostOne() {
+    w.add("n3");
+    w.start("n4");
+    settle();
+    w.refs.putBack(Keepers.REF, RefReader.Ref.ABSENT);
+    w.admin.add("n4", SegmentWorld.address("n4"));
+    settle();
+
+    w.checkPlacement();
+  }
+
+  @Test
+  void aWriterThatAloneKnowsTheLostListGoesOn() {
+    w.add("n3");
+    w.admin.drain("n3");
+    settle();
+    w.put(100, 1);
+    w.refs.putBack(Keepers.REF, RefReader.Ref.ABSENT);
+    restartKeepers();
+    settle();
+
+    w.put(101, 2);
+    settle();
+    w.checkPlacement();
+  }
+
+  @Test
+  @ExpectedToFail("C107: nobody remembers the keepers that only the lost list named")
+  void segmentsAreFoundThoughEveryKeeperRestartedWithTheRecovery() {
+    moveAllAndLoseTheList();
+    restartKeepers();
+    settle();
+
+    ids.forEach(id -> w.check(w.staleReader("peer-" + id.shard()), id));
+  }
+
+  @Test
+  void forgottenKeepersStillHaveTheirSegmentsWhenTheyAreAddedAgain() {
+    moveAllAndLoseTheList();
+    restartKeepers();
+    settle();
+    List.of("n3", "n4", "n5").forEach(name -> w.admin.add(name, SegmentWorld.address(name)));
+    settle();
+
+    w.checkPlacement();
+  }
+}
