@@ -19,7 +19,7 @@ sent only once it is full. `ImportOrder` also reads 65,536 transactions past the
 
 None was built. The batches could be sent when a reader of the pipe, on a thread of its own, finds it quiet, so that each stage goes on with
 what it has after a short wait. The look ahead cannot be cut short
-without saving inserted transactions out of order, for good, within the limit that the manual states. The manual now tells of the wait.
+without saving inserted transactions out of order, for good, within the limit that the manual states.
 
 ## Cost
 
