@@ -454,6 +454,7 @@ components:
         entity: { $ref: "#/components/schemas/Entity" }
         transactions: { type: array, items: { $ref: "#/components/schemas/T" }, description: In place of an entity. }
         since: { type: integer, format: int64, description: The size of an earlier checkpoint. }
+        sinceRoot: { type: string, description: "That checkpoint's hash, its third line. Past a fork, it serves in place of db for since." }
         asOf: { $ref: "#/components/schemas/Moment" }
         minT: { $ref: "#/components/schemas/MinT" }
         sync: { $ref: "#/components/schemas/Sync" }

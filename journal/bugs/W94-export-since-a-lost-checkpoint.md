@@ -14,17 +14,18 @@ Only the checkpoint's size is sent, and nothing looked at whose it was.
 
 ## Fix
 
-For another database's checkpoint, the command checks the proof against its hash, and gives `lost-history` if that fails. HTTP and Java still answer for a bare size,
-as does the command after a `recover`, which keeps the checkpoints' origin. Such a proof cannot pass a check against the lost checkpoint.
+The peer checks `since` like any other number, so a bare size past the fork is `lost-history` in HTTP, in Java and in the command. A request may also carry the
+checkpoint's hash, `sinceRoot`. If that is this log's at that size, no `db` is needed, so auditors' own routine works as before. Origins are not compared, since
+a `recover` keeps them.
 
 ## Tried and failed
 
-Refusing the size like any bare number past the fork. That also refuses the restored database's own checkpoints, which the manual's routine for auditors gives with no `db`.
+Refusing the size alone, which also refuses the restored database's own checkpoints. Checking the proof in the command, which missed HTTP, Java and a `recover`.
 
 ## Cost
 
-The command parses the export. Not measured.
+A new optional field. On a forked database, one more hash is read, and the command asks twice. Not measured. An earlier release's command needs `--db` there.
 
 ## Tests
 
-`StoresTest`.
+`RestoredNumbersTest` and `StoresTest`. A recovered database was not run: the first test gives a lost checkpoint the same origin.

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -120,25 +121,15 @@ final class Evidence {
       put("since", kept == null ? null : kept.size());
       putMoment("asOf", asOf);
       put("sync", !fields.containsKey("asOf"));
-      Client.Answer answer = post(client, "/v1/export");
-      if (kept != null) {
-        checkNotLost(kept, Export.fromJson(answer.body()));
-      }
-      return answer;
-    }
-
-    /** The call takes only a size, which past a fork is that of another history here. */
-    private static void checkNotLost(Checkpoint kept, Export export) {
       try {
-        if (!kept.origin().equals(export.checkpoint().origin())) {
-          export.checkExtends(kept);
-        }
+        return post(client, "/v1/export");
       } catch (VarveException e) {
-        throw new VarveException(
-            ErrorCode.LOST_HISTORY,
-            "the checkpoint at t = %d is of %s, whose history up to there is not this database's"
-                .formatted(kept.size(), kept.origin()),
-            e);
+        if (kept == null || e.code() != ErrorCode.LOST_HISTORY) {
+          throw e;
+        }
+        // Only a peer that doubts the size needs the hash, and earlier releases refuse the field.
+        put("sinceRoot", Base64.getEncoder().encodeToString(kept.root().bytes()));
+        return post(client, "/v1/export");
       }
     }
   }

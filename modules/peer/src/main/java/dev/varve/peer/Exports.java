@@ -11,6 +11,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
+import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
@@ -84,6 +85,10 @@ final class Exports {
   /** Leaves the caller time to say which notaries were silent. */
   private Duration beforeDeadline(Duration timeout) {
     return Duration.ofNanos(Math.clamp(host.timeLeftNs() / 20 * 19, 0, timeout.toNanos()));
+  }
+
+  Hash root(long size) {
+    return tree.root(size);
   }
 
   Export export(Db db, ExportRequest request) {

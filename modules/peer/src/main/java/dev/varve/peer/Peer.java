@@ -28,6 +28,7 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
+import dev.varve.model.merkle.Hash;
 import dev.varve.model.text.Edn;
 import dev.varve.peer.relayed.RelayFollower;
 import dev.varve.query.Datalog;
@@ -249,7 +250,26 @@ public final class Peer implements Connection {
     // An auditor is told that the log is too short only if it is, and not if this peer lags.
     boolean isCut = basis.asOfT() != null || basis.asOfInstant() != null;
     long t = db(isCut || named <= follower.position().t() ? basis : basis.synced()).t();
+    checkSince(basis, request, t, isCut);
     return exports.export(follower.view().db().asOf(t), request);
+  }
+
+  /** A checkpoint's size is a number like any other, unless its hash shows it to be of this log. */
+  private void checkSince(Basis basis, ExportRequest request, long t, boolean isCut) {
+    Long since = request.since();
+    Hash root = request.sinceRoot();
+    if (since == null || since < 0) {
+      return;
+    }
+    // Past a cut, the size is refused as too large, whoever's it is.
+    boolean needsNoIdentity =
+        root != null
+            && basis.database() == null
+            && !info().forks().isEmpty()
+            && (since > t ? isCut : root.equals(exports.root(since)));
+    if (!needsNoIdentity) {
+      bases.numbering.checked(since, basis.database());
+    }
   }
 
   @Override

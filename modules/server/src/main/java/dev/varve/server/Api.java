@@ -91,7 +91,15 @@ final class Api {
         read("POST", "/v1/diff", this::diff, "entity", "from", "to"),
         read("GET", "/v1/schema", this::schema, "asOf"),
         read("GET", "/v1/checkpoint", this::checkpoint, "asOf"),
-        read("POST", "/v1/export", this::export, "entity", "transactions", "since", "asOf"),
+        read(
+            "POST",
+            "/v1/export",
+            this::export,
+            "entity",
+            "transactions",
+            "since",
+            "sinceRoot",
+            "asOf"),
         read("GET", "/v1/log", this::log, "from", "to", "limit"));
   }
 
@@ -368,7 +376,9 @@ final class Api {
     if (entity == null && transactions.isEmpty() && since < 0) {
       throw VarveException.invalid("an export needs an entity, transactions or since");
     }
-    ExportRequest wanted = new ExportRequest(entity, transactions, since < 0 ? null : since);
+    ExportRequest wanted =
+        new ExportRequest(
+            entity, transactions, since < 0 ? null : since, request.hash("sinceRoot"));
     return exports.reply(() -> peer.get().export(toSign(request), wanted));
   }
 

@@ -9,11 +9,13 @@ import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Hash;
 import dev.varve.query.Datalog;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +154,15 @@ final class Request {
       case String text -> text;
       default -> throw wrong(name, "a string");
     };
+  }
+
+  @Nullable Hash hash(String name) {
+    String text = text(name);
+    try {
+      return text == null ? null : new Hash(Base64.getDecoder().decode(text));
+    } catch (IllegalArgumentException | VarveException e) {
+      throw wrong(name, "a hash in base64, as on a checkpoint's third line");
+    }
   }
 
   boolean flag(String name) {

@@ -18,10 +18,13 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
+import dev.varve.model.merkle.Checkpoint;
+import dev.varve.model.merkle.Hash;
 import dev.varve.node.Embedded;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -76,6 +79,7 @@ class RestoredNumbersTest {
         "diff 'entity': ['claim/number', 'C-1'], 'from': T",
         "diff 'entity': ['claim/number', 'C-1'], 'from': 1, 'to': T",
         "export 'transactions': [T]",
+        "export 'since': T",
         "transact 'data': [['db/unchangedSince', ['claim/number', 'new-0'], T]]"
       })
   void aCallNeedsThisDatabasesIdentity(String call) {
@@ -238,6 +242,27 @@ class RestoredNumbersTest {
           .isInstanceOfSatisfying(
               VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST_HISTORY));
     }
+  }
+
+  @Test
+  void aCheckpointsHashTellsWhoseItIs() {
+    Checkpoint own = varve.checkpoint(Basis.NEWEST.asOf(varve.bookmark(t)));
+    // A recovery keeps the origin.
+    Checkpoint lost = new Checkpoint(own.origin(), t, Hash.EMPTY, own.signatures());
+
+    varve.export(Basis.NEWEST, ExportRequest.consistency(own)).checkExtends(own);
+    assertThatThrownBy(() -> varve.export(Basis.NEWEST, ExportRequest.consistency(lost)))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST_HISTORY));
+    http.ok("export", since(own));
+    assertThat(http.post("export", since(lost)).outcome()).isEqualTo("410 lost-history");
+    assertThat(http.post("export", "{'since': 1, 'sinceRoot': '?'}").outcome())
+        .isEqualTo("400 invalid");
+  }
+
+  private static String since(Checkpoint kept) {
+    return "{'since': %d, 'sinceRoot': '%s'}"
+        .formatted(kept.size(), Base64.getEncoder().encodeToString(kept.root().bytes()));
   }
 
   @Test
