@@ -18,9 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +33,9 @@ public final class Notary {
 
   private record Asked(long t, CompletableFuture<Checkpoint> reply) {}
 
-  private final Queue<Asked> asked = new ConcurrentLinkedQueue<>();
+  /** Those who wait for the next turn, which the first of them has taken. */
+  private final List<Asked> asked = new ArrayList<>();
+
   private final Supplier<SigningKey> key;
   private final TreeReader tree;
   private final SignedSoFar signed;
@@ -90,27 +90,27 @@ public final class Notary {
     return key;
   }
 
-  private CompletableFuture<Checkpoint> checkpoint(long t) {
+  private synchronized CompletableFuture<Checkpoint> checkpoint(long t) {
+    if (asked.size() >= Turns.MAX_WAITING) {
+      throw checkpoints.tooMany();
+    }
     Asked ask = new Asked(t, new CompletableFuture<>());
     asked.add(ask);
-    try {
+    if (asked.size() == 1) {
       checkpoints.take(this::signAsked);
-    } catch (VarveException e) {
-      asked.remove(ask);
-      throw e;
     }
     return ask.reply();
   }
 
+  private synchronized List<Asked> takeAsked() {
+    List<Asked> batch = List.copyOf(asked);
+    asked.clear();
+    return batch;
+  }
+
   /** All who wait share one turn, since its two words with the other notaries may be slow. */
   private Unit signAsked() {
-    List<Asked> batch = new ArrayList<>();
-    for (Asked ask; (ask = asked.poll()) != null; ) {
-      batch.add(ask);
-    }
-    if (batch.isEmpty()) {
-      return Unit.UNIT;
-    }
+    List<Asked> batch = takeAsked();
     try {
       signed.swap();
       Map<Long, Checkpoint> made = new HashMap<>();

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs a notary's tasks one at a time, and refuses more once too many wait. */
 final class Turns {
-  private static final int MAX_WAITING = 64;
+  static final int MAX_WAITING = 64;
 
   private final Host host;
   private final String what;
@@ -24,12 +24,16 @@ final class Turns {
 
   synchronized <T> CompletableFuture<T> take(Callable<T> task) {
     if (waiting.get() >= MAX_WAITING) {
-      throw new VarveException(
-          ErrorCode.OVERLOADED, host.name() + " has too many " + what + " to sign");
+      throw tooMany();
     }
     waiting.incrementAndGet();
     CompletableFuture<T> done = last.thenCompose(_ -> host.spawnHeavy(what, task));
     last = done.handle((_, _) -> waiting.decrementAndGet());
     return done;
+  }
+
+  VarveException tooMany() {
+    return new VarveException(
+        ErrorCode.OVERLOADED, host.name() + " has too many " + what + " to sign");
   }
 }
