@@ -36,6 +36,9 @@ public final class Indexer implements AutoCloseable {
   /** An indexer that cannot flush for so many leases stops renewing, in case a standby can. */
   private static final int STALL_LEASES = 10;
 
+  /** An indexer that has been out of touch with the catalog for this long is failing. */
+  private static final Duration MOST_SILENCE = Duration.ofSeconds(10);
+
   private final Host host;
   private final List<Address> others;
   private final LogStore log;
@@ -51,6 +54,7 @@ public final class Indexer implements AutoCloseable {
   private volatile boolean closed;
   private volatile @Nullable Term term;
   private volatile boolean elected;
+  private volatile long reachedNs;
 
   private Indexer(
       Host host,
@@ -67,6 +71,8 @@ public final class Indexer implements AutoCloseable {
     this.config = config;
     workshop = new Workshop(host, log, store, config);
     beat = config.timing().lease().dividedBy(4);
+    reachedNs = host.nowNs();
+    host.metrics().watch(this::trouble);
     host.metrics().gauge("indexer_active", "1 if this indexer is active", () -> active() ? 1 : 0);
     gauge("indexer_epoch", "The epoch of the active indexer", c -> c.lease().epoch());
     gauge("indexer_indexed_t", "The last indexed transaction", c -> c.root().indexed().t());
@@ -112,6 +118,13 @@ public final class Indexer implements AutoCloseable {
     }
   }
 
+  private @Nullable String trouble() {
+    return host.nowNs() - reachedNs > MOST_SILENCE.toNanos()
+        ? "the log group has not served it for over %d s, and so it cannot index"
+            .formatted(MOST_SILENCE.toSeconds())
+        : null;
+  }
+
   private void gauge(String name, String help, ToLongFunction<Catalog> figure) {
     host.metrics()
         .gauge(
@@ -147,6 +160,7 @@ public final class Indexer implements AutoCloseable {
       Duration rest = seenVersion == 0 ? config.timing().poll() : beat;
       try {
         RefReader.Ref ref = host.await(refs.read(Catalog.REF));
+        reachedNs = host.nowNs();
         Catalog.Lease lease = Catalog.decode(ref).lease();
         // A lease in this node's own name, found at start, is left from its last life.
         boolean vacant =
@@ -237,6 +251,7 @@ public final class Indexer implements AutoCloseable {
           } else {
             current.endIfReplaced();
           }
+          reachedNs = host.nowNs();
           return beat;
         });
     current.repeat("reading the log", flusher::step);

@@ -56,6 +56,22 @@ class IndexerTest {
   }
 
   @Test
+  void anIndexerThatIsCutOffFromStorageSaysSo() {
+    List<Rig.Node> nodes = List.of(rig.start("a"), rig.start("b"));
+    world.runFor(Duration.ofSeconds(11));
+    assertThat(nodes).filteredOn(node -> node.indexer().active()).hasSize(1);
+    nodes.forEach(node -> assertThat(node.host().metrics().troubles()).isEmpty());
+
+    world.network().partition(List.of("a", "b"), List.of(rig.server.name()));
+    world.runFor(Duration.ofSeconds(11));
+    nodes.forEach(node -> assertThat(node.host().metrics().troubles()).hasSize(1));
+
+    world.network().heal();
+    world.runFor(Duration.ofSeconds(10));
+    nodes.forEach(node -> assertThat(node.host().metrics().troubles()).isEmpty());
+  }
+
+  @Test
   void largeRunsAreMergedToo() {
     rig.start("a");
     trickle(200);
