@@ -71,6 +71,7 @@ final class Secrets {
                 .formatted(dir.authorityCertificate()));
         return 0;
       }
+      hosts.forEach(CertificateAuthority::checkHost);
       Path pem = dir.credentials(name);
       CertificateAuthority authority = CertificateAuthority.load(dir.credentials("authority"));
       if (!revoke && !replace) {

@@ -111,6 +111,17 @@ class DirectoryTest {
   }
 
   @Test
+  void aMalformedHostIsRefusedBeforeAnythingIsRevoked() throws Exception {
+    varve.ok("credentials", "kept", "--host", "*.db.example,peer_1,10.0.0.1,::1");
+    String present = Revocations.entry(Credentials.load(dir.credentials("kept")));
+    for (String host : List.of("", "https://db.example:8443")) {
+      assertThat(varve.run("credentials", "kept", "--replace", "--host", host).err())
+          .contains("is not a host");
+    }
+    assertThat(new AccessFiles(dir).read().revokedCertificates()).doesNotContain(present);
+  }
+
+  @Test
   void anOlderCopyRevokesWhatHasReplacedItsCredentials() throws Exception {
     varve.ok("credentials", "app");
     Shell older = copy(home, "before-replace");

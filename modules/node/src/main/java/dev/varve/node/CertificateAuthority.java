@@ -80,6 +80,17 @@ public final class CertificateAuthority {
     write(own, pem);
   }
 
+  /** Refuses what no HTTPS client could match: anything but an IP address or a name in the DNS. */
+  public static void checkHost(String host) {
+    if (!IPAddress.isValidIPv4(host)
+        && !IPAddress.isValidIPv6(host)
+        && !host.matches("(\\*\\.)?[\\w-]+(\\.[\\w-]+)*\\.?")) {
+      throw VarveException.invalid(
+          "\"%s\" is not a host: give a name such as db.example, in ASCII, or an IP address, with no port"
+              .formatted(host));
+    }
+  }
+
   /**
    * Makes new credentials.
    *
