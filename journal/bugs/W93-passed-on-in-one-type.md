@@ -25,6 +25,9 @@ keyword that named it.
 Two forms are left, and still lose rows: a rule that gives stored or computed values too, and a variable that is passed on and matched inside one rule
 of which it is a parameter. Both need to know of each row's value where it came from. Until then, bind the value in `:in`.
 
+A model that tested this fix found a third form: a data pattern with a fixed attribute on that variable, in the same body, turns off both the fix and the refusal, as in
+`[(first ?p) ?k] [?c :claim/cause ?k] [_ :claim/label ?k]`. The fix also caused C115.
+
 ## Cost
 
 Such a call or rule runs before the clauses that share its variable. Not measured.

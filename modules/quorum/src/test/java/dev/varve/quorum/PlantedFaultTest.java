@@ -1,7 +1,7 @@
 package dev.varve.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.varve.model.VarveException;
 import dev.varve.quorum.Protocol.Report;
@@ -34,10 +34,19 @@ class PlantedFaultTest {
   /** Members that have kept nothing at all do not vote, so this shows as a run that stalls. */
   @Test
   void syncsThatNeverDoAnything() {
-    assertThatThrownBy(() ->
-            LongStream.range(0, 100)
-                .forEach(n -> SimulationTest.simulate(6 * n, host -> syncingFor(0, host))))
-        .isInstanceOfAny(AssertionError.class, VarveException.class);
+    long seed =
+        LongStream.range(0, 100)
+            .map(n -> 6 * n)
+            .filter(PlantedFaultTest::failsWithoutSyncs)
+            .findFirst()
+            .orElseThrow();
+    SimulationTest.simulate(seed, host -> host);
+  }
+
+  private static boolean failsWithoutSyncs(long seed) {
+    Throwable failure =
+        catchThrowable(() -> SimulationTest.simulate(seed, host -> syncingFor(0, host)));
+    return failure instanceof AssertionError || failure instanceof VarveException;
   }
 
   @Test
