@@ -25,7 +25,7 @@ is about to fetch or sort. All holds share 80 MiB, in which a layer counts once 
 and finds no room is `overloaded`, never `too-large`, since a history grows with later facts. Two threads at a time decode an entity of over 128 KiB. A scan of many entities passes a list
 of over 2 MiB to `LongList`, where it buffered up to two million values. A database that a peer has let go of empties its caches, since a slow scan may keep it.
 
-Not counted: what a Java iterator holds between two steps, the unindexed facts that such an iterator keeps from being dropped, and all but the largest scan of one query. The sizes of blocks are guessed,
+C117 deals with what an iterator holds between two steps. Not counted: all but the largest scan of one query. The sizes of blocks are guessed,
 since no directory records them.
 
 ## Tried and failed

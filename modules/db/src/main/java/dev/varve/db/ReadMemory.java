@@ -6,6 +6,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Room;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -29,6 +30,7 @@ public final class ReadMemory {
   final HeldHistories histories;
 
   final Turnstile decoding = new Turnstile();
+  final Room largeSteps = new Room(2);
 
   private final long readBytes;
   private final LongAdder refusals;

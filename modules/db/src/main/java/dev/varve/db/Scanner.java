@@ -288,19 +288,21 @@ public final class Scanner {
 
   /** Narrows a scan as far as it can be without losing a datom or anything after it. */
   private static Scan startingAt(Datom datom, Scan scan) {
-    if (scan.index() == Index.EAVT
-        || scan.index() == Index.AEVT
-        || (scan.a() != Scan.ANY && scan.soleValue() != null)) {
+    if (isByEntity(scan)) {
       return scan.entities(datom.e(), scan.lastE());
     }
-    return scan.index() == Index.AVET
-        ? new Scan(
-            Index.AVET,
-            scan.a(),
-            scan.firstE(),
-            scan.lastE(),
-            new Scan.Bound(datom.v(), true),
-            scan.to())
-        : scan;
+    return scan.index() == Index.AVET ? fromValue(datom.v(), scan) : scan;
+  }
+
+  /** Tells whether the entities of a scan's datoms only rise. */
+  static boolean isByEntity(Scan scan) {
+    return scan.index() == Index.EAVT
+        || scan.index() == Index.AEVT
+        || (scan.a() != Scan.ANY && scan.soleValue() != null);
+  }
+
+  static Scan fromValue(Object v, Scan scan) {
+    return new Scan(
+        scan.index(), scan.a(), scan.firstE(), scan.lastE(), new Scan.Bound(v, true), scan.to());
   }
 }

@@ -297,6 +297,18 @@ public final class Snapshot implements Db {
     return changes.iterator();
   }
 
+  /**
+   * Streams a scan for a caller who may leave it at any step. Between steps it holds nothing that
+   * the collector cannot take.
+   *
+   * @param open reads a part of the scan from this value
+   */
+  public Iterator<Datom> resumable(Scan scan, Function<Scan, Iterator<Datom>> open) {
+    return spansAttributes(scan)
+        ? Datoms.concat(byAttribute(scan), one -> resumable(one, open))
+        : new Resumable(source, scan, open);
+  }
+
   @Override
   public long estimate(Scan scan) {
     if (spansAttributes(scan)) {

@@ -9,7 +9,9 @@ import dev.varve.memstore.MemorySegments;
 import dev.varve.model.Frame;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -17,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class RealStorage {
   final MemorySegments segments = new MemorySegments();
 
+  Runnable beforeRead = () -> {};
   private final Host host;
   private final RunConfig config;
   private final RunWriter writer;
@@ -33,7 +36,10 @@ public final class RealStorage {
 
   /** Opens a database that has nothing cached, not even blocks. */
   public TieredDb open(DbConfig dbConfig) {
-    RunOpener cold = new RunOpener(host, segments, config);
+    SegmentReader watched =
+        (requests, priority) ->
+            Unit.done().thenRun(beforeRead).thenCompose(_ -> segments.read(requests, priority));
+    RunOpener cold = new RunOpener(host, watched, config);
     return new TieredDb(
         host,
         host.await(cold.open(List.copyOf(runs))),

@@ -3,9 +3,14 @@ package dev.varve.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Connection;
 import dev.varve.api.Query;
+import dev.varve.db.DbConfig;
+import dev.varve.model.Index;
+import dev.varve.peer.PeerConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -67,5 +72,29 @@ class BuiltValuesTest {
     assertThat(days)
         .containsExactlyInAnyOrderElementsOf(
             IntStream.range(100, 140).mapToObj(i -> (long) i).toList());
+  }
+
+  @Test
+  void theEntitiesThatReferToOneCount(@TempDir Path directory) {
+    PeerConfig usual = PeerConfig.defaults();
+    DbConfig small = new DbConfig(1 << 20, 1 << 20, 1 << 18, 1 << 15, 1 << 14, 128 << 10);
+    try (Connection varve =
+        Embedded.open(
+            directory,
+            NodeConfig.embedded(),
+            new PeerConfig(small, usual.runs(), usual.feed(), usual.connectTimeout()))) {
+      varve.transact(Claims.SCHEMA);
+      varve.transact("[{:desk/name \"head\"}]");
+      List<String> head = List.of("desk/name", "head");
+      List<?> claims = Collections.nCopies(2000, Map.of("claim/adjuster", head));
+      varve.transact(claims);
+      assertThat((List<?>) varve.db().entity(head).get("claim/_adjuster")).hasSize(2000);
+
+      varve.transact(claims);
+      varve.transact(claims);
+      assertThatThrownBy(() -> varve.db().entity(head).get("claim/_adjuster"))
+          .hasMessageContaining("this read needs over");
+      assertThat(varve.db().datoms(Index.VAET, head)).hasSize(6000);
+    }
   }
 }

@@ -80,11 +80,30 @@ final class LargeCalls {
       docs = load(varve);
     }
     try (Connection varve = Embedded.open(Path.of(args[0]), eager, PeerConfig.defaults())) {
+      leaveIteratorsOpen(varve, docs);
       KINDS.forEach((name, call) -> {
         long startNs = System.nanoTime();
         crowd(docs, name, doc -> call.applyAsLong(varve, doc));
         System.out.println(name + ": " + Duration.ofNanos(System.nanoTime() - startNs));
       });
+    }
+  }
+
+  /** Takes one step in each of many scans of the largest values, and then finishes some of them. */
+  private static void leaveIteratorsOpen(Connection varve, List<Doc> docs) {
+    List<Doc> largest = docs.stream().filter(doc -> doc.type() == ValueType.BYTES).toList();
+    List<Iterator<Fact>> open = new ArrayList<>();
+    for (int i = 0; i < CROWD; i++) {
+      open.add(db(varve).datoms(Index.AEVT, largest.getFirst().attribute()).iterator());
+      patiently(open.getLast()::next);
+    }
+    List<Long> rest = largest.stream().skip(1).map(Doc::e).toList();
+    for (Iterator<Fact> facts : List.of(open.getFirst(), open.getLast())) {
+      List<Long> seen = new ArrayList<>();
+      patiently(() -> facts.forEachRemaining(fact -> seen.add(fact.e())));
+      if (!seen.equals(rest)) {
+        throw new AssertionError("a scan went on with " + seen + ", not " + rest);
+      }
     }
   }
 

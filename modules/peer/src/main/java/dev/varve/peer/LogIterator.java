@@ -13,6 +13,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Room;
 import dev.varve.runtime.Unit;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +43,16 @@ final class LogIterator implements Iterator<Transaction> {
   private final UUID database;
   private final Schema schema;
   private final long lastT;
-  private final Deque<Frame> fetched = new ArrayDeque<>();
+
+  /** Nothing counts these between steps, so the collector may take them. */
+  private SoftReference<@Nullable Deque<Frame>> fetched = new SoftReference<>(null);
+
   private long afterT;
   private long givenBytes;
   private int readBytes = FIRST_READ_BYTES;
 
   /** Outlasts a step that runs out of time, so that asking again does not start it afresh. */
-  private @Nullable CompletableFuture<Batch> reading;
+  private SoftReference<@Nullable CompletableFuture<Batch>> reading = new SoftReference<>(null);
 
   /** Takes a schema that is as new as {@code lastT}. */
   LogIterator(
@@ -77,10 +82,12 @@ final class LogIterator implements Iterator<Transaction> {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    if (fetched.isEmpty()) {
-      TimeLimit.usual(host).read(this::fetch);
+    Deque<Frame> frames = fetched.get();
+    if (frames == null || frames.isEmpty()) {
+      frames = TimeLimit.usual(host).read(this::fetch);
+      fetched = new SoftReference<>(frames);
     }
-    Frame frame = fetched.removeFirst();
+    Frame frame = frames.removeFirst();
     afterT = frame.t();
     givenBytes += frame.bytes().length;
     return new Transaction(
@@ -117,21 +124,22 @@ final class LogIterator implements Iterator<Transaction> {
    * restarting has nothing for now.
    */
   private Deque<Frame> fetch() {
-    while (fetched.isEmpty()) {
-      CompletableFuture<Batch> read = reading != null ? reading : start();
-      reading = read;
+    Deque<Frame> frames = new ArrayDeque<>();
+    while (frames.isEmpty()) {
+      CompletableFuture<Batch> read = Objects.requireNonNullElseGet(reading.get(), this::start);
+      reading = new SoftReference<>(read);
       host.await(read.handle((_, _) -> Unit.UNIT));
-      reading = null;
+      reading.clear();
       String why = "no storage node that answers has transaction " + (afterT + 1);
       try {
-        fetched.addAll(host.await(read).frames());
+        frames.addAll(host.await(read).frames());
       } catch (VarveException e) {
         if (e.code() != ErrorCode.UNAVAILABLE) {
           throw e;
         }
         why = e.getMessage();
       }
-      if (fetched.isEmpty()) {
+      if (frames.isEmpty()) {
         if (host.timeLeftNs() < TIME_FOR_A_TRY.toNanos()) {
           throw new VarveException(ErrorCode.UNAVAILABLE, why);
         }
@@ -139,6 +147,6 @@ final class LogIterator implements Iterator<Transaction> {
       }
     }
     readBytes = Math.min(MAX_READ_BYTES, readBytes * 4);
-    return fetched;
+    return frames;
   }
 }

@@ -41,11 +41,9 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Objects;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.UUID;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -465,17 +463,37 @@ final class PeerDatabase implements Database {
     if (narrowed.t() != null) {
       reached(numbering().checked(narrowed.t(), shared.numbersFrom()));
     }
-    Db db = db();
+    Snapshot db = (Snapshot) db();
     return () -> {
       // Each datom that is passed over is a step too, since there may be any number of those.
       Iterator<Datom> datoms =
-          time.steps(
-              () -> history ? db.history(narrowed.scan(), sinceT) : db.scan(narrowed.scan()));
-      return StreamSupport.stream(
-              Spliterators.spliteratorUnknownSize(datoms, Spliterator.ORDERED), false)
-          .filter(datom -> datom.t() > sinceT && narrowed.admits(datom))
-          .map(datom -> Rows.fact(db.schema(), datom))
-          .iterator();
+          time.steps(() ->
+              db.resumable(
+                  narrowed.scan(), part -> history ? db.history(part, sinceT) : db.scan(part)));
+      // A stream's iterator would keep the last fact, which may be large.
+      return new Iterator<>() {
+        private @Nullable Fact due;
+
+        @Override
+        public boolean hasNext() {
+          while (due == null && datoms.hasNext()) {
+            Datom datom = datoms.next();
+            due =
+                datom.t() > sinceT && narrowed.admits(datom) ? Rows.fact(db.schema(), datom) : null;
+          }
+          return due != null;
+        }
+
+        @Override
+        public Fact next() {
+          if (!hasNext()) {
+            throw new NoSuchElementException();
+          }
+          Fact next = Objects.requireNonNull(due);
+          due = null;
+          return next;
+        }
+      };
     };
   }
 }

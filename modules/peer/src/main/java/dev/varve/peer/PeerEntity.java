@@ -1,6 +1,7 @@
 package dev.varve.peer;
 
 import dev.varve.api.Entity;
+import dev.varve.db.Allowance;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
 import dev.varve.model.Coercion;
@@ -14,12 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link Entity} that reads its database value on each call. */
 record PeerEntity(Db db, PeerDatabase.Lineage lineage, TimeLimit time, long id) implements Entity {
+  /** With its place in a list. */
+  private static final int HEAP_BYTES = 48;
+
   @Override
   public @Nullable Object get(Object attribute) {
-    return time.<@Nullable Object>read(() -> read(attribute));
+    return time.<@Nullable Object>read(() -> {
+      try (Allowance allowance = db.allowance()) {
+        return read(attribute, allowance);
+      }
+    });
   }
 
-  private @Nullable Object read(Object attribute) {
+  private @Nullable Object read(Object attribute, Allowance allowance) {
     Keyword name = (Keyword) Coercion.to(ValueType.KEYWORD, attribute);
     if (name.text().equals("db/id")) {
       return id;
@@ -30,16 +38,22 @@ record PeerEntity(Db db, PeerDatabase.Lineage lineage, TimeLimit time, long id) 
     if (known == null) {
       return null;
     }
+    Db counted = time.host().await(db.pinned(List.of(), new int[0], allowance));
     List<Object> values = new ArrayList<>();
     if (reverse) {
       if (!known.isRef()) {
         throw VarveException.invalid(
             name + " follows " + known.ident() + " backwards, but that is not a ref");
       }
-      db.scan(Scan.refsTo(id, known.id()))
-          .forEachRemaining(datom -> values.add(new PeerEntity(db, lineage, time, datom.e())));
+      counted
+          .scan(Scan.refsTo(id, known.id()))
+          .forEachRemaining(datom -> {
+            allowance.take(HEAP_BYTES);
+            values.add(new PeerEntity(db, lineage, time, datom.e()));
+          });
     } else {
-      db.facts(id, known.id())
+      counted
+          .facts(id, known.id())
           .forEach(datom -> values.add(known.isRef() ? target((Long) datom.v()) : datom.v()));
     }
     boolean several = reverse ? !known.component() : known.many();
