@@ -62,6 +62,8 @@ import org.slf4j.event.Level;
 final class Exchange extends ChannelInboundHandlerAdapter {
   /** The events that ask a connection to close. */
   enum Stop {
+    /** It still takes a request that may be on its way, whose reply says that it is the last. */
+    WHEN_QUIET,
     WHEN_ANSWERED,
     /** Its call, if it has one, fails. */
     NOW
@@ -106,6 +108,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private Format replyFormat = Format.JSON;
   private HttpVersion version = HttpVersion.HTTP_1_1;
   private boolean keepAlive;
+  private boolean stopping;
   private boolean moreToCome;
   private boolean inputEnded;
 
@@ -193,9 +196,12 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof Stop when) {
+    if (event == Stop.WHEN_QUIET) {
+      stopping = true;
+      closeWhenQuiet(context);
+    } else if (event instanceof Stop when) {
       keepAlive = false;
-      if (running == null && !sending && !moreToCome) {
+      if (isIdle()) {
         close(context);
       } else if (when == Stop.NOW && running != null) {
         fail(context, stopped(running.call()));
@@ -211,6 +217,21 @@ final class Exchange extends ChannelInboundHandlerAdapter {
         && !idle.isFirst()
         && (moreToCome || sending || (running == null && decoder.isWithinHead()))) {
       close(context);
+    }
+  }
+
+  private boolean isIdle() {
+    return running == null && !sending && !moreToCome;
+  }
+
+  /** A client that has just connected, or just had a reply, may be about to send. */
+  private void closeWhenQuiet(ChannelHandlerContext context) {
+    long leftNs =
+        calls.config.grace().toNanos() - (isIdle() ? System.nanoTime() - quietSinceNs : 0);
+    if (leftNs <= 0) {
+      close(context);
+    } else if (context.channel().isOpen()) {
+      context.executor().schedule(() -> closeWhenQuiet(context), leftNs, TimeUnit.NANOSECONDS);
     }
   }
 
@@ -575,6 +596,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   }
 
   private HttpHeaders headers(Response response, @Nullable String allow) {
+    keepAlive &= !stopping;
     HttpHeaders headers = OWN_HEADERS.newHeaders();
     headers.set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
     if (!keepAlive || !version.isKeepAliveDefault()) {

@@ -10,16 +10,19 @@ import dev.varve.runtime.Role;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -27,8 +30,12 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -40,9 +47,13 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's HTTP port: health and metrics and, on a peer, the calls of the database. */
 public final class Server implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
   /** How long the calls in progress may go on once the server is closed. */
   public static final Duration PATIENCE = Duration.ofSeconds(15);
 
@@ -80,7 +91,9 @@ public final class Server implements AutoCloseable {
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final EventLoopGroup threads;
   private final Map<EventExecutor, Lobby> lobbies = new HashMap<>();
+  private final ServerSocketChannel socket;
   private final Channel listener;
+  private final Exchange.Stop firstStop;
   private final Startup startup;
   private final Wakefulness awake = new Wakefulness(System::nanoTime);
 
@@ -140,10 +153,17 @@ public final class Server implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
     threads.forEach(thread -> lobbies.put(thread, new Lobby(Lobby.SERVER_BYTES / threadCount)));
+    this.firstStop = reads == null ? Exchange.Stop.WHEN_ANSWERED : Exchange.Stop.WHEN_QUIET;
+    try {
+      this.socket = ServerSocketChannel.open();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ChannelFactory<ServerChannel> listening = () -> new NioServerSocketChannel(socket);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
-            .channel(NioServerSocketChannel.class)
+            .channelFactory(listening)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
@@ -194,10 +214,36 @@ public final class Server implements AutoCloseable {
     if (threads.isShuttingDown()) {
       return;
     }
-    listener.close().awaitUninterruptibly();
-    stop(Exchange.Stop.WHEN_ANSWERED, patience);
+    stopListening();
+    stop(firstStop, patience);
     stop(Exchange.Stop.NOW, LAST_WORD);
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /**
+   * Closing a port resets the connections that wait to be accepted, and a port that a selector
+   * watches closes only at its next turn. So it is taken from the selector first, and closed in the
+   * same breath as its last connection is accepted.
+   */
+  private void stopListening() {
+    listener.deregister().awaitUninterruptibly();
+    while (socket.isRegistered()) {
+      awaitTasks(listener.eventLoop());
+    }
+    try (ServerSocketChannel port = socket) {
+      for (SocketChannel late = port.accept(); late != null; late = port.accept()) {
+        listener.pipeline().fireChannelRead(new NioSocketChannel(listener, late));
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot accept the last connections: {}", e.toString());
+    }
+    // Each connection is handed to its own thread, where it joins the others.
+    awaitTasks(listener.eventLoop());
+    threads.forEach(Server::awaitTasks);
+  }
+
+  private static void awaitTasks(EventExecutor thread) {
+    thread.submit(() -> {}).awaitUninterruptibly();
   }
 
   private void stop(Exchange.Stop when, Duration patience) {

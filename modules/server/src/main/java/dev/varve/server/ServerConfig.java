@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param maxCalls the most reads, and apart from them the most writes, in progress
  * @param maxStreams the most streamed replies in progress that are longer than one part
  * @param grace how long a call may go on after its {@code timeoutMs}, which it may have spent
- *     waiting for its basis
+ *     waiting for its basis, and how long a stopping peer keeps a quiet connection
  * @param stall how long a client may pause in the middle of a body or a reply
  */
 public record ServerConfig(

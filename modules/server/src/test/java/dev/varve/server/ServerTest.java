@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -108,6 +109,43 @@ class ServerTest {
       release.countDown();
       assertThat(call.join().outcome()).isEqualTo("200");
       closing.join();
+    }
+  }
+
+  @Test
+  void stoppingAnswersEveryConnectionThatThePortHadTaken() throws Exception {
+    Duration minute = Duration.ofMinutes(1);
+    ServerConfig patient = new ServerConfig(1000, 3500, 5000, 8000, 1, 1, minute, minute);
+    try (TestServer http = new TestServer(dir, doing(Map::of), patient)) {
+      int port = http.server.port();
+      List<Socket> early = new ArrayList<>();
+      for (int i = 0; i < 20; i++) {
+        early.add(new Socket(InetAddress.getLoopbackAddress(), port));
+      }
+      Thread closing = Thread.startVirtualThread(() -> http.server.close(minute));
+      while (isOpen(port)) {
+        Thread.sleep(10);
+      }
+
+      for (Socket socket : early) {
+        try (socket) {
+          socket
+              .getOutputStream()
+              .write(http.request("pull", PULL.formatted(60_000)).getBytes(StandardCharsets.UTF_8));
+          assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+              .startsWith("HTTP/1.1 200")
+              .contains("connection: close");
+        }
+      }
+      closing.join();
+    }
+  }
+
+  private static boolean isOpen(int port) {
+    try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 
