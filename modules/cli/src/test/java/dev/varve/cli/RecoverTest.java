@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.api.Subscription;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Index;
 import dev.varve.model.TxRequest;
 import dev.varve.node.Embedded;
 import dev.varve.peer.Varve;
@@ -52,6 +55,8 @@ class RecoverTest {
       varve.ok("down", "storage-3");
       Bookmark lost = app.bookmark(app.transact("[{:db/doc \"lost\"}]").t());
       assertThat(varve.ok("query", query, "--sync").at("result")).isEqualTo(List.of("lost"));
+      Database held = app.db();
+      Subscription subscription = app.subscribe(lost, _ -> {});
       varve.ok("down", "storage-1", "storage-2");
       Files.move(dir.data("storage-2").resolve("log"), home.resolve("unmounted"));
       varve.ok("start", "storage-2");
@@ -69,6 +74,10 @@ class RecoverTest {
       assertThat(app.bookmark(lost.t())).isEqualTo(lost);
       assertThatThrownBy(app::db).hasMessageContaining("connect again");
       assertThatThrownBy(() -> writeOnceItCan(app)).hasMessageContaining("connect again");
+
+      assertThatThrownBy(subscription.ended()::join).hasMessageContaining("connect again");
+      assertThatThrownBy(() -> held.datoms(Index.EAVT).forEach(_ -> {}))
+          .hasMessageContaining("connect again");
 
       Bookmark next;
       try (Connection again = Varve.connect(dir.root())) {

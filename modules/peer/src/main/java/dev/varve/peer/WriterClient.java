@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class WriterClient implements AutoCloseable {
   private static final int MAX_PENDING = 20_000;
   private static final Duration SUSPICION = Duration.ofMillis(150);
-  private static final String CLOSED = "the connection has been closed";
 
   private final Host host;
   private final WriterSearch search;
@@ -101,7 +100,11 @@ public final class WriterClient implements AutoCloseable {
       closed = true;
       left = List.copyOf(pending);
     }
-    left.forEach(exchange -> exchange.giveUp(CLOSED));
+    left.forEach(exchange -> exchange.giveUp(whyClosed()));
+  }
+
+  private String whyClosed() {
+    return host.network().era().closed("the connection");
   }
 
   private Exchange<TxResult> write(Sender sender, TxRequest request, Duration timeout) {
@@ -174,7 +177,7 @@ public final class WriterClient implements AutoCloseable {
     }
     synchronized (this) {
       if (closed) {
-        return refusal(ErrorCode.UNAVAILABLE, CLOSED);
+        return refusal(ErrorCode.UNAVAILABLE, whyClosed());
       }
       if (pending.size() == MAX_PENDING) {
         return refusal(

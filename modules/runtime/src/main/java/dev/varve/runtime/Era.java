@@ -64,6 +64,13 @@ public final class Era {
     return next.isDone();
   }
 
+  /** Says that something of this era has been closed, and why if that is a recovery. */
+  public String closed(String what) {
+    return what
+        + " has been closed"
+        + (hasPassed() ? ": the database has been recovered, so connect again" : "");
+  }
+
   /** Completes with the era that has replaced this one. Callbacks must not block. */
   public CompletableFuture<Era> next() {
     return next.copy();

@@ -307,7 +307,7 @@ public final class SystemHost implements Host {
   }
 
   VarveException closedError() {
-    return new VarveException(ErrorCode.UNAVAILABLE, name + " has been closed");
+    return new VarveException(ErrorCode.UNAVAILABLE, network.era().closed(name));
   }
 
   private void release() {

@@ -345,9 +345,9 @@ final class TlsNetwork implements SystemHost.Link {
     }
 
     void abandon() {
-      draining.forEach(old -> old.end(host.name() + " has been closed", false));
+      draining.forEach(old -> old.end(era().closed(host.name()), false));
       if (current != null) {
-        current.end(host.name() + " has been closed", false);
+        current.end(era().closed(host.name()), false);
       }
     }
 

@@ -114,7 +114,8 @@ final class Direct implements AutoCloseable {
 
   private synchronized CompletableFuture<Opened> start() {
     if (closed) {
-      throw new VarveException(ErrorCode.UNAVAILABLE, "the connection has been closed");
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE, host.network().era().closed("the connection"));
     }
     usedNs = host.nowNs();
     if (opening == null || opening.isCompletedExceptionally()) {
