@@ -4,6 +4,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -67,7 +68,7 @@ final class QueryCommand extends Reads.Read {
     put("stream", stream);
     put("csv", csv);
     if (Objects.equals(fields.get("csv"), true)) {
-      client.stream("/v1/query", fields, options.format(), finish(), QueryCommand::copy);
+      client.stream("/v1/query", fields, options.format(), finish(), in -> copy(in, System.out));
       return null;
     }
     if (Objects.equals(fields.get("stream"), true)) {
@@ -85,12 +86,12 @@ final class QueryCommand extends Reads.Read {
   }
 
   /** CSV has no line that marks its end, so only a reply that breaks off shows a failure. */
-  private static void copy(InputStream in) {
+  static void copy(InputStream in, PrintStream out) {
     byte[] buffer = new byte[64 << 10];
     try {
       for (int read; (read = in.read(buffer)) >= 0; ) {
-        System.out.write(buffer, 0, read);
-        Console.flush(System.out);
+        out.write(buffer, 0, read);
+        Console.flush(out);
       }
     } catch (IOException e) {
       throw new VarveException(

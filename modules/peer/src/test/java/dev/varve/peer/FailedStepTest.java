@@ -2,13 +2,17 @@ package dev.varve.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Query;
+import dev.varve.api.Subscription;
+import dev.varve.api.Transaction;
 import dev.varve.db.Backend;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.TieredDb;
 import dev.varve.feed.Follower;
+import dev.varve.feed.Following;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.Batch;
 import dev.varve.model.DatabaseInfo;
@@ -27,6 +31,7 @@ import dev.varve.simhost.SimWorld;
 import dev.varve.tx.TxRules;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -78,16 +83,14 @@ class FailedStepTest {
             .toList());
     commit(List.of());
     Backend failing =
-        (Backend)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Backend.class},
-                (proxy, method, args) -> {
-                  step();
-                  return method.isDefault()
-                      ? InvocationHandler.invokeDefault(proxy, method, args)
-                      : method.invoke(live, args);
-                });
+        fake(
+            Backend.class,
+            (proxy, method, args) -> {
+              step();
+              return method.isDefault()
+                  ? InvocationHandler.invokeDefault(proxy, method, args)
+                  : method.invoke(live, args);
+            });
     Db newest = live.latest();
     db =
         PeerDatabase.of(
@@ -123,6 +126,46 @@ class FailedStepTest {
 
   @Test
   void theLogGoesOnFromTheSamePlace() {
+    assertWholeDespiteFailures(() -> logAfter(0));
+  }
+
+  @Test
+  void aSubscriptionGivesEachTransactionOnce() {
+    Position end = new Position(frames.size(), frames.size(), true);
+    Connection connection =
+        fake(
+            Connection.class,
+            (_, method, args) ->
+                method.getName().equals("info")
+                    ? info
+                    : (Iterable<Transaction>) () -> logAfter((Long) args[1] - 1));
+    List<Long> delivered = new ArrayList<>();
+    Following follower =
+        fake(
+            Following.class,
+            (_, method, _) ->
+                method.getName().equals("position")
+                    ? end
+                    : delivered.size() < end.t()
+                        ? CompletableFuture.completedFuture(end)
+                        : new CompletableFuture<>());
+    for (int step = 1; step <= frames.size(); step++) {
+      untilFailure = step;
+      delivered.clear();
+      try (Subscription _ =
+          new LogSubscription(host, connection, follower, 0, saved -> delivered.add(saved.t()))) {
+        host.await(host.delay(Duration.ofSeconds(1)));
+      }
+      assertThat(untilFailure).isNegative();
+      assertThat(delivered).as("failed at step %d", step).containsExactly(1L, 2L, 3L);
+    }
+  }
+
+  private static <T> T fake(Class<T> type, InvocationHandler answers) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, answers));
+  }
+
+  private Iterator<Transaction> logAfter(long t) {
     StoredDatabase stored =
         new StoredDatabase() {
           @Override
@@ -138,8 +181,7 @@ class FailedStepTest {
                     List.of(frames.get((int) afterT)), new Position(afterT + 1, afterT + 1, true)));
           }
         };
-    assertWholeDespiteFailures(() ->
-        new LogIterator(host, stored, new Room(1), info.id(), live.schema(), 0, frames.size()));
+    return new LogIterator(host, stored, new Room(1), info.id(), live.schema(), t, frames.size());
   }
 
   private void assertWholeDespiteFailures(Supplier<Iterator<?>> open) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.api.Entity;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Query;
@@ -42,6 +43,8 @@ class DeadlineTest {
       Query.of("[:find (pull ?c [*]) :in $ ?c :where [?c :claim/number]]", CLAIM);
   private static final Set<String> WAIT_ONLY_FOR_A_DATE =
       Set.of("t", "schema", "bookmark", "since", "within", "asOf");
+  private static final Set<String> NEVER_WAIT =
+      Set.of("info", "bookmark", "subscribe", "status", "metrics", "metricsText", "close");
   private static final Map<String, Consumer<Database>> READS =
       new TreeMap<>(
           Map.ofEntries(
@@ -60,6 +63,53 @@ class DeadlineTest {
   void everyMethodIsTried() {
     assertThat(Stream.of(Database.class.getMethods()).map(Method::getName))
         .allMatch(name -> READS.containsKey(name) || WAIT_ONLY_FOR_A_DATE.contains(name));
+    assertThat(Stream.of(Entity.class.getMethods()).map(Method::getName))
+        .containsOnly("id", "get", "attributes");
+    assertThat(Stream.of(Connection.class.getMethods()).map(Method::getName))
+        .filteredOn(name ->
+            !name.startsWith("transact") && !name.equals("importAll") && !NEVER_WAIT.contains(name))
+        .containsOnly("db", "log", "checkpoint", "export");
+  }
+
+  @Test
+  void anEntityAndANewerBasisEndInTimeToo() {
+    Stage.play(
+        1,
+        stage -> {
+          stage.trial.write("p3", Claims.file(IntStream.range(100, 200), 0, "open"));
+          stage.world.runFor(Duration.ofSeconds(1));
+          Connection peer = stage.restart("p1").peer();
+          Entity claim =
+              (Entity)
+                  ((List<?>) peer.db().entity(List.of("party/id", 0)).get("claim/_party"))
+                      .getLast();
+          Basis later = Basis.NEWEST.atLeast(peer.db().t() + 1);
+          List<SimHost> others =
+              Stream.of(Role.STORAGE, Role.RELAY, Role.TRANSACTOR)
+                  .flatMap(role -> stage.rig.setup.names(role).stream())
+                  .map(stage.rig::host)
+                  .toList();
+          others.forEach(SimHost::pause);
+
+          List<CompletableFuture<?>> calls =
+              Stream.<Runnable>of(
+                      () -> claim.get("claim/reserve"),
+                      () -> claim.get("claim/_notes"),
+                      claim::attributes,
+                      () -> peer.db(later),
+                      () -> peer.db(Basis.NEWEST.synced()),
+                      () -> peer.log(1, later.minT()))
+                  .<CompletableFuture<?>>map(read -> start(stage, read))
+                  .toList();
+          stage.world.runFor(Basis.DEFAULT_TIMEOUT.plus(SLACK));
+
+          assertThat(calls)
+              .allMatch(CompletableFuture::isCompletedExceptionally)
+              .allSatisfy(call ->
+                  assertThat(VarveException.from(call.exceptionNow()).code())
+                      .isIn(ErrorCode.TIMEOUT, ErrorCode.UNAVAILABLE, ErrorCode.NOT_READY));
+          others.forEach(SimHost::resume);
+        });
   }
 
   @Test
