@@ -1,5 +1,4 @@
-# C93: a function that fills the heap ends both transactors
-Status: open
+# C93: a function that fills the heap ended both transactors
 
 ## Found by
 
@@ -11,12 +10,24 @@ A transaction function asked for an array of 16 GB. The writer exited, its peer 
 
 ## Cause
 
-Functions share the transactor's heap, and nodes run with `-XX:+ExitOnOutOfMemoryError`. The code that turns a function's `OutOfMemoryError` into `overloaded` is never reached on a node.
+Functions shared the transactor's heap, and nodes run with `-XX:+ExitOnOutOfMemoryError`.
 
 ## Fix
 
-Not tried. Without that flag one large allocation would fail alone, but a function that grows step by step would make any thread fail, and leave a node half alive. A true fix runs functions in a process of their own.
+A node that the `varve` command runs, transactor or peer, starts a second JVM if it has functions or predicates, and runs them there. Their reads come back over that process's pipes, to the same watched database as before. The node keeps its flag, so it is never half alive.
+
+When that process ends, every call that it had runs again in another, one at a time. Only one that fills that heap too is refused, as `too-large`. A call that outlasts its 30 s ends the process as well, which gets rid of the loops that C10 could only leave running. So does `System.exit` in a function, which is `overloaded`.
+
+An embedded database and a peer inside an application still run functions in the application's JVM, whose heap and flags are its own.
+
+## Tried and failed
+
+By reading only. Without the flag one large allocation would fail alone, but a function that grows step by step would make any thread fail. Counting a thread's allocations cannot stop a loop that reads nothing, and comes too late for one array.
+
+## Cost
+
+A round trip between two processes for each call, and for each of its reads: see below. One more JVM beside each such node. A call may use 1 GiB, or half the node's heap if that is less, where it had whatever was free. Static state is no longer shared with the node. `Db.allowance`, `Schema.with` and `Schema.size`, which the manual never offered to functions, throw there. `Schema` is no longer final.
 
 ## Tests
 
-The check `greedy_function`, which is expected to fail.
+`WorkersTest`. The check `greedy_function`.

@@ -7,6 +7,7 @@ import dev.varve.model.VarveException;
 import dev.varve.node.KeyFiles;
 import dev.varve.node.NodeConfig;
 import dev.varve.node.Nodes;
+import dev.varve.node.functions.Workers;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
 import dev.varve.runtime.Address;
@@ -26,6 +27,7 @@ import dev.varve.server.ServerConfig;
 import dev.varve.server.TokenFile;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
+import dev.varve.tx.Isolation;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.Closeable;
@@ -217,6 +219,7 @@ class RunNode implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Logging.forNode();
+    Isolation.use(new Workers());
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
     try (Closeable _ = pidFile == null ? null : new PidFile(pidFile).claim()) {
       while (true) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each ident and each definition is kept once, with its t, and an earlier version is the same
  * history read at an earlier t. So memory grows with the changes, however many versions there are.
  */
-public final class Schema {
+public class Schema {
   /** The schema at t = 0. */
   public static final Schema BUILT_IN =
       new SchemaFold(-1, Idents.NONE, Definitions.NONE, new Size(0, 0, 0)).fold(BuiltIns.DATOMS);
@@ -55,6 +55,11 @@ public final class Schema {
     this.size = size;
     this.versions = new AtomicReferenceArray<>(KEPT_VERSIONS);
     this.newest = true;
+  }
+
+  /** Makes a stand-in for a schema in another process, which must override every look-up. */
+  protected Schema() {
+    this(BUILT_IN, BUILT_IN.t);
   }
 
   private Schema(Schema later, long t) {

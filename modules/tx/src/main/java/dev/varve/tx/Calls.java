@@ -43,7 +43,7 @@ final class Calls {
   }
 
   /** Checks reads and results against a caller's arguments, from now on. */
-  void doubt(DoubtedCall call) {
+  void doubt(@Nullable DoubtedCall call) {
     doubted = call;
   }
 
@@ -87,6 +87,8 @@ final class Calls {
               e.detail().expected(),
               e.detail().actual());
       case VarveException e -> place.at(name).locate(e);
+      case Isolation.OutOfHeap e ->
+          new VarveException(ErrorCode.TOO_LARGE, place + ": " + name + " " + e.getMessage(), e);
       case OutOfMemoryError e -> new VarveException(ErrorCode.OVERLOADED, name + " met " + e);
       default ->
           place.conflict(ConflictException.Reason.CHECK, name + " refused: " + thrown, null, null);

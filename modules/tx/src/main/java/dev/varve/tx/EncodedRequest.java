@@ -98,6 +98,11 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
     }
   }
 
+  /** Returns a piece of a request in the form in which it is encoded. */
+  public static Object canonical(Object given) {
+    return canonical(given, 0, new int[1]);
+  }
+
   @SuppressWarnings("JavaUtilDate") // Programs written for Datomic pass dates.
   private static Object canonical(Object given, int depth, int[] collections) {
     Limits.check("the depth of nesting", depth, ValueCodec.MAX_DEPTH);

@@ -12,9 +12,12 @@ import java.util.ServiceLoader;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The functions and predicates on the class path. A request can name no other code. */
 final class Extensions {
+  static volatile @Nullable Isolation isolation;
+
   private final Map<String, TxFunction> functions = load(TxFunction.class, TxFunction::name);
   private final Map<String, EntityPredicate> entityPredicates =
       load(EntityPredicate.class, EntityPredicate::name);
@@ -26,6 +29,12 @@ final class Extensions {
   /** Takes what hears of a name that a request needs and that is not here. It may throw. */
   Extensions(Consumer<String> missing) {
     this.missing = missing;
+    Isolation apart = isolation;
+    if (apart != null) {
+      functions.replaceAll((name, _) -> apart.function(name));
+      entityPredicates.replaceAll((name, _) -> apart.entityPredicate(name));
+      attributePredicates.replaceAll((name, _) -> apart.attributePredicate(name));
+    }
   }
 
   /** Returns what a call expands to, in the form in which requests arrive. */

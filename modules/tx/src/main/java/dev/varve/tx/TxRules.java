@@ -90,9 +90,9 @@ public final class TxRules {
     };
   }
 
-  /** Tells whether a verdict is that functions took too long, which is not worth a second try. */
+  /** Tells whether a verdict is that functions took too long or too much, which is not worth a second try. */
   public static boolean isOverrun(VarveException e) {
-    return e.code() == ErrorCode.TOO_LARGE && e.getCause() instanceof TimeoutException;
+    return e.code() == ErrorCode.TOO_LARGE && (e.getCause() instanceof TimeoutException || e.getCause() instanceof Isolation.OutOfHeap);
   }
 
   /** Lists the transaction functions and predicates on the class path. */

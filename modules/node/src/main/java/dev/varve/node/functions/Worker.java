@@ -1,0 +1,137 @@
+package dev.varve.node.functions;
+
+import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import dev.varve.tx.AttributePredicate;
+import dev.varve.tx.EncodedRequest;
+import dev.varve.tx.EntityPredicate;
+import dev.varve.tx.TxFunction;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The process in which a node's functions and predicates run. It ends when the node does. */
+public final class Worker {
+  /** One call, which has one read under way at a time. */
+  final class Call {
+    private final long number;
+    private volatile CompletableFuture<Wire.Body> answer = new CompletableFuture<>();
+    private boolean over;
+
+    private Call(long number) {
+      this.number = number;
+    }
+
+    synchronized Wire.Body ask(Wire.Read read) {
+      if (over) {
+        throw new VarveException(ErrorCode.TIMEOUT, "nobody waits for this call any more");
+      }
+      answer = new CompletableFuture<>();
+      wire.send(number, read);
+      Wire.Body body = answer.join();
+      if (body instanceof Wire.Failed failed) {
+        throw failed.refusal().toException("");
+      }
+      return body;
+    }
+
+    private synchronized void end(Wire.Body outcome) {
+      over = true;
+      calls.remove(number);
+      wire.send(number, outcome);
+    }
+  }
+
+  private final Map<String, TxFunction> functions = load(TxFunction.class, TxFunction::name);
+  private final Map<String, EntityPredicate> entityPredicates =
+      load(EntityPredicate.class, EntityPredicate::name);
+  private final Map<String, AttributePredicate> attributePredicates =
+      load(AttributePredicate.class, AttributePredicate::name);
+  private final Map<Long, Call> calls = new ConcurrentHashMap<>();
+  private final Wire wire;
+
+  private Worker(Wire wire) {
+    this.wire = wire;
+  }
+
+  @SuppressWarnings("SystemOut") // What a function prints goes to the node's log.
+  public static void main(String[] arguments) {
+    Wire wire = new Wire(System.in, new FileOutputStream(FileDescriptor.out));
+    System.setIn(InputStream.nullInputStream());
+    System.setOut(System.err);
+    try {
+      new Worker(wire).serve();
+    } catch (IOException _) {
+      // The node has ended.
+    } catch (RuntimeException | Error e) {
+      System.err.println("The process for transaction functions has failed: " + e);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private void serve() throws IOException {
+    ExecutorService threads = Executors.newCachedThreadPool();
+    while (true) {
+      Wire.Message message = wire.receive();
+      if (message.body() instanceof Wire.Start start) {
+        Call call = new Call(message.call());
+        calls.put(call.number, call);
+        threads.execute(() -> run(call, start));
+      } else {
+        Objects.requireNonNull(calls.get(message.call())).answer.complete(message.body());
+      }
+    }
+  }
+
+  private void run(Call call, Wire.Start start) {
+    try {
+      call.end(new Wire.Value(apply(new RemoteDb(call, List.of(), start.t()), start)));
+    } catch (Exception | Error e) {
+      try {
+        call.end(Wire.Failed.of(e));
+      } catch (RuntimeException _) {
+        // Its particulars are no values.
+        call.end(Wire.Failed.inWords(e));
+      }
+    }
+  }
+
+  private Object apply(RemoteDb db, Wire.Start start) {
+    Object argument = start.argument();
+    return switch (start.kind()) {
+      case FUNCTION ->
+          EncodedRequest.of(TxRequest.of(find(functions, start).apply(db, (List<?>) argument)))
+              .body();
+      case ENTITY_PREDICATE -> find(entityPredicates, start).test(db, (Long) argument);
+      case ATTRIBUTE_PREDICATE -> find(attributePredicates, start).test(argument);
+    };
+  }
+
+  private static <T> T find(Map<String, T> loaded, Wire.Start start) {
+    T found = loaded.get(start.name());
+    if (found == null) {
+      throw new VarveException(
+          ErrorCode.INTERNAL, "it has left the class path since the node started");
+    }
+    return found;
+  }
+
+  private static <T> Map<String, T> load(Class<T> kind, Function<T, String> name) {
+    return ServiceLoader.load(kind).stream()
+        .map(ServiceLoader.Provider::get)
+        .collect(Collectors.toMap(name, extension -> extension));
+  }
+}

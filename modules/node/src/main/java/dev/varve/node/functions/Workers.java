@@ -1,0 +1,159 @@
+package dev.varve.node.functions;
+
+import dev.varve.db.Db;
+import dev.varve.model.Bytes;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.tx.AttributePredicate;
+import dev.varve.tx.EncodedRequest;
+import dev.varve.tx.EntityPredicate;
+import dev.varve.tx.Isolation;
+import dev.varve.tx.Limits;
+import dev.varve.tx.TxFunction;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs functions and predicates in one {@link Worker}, so that none can fill its node's heap, or
+ * keep one of its threads for ever. Thread-safe.
+ *
+ * <p>When that process ends, nothing says which call was at fault. So each that it had runs again
+ * in a second, one at a time, and only a call that ends that one too is refused.
+ */
+public final class Workers implements Isolation, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
+
+  /** A larger heap takes so long to fill that the other calls in it would run out of time. */
+  private static final long MOST_HEAP_BYTES = 1L << 30;
+
+  /** Its transaction has been refused by then. */
+  private static final Duration LONGEST_CALL = Limits.CALL_TIME.plusSeconds(2);
+
+  /** Starts a worker whenever it has none. */
+  private final class Place {
+    private @Nullable WorkerProcess worker;
+
+    synchronized WorkerProcess worker() {
+      if (worker == null || worker.hasEnded()) {
+        worker = WorkerProcess.start(heapBytes);
+      }
+      return worker;
+    }
+
+    synchronized void vacate() {
+      if (worker != null) {
+        worker.kill();
+        worker = null;
+      }
+    }
+  }
+
+  private final long heapBytes;
+  private final Place shared = new Place();
+  private final Place solitary = new Place();
+  private final ReentrantLock turn = new ReentrantLock(true);
+
+  /** Starts no process until there is a function or a predicate. */
+  public Workers() {
+    this(
+        Long.getLong(
+            "varve.functionBytes",
+            Math.min(MOST_HEAP_BYTES, Runtime.getRuntime().maxMemory() / 2)));
+  }
+
+  Workers(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
+  @Override
+  public TxFunction function(String name) {
+    shared.worker();
+    return new TxFunction() {
+      @Override
+      public String name() {
+        return name;
+      }
+
+      @Override
+      public List<?> apply(Db before, List<?> arguments) {
+        Bytes encoded = (Bytes) call(Wire.Kind.FUNCTION, name, before, arguments);
+        return new EncodedRequest(null, encoded.toArray()).decode().data();
+      }
+    };
+  }
+
+  @Override
+  public EntityPredicate entityPredicate(String name) {
+    shared.worker();
+    return new EntityPredicate() {
+      @Override
+      public String name() {
+        return name;
+      }
+
+      @Override
+      public boolean test(Db after, long entity) {
+        return (Boolean) call(Wire.Kind.ENTITY_PREDICATE, name, after, entity);
+      }
+    };
+  }
+
+  @Override
+  public AttributePredicate attributePredicate(String name) {
+    shared.worker();
+    return new AttributePredicate() {
+      @Override
+      public String name() {
+        return name;
+      }
+
+      @Override
+      public boolean test(Object value) {
+        return (Boolean) call(Wire.Kind.ATTRIBUTE_PREDICATE, name, null, value);
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    shared.vacate();
+    solitary.vacate();
+  }
+
+  private Object call(Wire.Kind kind, String name, @Nullable Db db, Object argument) {
+    Wire.Start start = new Wire.Start(kind, name, db == null ? 0 : db.t(), argument);
+    long deadlineNs = System.nanoTime() + LONGEST_CALL.toNanos();
+    Wire.Body outcome = shared.worker().call(start, db, deadlineNs);
+    if (outcome instanceof Wire.Ended(int status)) {
+      LOG.warn("The process for functions ended with status {} while {} ran", status, name);
+      outcome = alone(start, db, deadlineNs);
+    }
+    return switch (outcome) {
+      case Wire.Failed failed -> throw failed.refusal().toException("");
+      case Wire.Ended(int status) when status == WorkerProcess.OUT_OF_MEMORY ->
+          throw new OutOfHeap(heapBytes);
+      case Wire.Ended(int status) ->
+          throw new VarveException(ErrorCode.OVERLOADED, "its process ended with status " + status);
+      default -> RemoteDb.valueIn(outcome);
+    };
+  }
+
+  private Wire.Body alone(Wire.Start start, @Nullable Db db, long deadlineNs) {
+    turn.lock();
+    try {
+      if (System.nanoTime() - deadlineNs >= 0) {
+        throw new VarveException(ErrorCode.OVERLOADED, "it had no time left to run again");
+      }
+      return solitary.worker().call(start, db, deadlineNs);
+    } finally {
+      if (!turn.hasQueuedThreads()) {
+        solitary.vacate();
+      }
+      turn.unlock();
+    }
+  }
+}

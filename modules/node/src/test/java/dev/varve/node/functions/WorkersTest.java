@@ -1,0 +1,208 @@
+package dev.varve.node.functions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.varve.api.Connection;
+import dev.varve.db.Db;
+import dev.varve.model.Attribute;
+import dev.varve.model.ConflictException;
+import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Keyword;
+import dev.varve.model.Scan;
+import dev.varve.model.Schema;
+import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import dev.varve.node.Embedded;
+import dev.varve.tx.AttributePredicate;
+import dev.varve.tx.EntityPredicate;
+import dev.varve.tx.Isolation;
+import dev.varve.tx.TxFunction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Its nested class is listed in META-INF/services. */
+public class WorkersTest {
+  /** Does what its first argument says. */
+  public static final class Probe implements TxFunction, EntityPredicate, AttributePredicate {
+    @Override
+    public String name() {
+      return "test/probe";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      String said =
+          switch ((String) arguments.getFirst()) {
+            case "array" -> "rows: " + new long[20_000_000].length;
+            case "growth" ->
+                "rows: " + Stream.generate(() -> new byte[1000]).limit(200_000).toList().size();
+            case "throw" -> throw new IllegalStateException("no");
+            case "wait" -> waitOnce(Path.of((String) arguments.getLast()));
+            default -> readAll(before);
+          };
+      return List.of(List.of("db/add", ":x/out", "db/doc", said));
+    }
+
+    @Override
+    public boolean test(Db after, long entity) {
+      return after.facts(entity).stream().allMatch(fact -> test(fact.v()));
+    }
+
+    @Override
+    public boolean test(Object value) {
+      return !value.equals("bad");
+    }
+
+    private static String waitOnce(Path begun) {
+      try {
+        Files.createFile(begun);
+      } catch (IOException _) {
+        return "again";
+      }
+      while (true) {
+        LockSupport.park();
+      }
+    }
+
+    private static String readAll(Db db) {
+      Attribute number = db.attribute("x/number");
+      long first = db.resolve(List.of("x/number", 0));
+      Schema schema = db.schema();
+      // More scans than the node keeps open.
+      List<Iterator<Datom>> scans =
+          Stream.generate(() -> db.scan(Scan.attribute(number.id()))).limit(40).toList();
+      List<Datom> inTurn = new ArrayList<>();
+      while (scans.getFirst().hasNext()) {
+        scans.forEach(scan -> inTurn.add(scan.next()));
+      }
+      Db past = db.asOf(2).asOf(1);
+      return Arrays.asList(
+              number,
+              inTurn,
+              db.facts(first),
+              db.facts(first, number.id()),
+              db.lookup(number.id(), 7L),
+              db.entity(Keyword.of("x/out")),
+              db.attributesOf(first).next(),
+              db.exists(first),
+              past.exists(first),
+              past.t(),
+              db.history(Scan.entity(first, Scan.ANY), 0).next(),
+              db.coerce(db.attribute("db/txInstant"), Instant.EPOCH.atOffset(ZoneOffset.UTC)),
+              db.tAt(0).join(),
+              schema.attribute(Keyword.of("x/number")),
+              schema.attributes(),
+              schema.ident(number.id()),
+              schema.ident(first),
+              schema.wasEverNamed(number.id()),
+              schema.asOf(0).attribute(number.id()))
+          .toString();
+    }
+  }
+
+  private static final Workers WORKERS = new Workers(64 << 20);
+
+  @TempDir static Path dir;
+  private static Connection apart;
+
+  @BeforeAll
+  static void start() {
+    Isolation.use(WORKERS);
+    apart = open("apart");
+  }
+
+  @AfterAll
+  static void stop() {
+    Isolation.use(null);
+    apart.close();
+    WORKERS.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"array", "growth"})
+  void oneThatFillsTheHeapCostsOnlyItsOwnTransaction(String how) throws InterruptedException {
+    Path begun = dir.resolve(how);
+    CompletableFuture<String> bystander =
+        CompletableFuture.supplyAsync(() -> call(apart, "wait", begun.toString()));
+    while (!Files.exists(begun) && !bystander.isDone()) {
+      Thread.sleep(10);
+    }
+    assertThatThrownBy(() -> call(apart, how))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE))
+        .hasMessageContaining("test/probe needs more than the 64 MiB");
+    assertThat(bystander.join()).isEqualTo("again");
+  }
+
+  @Test
+  void aFunctionReadsWhatItWouldInTheNode() {
+    Isolation.use(null);
+    try (Connection within = open("within")) {
+      assertThat(call(apart, "read")).isEqualTo(call(within, "read"));
+    } finally {
+      Isolation.use(WORKERS);
+    }
+  }
+
+  @Test
+  void refusalsComeThrough() {
+    assertThatThrownBy(() -> call(apart, "throw"))
+        .isInstanceOf(ConflictException.class)
+        .hasMessage("data[0]: test/probe refused: java.lang.IllegalStateException: no");
+    for (String request : List.of("{:x/text \"%s\"}", "{:db/doc \"%s\" :db/ensure :x/valid}")) {
+      transact(apart, Edn.parseAll(request.formatted("good")));
+      assertThatThrownBy(() -> transact(apart, Edn.parseAll(request.formatted("bad"))))
+          .hasMessageContaining("fails test/probe");
+    }
+  }
+
+  private static Connection open(String name) {
+    Connection varve = Embedded.open(dir.resolve(name));
+    varve.transact(
+        """
+        [{:db/ident :x/number :db/valueType :long :db/cardinality :one :db/unique :identity}
+         {:db/ident :x/text :db/valueType :string :db/cardinality :one :db.attr/preds test/probe}
+         {:db/ident :x/valid :db.entity/preds test/probe}
+         {:db/ident :x/out}]
+        """);
+    varve.transact(IntStream.range(0, 30).mapToObj(i -> Map.of("x/number", i)).toList());
+    return varve;
+  }
+
+  /** Processes start slowly on a busy machine. */
+  private static void transact(Connection varve, List<?> data) {
+    try {
+      varve.transactAsync(TxRequest.of(data), null, Duration.ofMinutes(1)).join();
+    } catch (CompletionException e) {
+      throw VarveException.from(e);
+    }
+  }
+
+  private static String call(Connection varve, String... arguments) {
+    transact(varve, List.of(Stream.concat(Stream.of("test/probe"), Stream.of(arguments)).toList()));
+    return String.valueOf(varve.db().query("[:find ?d . :where [:x/out :db/doc ?d]]"));
+  }
+}

@@ -1,0 +1,24 @@
+package dev.varve.tx;
+
+import org.jspecify.annotations.Nullable;
+
+/** Gives stand-ins for functions and predicates, which run them away from this process's heap. */
+public interface Isolation {
+  /** What a stand-in throws if its call, running alone, has filled the heap that it was given. */
+  final class OutOfHeap extends RuntimeException {
+    public OutOfHeap(long heapBytes) {
+      super("needs more than the " + (heapBytes >> 20) + " MiB of heap that a call may use");
+    }
+  }
+
+  /** Applies to all {@link TxRules} that this process makes from now on, as its class path does. */
+  static void use(@Nullable Isolation isolation) {
+    Extensions.isolation = isolation;
+  }
+
+  TxFunction function(String name);
+
+  EntityPredicate entityPredicate(String name);
+
+  AttributePredicate attributePredicate(String name);
+}
