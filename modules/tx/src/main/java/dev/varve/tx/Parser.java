@@ -11,6 +11,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.ValueType;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,10 @@ final class Parser {
   private final Plan plan;
   private final ValueReader reader;
   private @Nullable Doubt doubt;
+
+  /** What a doubted call, and the calls that it led to, have returned. */
+  private final List<Object> results = new ArrayList<>(0);
+
   private int callDepth;
   private int calls;
 
@@ -154,8 +159,15 @@ final class Parser {
     }
     List<Object> result = caller.extensions().call(caller, db, op, place);
     caller.checkResult(result);
+    if (doubt != null) {
+      results.add(result);
+    }
     operations(result, place.reading());
-    callDepth--;
+    if (--callDepth == 0 && doubt != null) {
+      caller.doubt(null);
+      new Trial(doubt, caller, db, op, place, results).run();
+      results.clear();
+    }
   }
 
   private Ref map(Map<?, ?> map, Place place) {
