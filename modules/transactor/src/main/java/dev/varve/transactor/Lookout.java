@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * <p>A lease that has lapsed shows only that the writer was slow. So a standby steps in at once if
  * it also knows that the writer is gone or has stopped, and otherwise gives it a while longer. That
  * while is long if the standby is cold, since it would then do worse than a slow writer. It also
- * grows where answers keep coming late, as on starved cores.
+ * grows if the writer still answers, and where answers or renewals keep coming late, as on starved
+ * cores.
  *
  * <p>It also tells storage what storage cannot see: that the writer is gone, that no peer can reach
  * it, that it only has this one's name, or that its clock is far behind.
@@ -47,6 +48,9 @@ final class Lookout {
 
   /** With the lease and the election, this leaves half a second of the two for peers to follow. */
   private static final long GRACE_NS = Duration.ofMillis(450).toNanos();
+
+  /** For a writer that answers. It may be cut off from storage, so this too stays within 2 s. */
+  private static final long ANSWERING_GRACE_NS = Duration.ofMillis(900).toNanos();
 
   private static final long COLD_GRACE_NS = Duration.ofSeconds(4).toNanos();
 
@@ -99,7 +103,7 @@ final class Lookout {
     }
   }
 
-  /** An answer that came late. */
+  /** An answer of storage or of the writer, or a renewal of the lease, that came late. */
   private record Late(long atNs, long tookNs) {}
 
   private final Host host;
@@ -282,8 +286,12 @@ final class Lookout {
     namesakeSinceNs = namesake ? namesakeSinceNs : nowNs;
     namesake = host.name().equals(holder);
     if (holder != null) {
-      free = false;
       Other named = holder.isEmpty() ? writer : others.get(holder);
+      if (free && named != null && named == writer) {
+        // Its lease had lapsed, and it was only slow.
+        late.add(new Late(nowNs, LATE_NS + nowNs - freeSinceNs));
+      }
+      free = false;
       if (named != null && named != writer) {
         forget(named);
       }
@@ -313,6 +321,9 @@ final class Lookout {
         boolean coldAndSilent =
             standing != null && !standing.warm() && !standing.importing() && !isFresh(other);
         longestNs = Math.max(longestNs, warm || coldAndSilent ? shortGraceNs() : COLD_GRACE_NS);
+        if (standing != null && other.answeredNs - freeSinceNs > 0) {
+          longestNs = Math.max(longestNs, ANSWERING_GRACE_NS);
+        }
       }
     }
     return longestNs;
@@ -334,6 +345,10 @@ final class Lookout {
   /** Notes an answer of storage. */
   private synchronized void answered(long askedNs) {
     reached();
+    noteIfLate(askedNs);
+  }
+
+  private synchronized void noteIfLate(long askedNs) {
     forgetLateAnswers();
     if (host.nowNs() - askedNs > LATE_NS) {
       late.add(new Late(host.nowNs(), host.nowNs() - askedNs));
@@ -368,11 +383,15 @@ final class Lookout {
 
   private CompletableFuture<Unit> hail(Other other) {
     long sentMicros = host.wallMicros();
+    long sentNs = host.nowNs();
     return host.network()
         .call(other.node.address(), TxProtocol.STANDING, Unit.UNIT, HAIL_TIMEOUT)
         .handle((standing, failure) -> {
           boolean gone = failure != null && Refusal.caused(failure);
           note(other, standing, gone);
+          if (standing != null && standing.writing()) {
+            noteIfLate(sentNs);
+          }
           if (gone) {
             log.suspect(other.node.name(), Suspicion.GONE);
           } else if (standing != null

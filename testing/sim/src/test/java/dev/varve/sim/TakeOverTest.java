@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a standby takes over, and when it must not. */
 class TakeOverTest {
@@ -103,7 +102,6 @@ class TakeOverTest {
   }
 
   @Test
-  @ExpectedToFail("C24: a starved writer that answers its standby, but renews late, is replaced")
   void aWriterThatAnswersButRenewsLateStays() {
     Stage.play(stage -> {
       String writer = stage.active(Role.TRANSACTOR);
@@ -114,6 +112,33 @@ class TakeOverTest {
       }
       stage.world.runFor(Duration.ofMillis(500));
       assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"250, 5", "850, 2"})
+  void aWriterThatAloneKeepsStallingIsGivenLonger(int stallMs, int stalls) {
+    Stage.play(stage -> {
+      double epoch = stage.rig.figure("s1", "log_epoch");
+      String writer = stage.active(Role.TRANSACTOR);
+      for (int i = 0; i < stalls; i++) {
+        pause(stage, writer, Duration.ofMillis(stallMs + 200));
+      }
+      pause(stage, writer, Duration.ofMillis(1900));
+      assertThat(stage.rig.figure("s1", "log_epoch")).isEqualTo(epoch);
+
+      stage.world.runFor(Duration.ofSeconds(11));
+      stage.rig.host(writer).pause();
+      assertThat(timeToWrite(stage)).isLessThan(Duration.ofSeconds(2));
+      stage.rig.host(writer).resume();
+    });
+  }
+
+  @Test
+  void aWriterThatAnswersButIsCutOffFromStorageIsReplacedInTime() {
+    Stage.play(stage -> {
+      stage.network.partition(List.of(stage.active(Role.TRANSACTOR)), List.of("s1", "s2", "s3"));
+      assertThat(timeToWrite(stage)).isLessThan(Duration.ofSeconds(2));
     });
   }
 
