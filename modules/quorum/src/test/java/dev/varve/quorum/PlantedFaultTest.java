@@ -1,7 +1,6 @@
 package dev.varve.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.varve.model.VarveException;
 import dev.varve.quorum.Protocol.Report;
@@ -44,9 +43,12 @@ class PlantedFaultTest {
   }
 
   private static boolean failsWithoutSyncs(long seed) {
-    Throwable failure =
-        catchThrowable(() -> SimulationTest.simulate(seed, host -> syncingFor(0, host)));
-    return failure instanceof AssertionError || failure instanceof VarveException;
+    try {
+      SimulationTest.simulate(seed, host -> syncingFor(0, host));
+      return false;
+    } catch (AssertionError | VarveException _) {
+      return true;
+    }
   }
 
   @Test
