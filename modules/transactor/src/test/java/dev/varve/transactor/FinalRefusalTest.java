@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a key has been told of a conflict, no call that began before commits. */
 class FinalRefusalTest {
@@ -177,6 +178,19 @@ class FinalRefusalTest {
     assertThat(rig.outcome(rig.b.forward("k", UNDO, 0, waited()))).isEqualTo("unavailable");
     assertThat(rig.outcome(rig.b.forward("new", SWAP, 0, TxProtocol.REFUSALS_KEPT)))
         .isEqualTo("t=5");
+  }
+
+  @Test
+  @ExpectedToFail("W18: a copy on a new connection commits once its refusal has been forgotten")
+  void aCopyOnANewConnectionSavesNothingHoweverLongItWasHeldUp() {
+    assertThat(rig.a.relay("held", SWAP, 0)).isEqualTo("cas");
+    rig.a.commit("undo", UNDO);
+    flood(rig.a, "first");
+    rig.run(TxProtocol.REFUSALS_KEPT.toMillis() + 1000);
+    refuseOthers(9000);
+    flood(rig.a, "second");
+    rig.a.relay("held", SWAP, 0);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).doesNotContain("held");
   }
 
   @Test
