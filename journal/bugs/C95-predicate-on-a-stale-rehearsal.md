@@ -18,7 +18,7 @@ Predicates are tried ahead only for a transaction that could come next. An impor
 
 ## Cost
 
-A predicate that never returns, in an import, still stops other writes for 30 s at each call.
+A predicate that never returns, in an import, stopped other writes for 30 s at each call again. C62 says how that was mended.
 
 ## Tests
 

@@ -19,8 +19,12 @@ import dev.varve.tx.KeyIsSaved;
 import dev.varve.tx.Plan;
 import dev.varve.tx.RecentChanges;
 import dev.varve.tx.Stamp;
+import dev.varve.tx.StillRunning;
 import dev.varve.tx.TxRules;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -29,6 +33,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +45,14 @@ final class Applier implements AutoCloseable {
   /** What the serial stage takes in one piece. */
   sealed interface Work permits Attempt, Load.Slice {}
 
+  private record Tried(@Nullable String key, long digest) {
+    static Tried of(Attempt attempt) {
+      return new Tried(attempt.request.key(), attempt.digest());
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+  private static final Duration TRY_KEPT = Duration.ofSeconds(2);
 
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
@@ -69,6 +81,7 @@ final class Applier implements AutoCloseable {
   private final LongAdder rejudged;
   private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
   private final Queue<Load.Slice> slices = new ArrayDeque<>();
+  private final Map<Tried, CompletableFuture<?>> tries = new HashMap<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
   private final RecentChanges recent = new RecentChanges(RECENT_BITS);
   private final VarveException behind = Admission.writerIsBehind();
@@ -230,7 +243,7 @@ final class Applier implements AutoCloseable {
       }
     }
     overloaded &= !ready.isEmpty();
-    if (!slices.isEmpty() && (ready.isEmpty() || host.nowNs() - slicesDueNs >= 0)) {
+    if (nextSlice() != null && (ready.isEmpty() || host.nowNs() - slicesDueNs >= 0)) {
       // Those before it must not wait for it.
       committer.commit(group);
       group = applySlices(new Group(group.end));
@@ -239,7 +252,7 @@ final class Applier implements AutoCloseable {
     busyNs.add(host.nowNs() - startNs);
     committer.commit(group);
     drainIsDue.set(false);
-    if (!ready.isEmpty() || !slices.isEmpty()) {
+    if (!ready.isEmpty() || nextSlice() != null) {
       scheduleDrain();
     }
   }
@@ -248,17 +261,26 @@ final class Applier implements AutoCloseable {
     return host.nowNs() - turnNs > TURN_NS;
   }
 
+  private Load.@Nullable Slice nextSlice() {
+    for (Load.Slice slice : slices) {
+      if (!slice.isHeld()) {
+        return slice;
+      }
+    }
+    return null;
+  }
+
   /** Gives imports a turn. If that runs over, other writes get as much time before the next. */
   private Group applySlices(Group open) {
     long startNs = host.nowNs();
     Group group = open;
-    while (!slices.isEmpty() && !isOver(startNs)) {
-      Load.Slice slice = slices.element();
+    for (Load.Slice slice = nextSlice(); slice != null && !isOver(startNs); slice = nextSlice()) {
       group = apply(slice, group, startNs);
       if (slice.attempts.isEmpty()) {
-        slices.remove();
+        slices.remove(slice);
+        CompletableFuture<Unit> judged = slice.judged;
         // That starts several tasks, and waking a thread for each is slow.
-        host.spawn(() -> slice.judged.complete(Unit.UNIT));
+        host.spawn(() -> judged.complete(Unit.UNIT));
       }
     }
     slicesDueNs = isOver(startNs) ? 2 * host.nowNs() - startNs : startNs;
@@ -333,9 +355,19 @@ final class Applier implements AutoCloseable {
         slice.call.foundSaved(Ids.t(attempt.saved));
         continue;
       }
+      CompletableFuture<?> tried =
+          attempt.isWaitedFor || tries.isEmpty() ? null : tries.get(Tried.of(attempt));
+      if (tried != null) {
+        hold(slice, attempt, tried);
+        return group;
+      }
       TxRules.Outcome outcome;
       try {
         outcome = judge(live.latest(), attempt, group.end);
+      } catch (StillRunning slow) {
+        remember(Tried.of(attempt), slow.end());
+        hold(slice, attempt, slow.end());
+        return group;
       } catch (RuntimeException | StackOverflowError e) {
         // A key that was saved just now is compared in the next session.
         VarveException refusal = e instanceof KeyIsSaved ? Load.startAgain() : refusal(attempt, e);
@@ -352,6 +384,32 @@ final class Applier implements AutoCloseable {
       group.onConfirm.add(_ -> once(call.binding.get(), call::answer, call.reply));
     }
     return group;
+  }
+
+  /**
+   * An import's predicates cannot be tried ahead, since the transactions before theirs are not
+   * applied yet. So slow ones are left to end while others write, and count as that try.
+   */
+  private void hold(Load.Slice slice, Attempt attempt, CompletableFuture<?> predicates) {
+    attempt.plan = null;
+    attempt.isWaitedFor = true;
+    slice.attempts.addFirst(attempt);
+    slice.hold(true);
+    predicates.whenComplete((_, failure) ->
+        run(() -> {
+          if (failure != null) {
+            Preparation.failed(attempt, VarveException.from(failure));
+          }
+          slice.hold(false);
+          scheduleDrain();
+        }));
+  }
+
+  /** An importer may tire of waiting and begin another session, which then shares the try. */
+  private void remember(Tried request, CompletableFuture<?> predicates) {
+    tries.put(request, predicates);
+    predicates.whenComplete(
+        (_, _) -> host.schedule(TRY_KEPT, () -> run(() -> tries.remove(request))));
   }
 
   /**
@@ -460,7 +518,7 @@ final class Applier implements AutoCloseable {
       }
       plan = rules.plan(db, attempt.request, plan);
     }
-    return rules.apply(db, plan, stamp, recent);
+    return rules.apply(db, plan, stamp, recent, attempt.isWaitedFor);
   }
 
   private VarveException refusal(Attempt attempt, Throwable thrown) {

@@ -69,6 +69,9 @@ final class Attempt implements Applier.Work {
 
   Fate fate = Fate.PLAIN;
 
+  /** Whether the serial stage waits for its predicates, however slow. They have then been tried. */
+  boolean isWaitedFor = true;
+
   /** The moment by which its refusal, if any, was recorded. */
   long refusedMoment = Long.MIN_VALUE;
 

@@ -79,6 +79,15 @@ final class Load {
       return stopped;
     }
 
+    /** Tells whether its session waits for slow predicates, outside the serial stage. */
+    boolean isHeld() {
+      return held;
+    }
+
+    void hold(boolean isHeld) {
+      held = isHeld;
+    }
+
     void refuse(VarveException why) {
       stop();
       if (call.refusal == null) {
@@ -109,6 +118,9 @@ final class Load {
   private long calls;
 
   private volatile boolean stopped;
+
+  /** The serial stage owns it. */
+  private boolean held;
 
   /** Takes a test of whether novelty has room for more. */
   Load(
@@ -151,7 +163,9 @@ final class Load {
         start(slice);
         slice = new Slice(call);
       }
-      slice.attempts.add(new Attempt(0, request, author, origin));
+      Attempt attempt = new Attempt(0, request, author, origin);
+      attempt.isWaitedFor = false;
+      slice.attempts.add(attempt);
       slice.bytes += request.body().length;
     }
     slice.endsCall = true;

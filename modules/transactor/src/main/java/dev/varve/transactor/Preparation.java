@@ -233,7 +233,7 @@ final class Preparation {
    * A verdict on an older database counts for nothing. But what cannot be read here, or runs too
    * long, would only hold up the serial stage, so that refuses the attempt.
    */
-  private static void failed(Attempt attempt, VarveException e) {
+  static void failed(Attempt attempt, VarveException e) {
     boolean isJudgement = TxRules.isVerdict(e) || e.code() == ErrorCode.LOST_HISTORY;
     if (attempt.refusal == null && (!isJudgement || TxRules.isOverrun(e))) {
       attempt.refusal = e;

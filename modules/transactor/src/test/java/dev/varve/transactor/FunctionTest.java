@@ -36,7 +36,7 @@ public class FunctionTest {
     }
   }
 
-  /** Waits for ever on the host that a claim's text, or a value, names, if any. */
+  /** Waits for ever on the host that a claim's text, or a value, names, if any. "slow" ends. */
   public static final class Stuck implements EntityPredicate, AttributePredicate {
     @Override
     public String name() {
@@ -52,7 +52,7 @@ public class FunctionTest {
     public boolean test(Object value) {
       Host host = SlowIncrement.HOSTS.get(value);
       if (host != null) {
-        host.await(host.delay(Duration.ofHours(1)));
+        host.await(host.delay(Duration.ofSeconds(value.equals("slow") ? 25 : 3600)));
       }
       return true;
     }

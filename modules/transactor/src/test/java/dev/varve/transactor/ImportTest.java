@@ -34,6 +34,12 @@ class ImportTest {
   private static final int CLAIMS = 40;
   private static final String PADDING = "x".repeat(300);
 
+  private static final String CHECKED =
+      """
+      {:db/ident :claim/valid :db.entity/preds test/stuck}
+      {:db/ident :claim/checked :db/valueType :string :db/cardinality :one :db.attr/preds test/stuck}
+      """;
+
   private final Rig rig = new Rig(1, true, TransactorConfig.defaults());
 
   /** Each swaps a count that an earlier one set, so none can be applied twice or out of turn. */
@@ -99,6 +105,36 @@ class ImportTest {
             "{:claim/number \"C\" :claim/text \"sound\"}",
             "{:claim/number \"C\" :claim/count 1 :db/ensure :claim/valid}");
     assertThat(run(rig, job(story)).t()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{:claim/text \"loop\" :db/ensure :claim/valid}", "{:claim/checked \"loop\"}"})
+  void aPredicateThatNeverReturnsHoldsUpOthersForASecond(String request) {
+    SlowIncrement.HOSTS.put("loop", rig.a.host);
+    rig.a.commit("rules", CHECKED);
+    CompletableFuture<?> importing =
+        start(rig, rig.peer, job(List.of("{:claim/count 1}", request, "{:claim/count 2}")));
+    for (int i = 0; i < 30; i++) {
+      CompletableFuture<?> other = rig.a.send("plain-" + i, "");
+      rig.run(1200);
+      assertThat(other).isCompleted();
+    }
+    assertThatThrownBy(() -> rig.world.await(importing))
+        .hasMessageStartingWith("transaction 2: ")
+        .hasMessageContaining("test/stuck has not returned");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).contains("f/1").doesNotContain("f/2", "f/3");
+  }
+
+  @Test
+  void oneThatIsOnlySlowKeepsItsPlace() {
+    SlowIncrement.HOSTS.put("slow", rig.a.host);
+    rig.a.commit("rules", CHECKED);
+    List<String> story = story(200);
+    story.set(70, story.get(70) + "{:claim/checked \"slow\"}");
+    assertThat(run(rig, job(story)).t()).isEqualTo(202);
+    assertThat(rig.logged(BuiltIns.TX_KEY))
+        .containsSequence(IntStream.rangeClosed(1, 200).mapToObj(i -> "f/" + i).toList());
   }
 
   @Test

@@ -37,17 +37,19 @@ final class Checks {
   }
 
   /** Checks each newly asserted value, derived or not, against its attribute's predicates. */
-  static void values(Minder minder, Db db, List<Change> changes) {
+  static void values(Minder minder, Db db, List<Change> changes, boolean patient) {
     Map<Integer, List<Symbol>> predicates = predicates(db, changes);
     if (!predicates.isEmpty()) {
-      minder.run(calls -> {
-        for (Change change : changes) {
-          if (change.added()) {
-            value(calls, predicates.getOrDefault(change.a(), List.of()), change);
-          }
-        }
-        return Unit.UNIT;
-      });
+      minder.run(
+          calls -> {
+            for (Change change : changes) {
+              if (change.added()) {
+                value(calls, predicates.getOrDefault(change.a(), List.of()), change);
+              }
+            }
+            return Unit.UNIT;
+          },
+          patient);
     }
   }
 

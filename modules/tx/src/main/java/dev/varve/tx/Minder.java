@@ -36,6 +36,13 @@ final class Minder {
   }
 
   <T> T run(Function<Calls, T> work) {
+    return run(work, true);
+  }
+
+  /**
+   * Unless it is patient, work that is slow goes on alone, and this throws {@link StillRunning}.
+   */
+  <T> T run(Function<Calls, T> work, boolean patient) {
     Calls calls = new Calls(extensions, this);
     if (host == null) {
       return work.apply(calls);
@@ -44,10 +51,23 @@ final class Minder {
     CompletableFuture<T> done = host.spawnHeavy("function", () -> work.apply(calls));
     try {
       host.awaitAtMost(SLOW, done);
+    } catch (RuntimeException | Error e) {
+      calls.stop();
+      throw e;
+    }
+    if (!patient && !done.isDone()) {
+      Host waiter = host;
+      throw new StillRunning(host.spawn(() -> finish(waiter, calls, done)));
+    }
+    return finish(host, calls, done);
+  }
+
+  private <T> T finish(Host waiter, Calls calls, CompletableFuture<T> done) {
+    try {
       if (!done.isDone()) {
-        awaitSlow(host, calls, done);
+        awaitSlow(waiter, calls, done);
       }
-      return host.await(done);
+      return waiter.await(done);
     } finally {
       calls.stop();
     }

@@ -90,9 +90,14 @@ public final class TxRules {
     };
   }
 
-  /** Tells whether a verdict is that functions took too long or too much, which is not worth a second try. */
+  /**
+   * Tells whether a verdict is that functions took too long or too much, which is not worth a
+   * second try.
+   */
   public static boolean isOverrun(VarveException e) {
-    return e.code() == ErrorCode.TOO_LARGE && (e.getCause() instanceof TimeoutException || e.getCause() instanceof Isolation.OutOfHeap);
+    return e.code() == ErrorCode.TOO_LARGE
+        && (e.getCause() instanceof TimeoutException
+            || e.getCause() instanceof Isolation.OutOfHeap);
   }
 
   /** Lists the transaction functions and predicates on the class path. */
@@ -257,11 +262,11 @@ public final class TxRules {
   private void tryPredicates(
       Db db, Plan plan, Resolver resolver, List<Change> changes, boolean keepsSchema) {
     try {
-      Checks.values(minder, db, changes);
+      Checks.values(minder, db, changes, true);
       if (keepsSchema && !plan.ensures.isEmpty()) {
         long now = host == null ? 0 : host.wallMicros();
         long instant = plan.instant == null ? now : plan.instant.micros();
-        ensure(db, frame(plan, changes, db.t() + 1, instant, "", Map.of()), plan, resolver);
+        ensure(db, frame(plan, changes, db.t() + 1, instant, "", Map.of()), plan, resolver, true);
       }
     } catch (VarveException e) {
       if (!isVerdict(e) || isOverrun(e)) {
@@ -276,15 +281,25 @@ public final class TxRules {
    * @throws KeyIsSaved before any other refusal
    */
   public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
+    return apply(db, plan, stamp, recent, true);
+  }
+
+  /**
+   * As {@link #apply(Db, Plan, Stamp, RecentChanges)}.
+   *
+   * @param patient whether to wait for slow predicates
+   * @throws StillRunning if not. They go on with this plan, so make another
+   */
+  public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent, boolean patient) {
     Draft draft = plan.draft;
     if (draft != null && draft.stands(plan.basisT, recent)) {
       return draft.apply(db, stamp, recent);
     }
     plan.notes.advance(db.t(), recent);
-    return judge(db, plan, stamp, recent);
+    return judge(db, plan, stamp, recent, patient);
   }
 
-  private Outcome judge(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
+  private Outcome judge(Db db, Plan plan, Stamp stamp, RecentChanges recent, boolean patient) {
     long saved = savedAs(db, plan);
     if (saved != Ids.NONE) {
       throw new KeyIsSaved(Ids.t(saved));
@@ -300,7 +315,7 @@ public final class TxRules {
         toSchema.add(change);
       }
     }
-    Checks.values(minder, db, changes);
+    Checks.values(minder, db, changes, patient);
     Frame frame = frame(plan, changes, t, instant, stamp.checkedAuthor(), tempids(plan, resolver));
     if (!toSchema.isEmpty()) {
       SchemaRules rules = new SchemaRules(db, extensions);
@@ -315,17 +330,19 @@ public final class TxRules {
       }
     }
     if (!plan.ensures.isEmpty()) {
-      ensure(db, frame, plan, resolver);
+      ensure(db, frame, plan, resolver, patient);
     }
     recent.changed(RecentChanges.hashes(changes, plan.key, Long.MAX_VALUE), t);
     return new Outcome(frame, !toSchema.isEmpty(), false);
   }
 
-  private void ensure(Db db, Frame frame, Plan plan, Resolver resolver) {
-    minder.run(calls -> {
-      Checks.entities(calls, db.with(frame), plan.ensures, resolver);
-      return Unit.UNIT;
-    });
+  private void ensure(Db db, Frame frame, Plan plan, Resolver resolver, boolean patient) {
+    minder.run(
+        calls -> {
+          Checks.entities(calls, db.with(frame), plan.ensures, resolver);
+          return Unit.UNIT;
+        },
+        patient);
   }
 
   private static boolean namesNewIds(Db db, List<Change> changes) {
