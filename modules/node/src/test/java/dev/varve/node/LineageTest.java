@@ -7,12 +7,15 @@ import dev.varve.api.Change;
 import dev.varve.api.Database;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.Transaction;
+import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Index;
 import dev.varve.model.TxRequest;
+import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -38,6 +41,23 @@ class LineageTest {
   @AfterEach
   void close() {
     claims.close();
+  }
+
+  @Test
+  void aSpeculationTakesAKeyAsAWriteWould() {
+    TxRequest note = TxRequest.of(List.of(Map.of("db/doc", "paid"))).withKey("pay");
+    TxResult saved = claims.varve.transact(note);
+    Database.Speculation imagined = db.with(note);
+    assertThat(imagined.after().t()).isEqualTo(db.t() + 1);
+
+    Map.of(claims.varve.db(), saved, imagined.after(), imagined.result())
+        .forEach((value, first) -> {
+          assertThat(value.with(note)).isEqualTo(new Database.Speculation(value, first));
+          assertThatThrownBy(() -> value.with(note.withReason("another")))
+              .isInstanceOfSatisfying(
+                  ConflictException.class,
+                  e -> assertThat(e.detail().reason().label()).isEqualTo("key-reused"));
+        });
   }
 
   @Test

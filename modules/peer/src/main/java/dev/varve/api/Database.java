@@ -121,7 +121,8 @@ public interface Database {
 
   /**
    * Applies a transaction to this value without saving it. Nobody else sees the outcome.
-   * Transaction functions and checks must be on this process's class path.
+   * Transaction functions and checks must be on this process's class path. If this value already
+   * has the request's key, it stays as it is, and the reply is the first one or a conflict.
    */
   Speculation with(TxRequest request);
 

@@ -79,6 +79,12 @@ final class LogIterator implements Iterator<Transaction> {
 
   @Override
   public Transaction next() {
+    Frame frame = nextFrame();
+    return new Transaction(
+        frame.t(), provenance(frame), LoggedFacts.of(schema.asOf(frame.t()), frame), database);
+  }
+
+  Frame nextFrame() {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
@@ -90,8 +96,7 @@ final class LogIterator implements Iterator<Transaction> {
     Frame frame = frames.removeFirst();
     afterT = frame.t();
     givenBytes += frame.bytes().length;
-    return new Transaction(
-        frame.t(), provenance(frame), LoggedFacts.of(schema.asOf(frame.t()), frame), database);
+    return frame;
   }
 
   /** Waits its turn, since a fetch brings a whole transaction whatever its size. */

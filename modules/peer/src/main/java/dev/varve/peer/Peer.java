@@ -21,9 +21,11 @@ import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.root.StoredReader;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
 import dev.varve.model.Position;
+import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -118,6 +120,7 @@ public final class Peer implements Connection {
             new Datalog(
                 host, () -> follower.view().db().allowance(), config.queryLanes(), Steering.NONE),
             new TxRules(null, IdRanges.ALL, host, _ -> {}),
+            this::frame,
             null);
   }
 
@@ -217,6 +220,12 @@ public final class Peer implements Connection {
             newest.schema(),
             afterT,
             Math.min(lastT, newest.t()));
+  }
+
+  /** Reads a transaction that this peer has reached. */
+  private Frame frame(long t) {
+    Schema schema = follower.view().db().schema();
+    return new LogIterator(host, stored, logFetches, info.id(), schema, t - 1, t).nextFrame();
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.varve.db.Snapshot;
 import dev.varve.db.pull.Pull;
 import dev.varve.db.pull.PullPattern;
 import dev.varve.feed.Follower;
+import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -33,6 +34,8 @@ import dev.varve.model.VarveException;
 import dev.varve.query.Datalog;
 import dev.varve.query.Source;
 import dev.varve.runtime.Host;
+import dev.varve.tx.EncodedRequest;
+import dev.varve.tx.KeyIsSaved;
 import dev.varve.tx.TxRules;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,6 +47,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,9 +68,12 @@ final class PeerDatabase implements Database {
       Patterns patterns,
       Datalog datalog,
       TxRules rules,
+      LongFunction<Frame> saved,
       @Nullable UUID numbersFrom) {
     Shared withNumbersFrom(@Nullable UUID database) {
-      return database == null ? this : new Shared(host, bases, patterns, datalog, rules, database);
+      return database == null
+          ? this
+          : new Shared(host, bases, patterns, datalog, rules, saved, database);
     }
   }
 
@@ -353,17 +360,30 @@ final class PeerDatabase implements Database {
   public Speculation with(TxRequest request) {
     return time.read(() -> {
       Db db = db();
+      TxRequest checked = numbering().checkedSpeculation(request, shared.numbersFrom());
       try (Allowance allowance = db.allowance()) {
         Frame frame =
             shared
                 .rules()
                 .speculate(
                     ((Snapshot) db).keptIn(allowance.hold()),
-                    numbering().checkedSpeculation(request, shared.numbersFrom()),
+                    checked,
                     shared.host().name(),
                     shared.host().wallMicros(),
                     origin.position().live());
         return new Speculation(cutAt(db.with(frame)), TxResult.of(frame));
+      } catch (KeyIsSaved e) {
+        Frame first =
+            imagined(db).stream()
+                .filter(frame -> frame.t() == e.t())
+                .findAny()
+                .orElseGet(() -> shared.saved().apply(e.t()));
+        ConflictException reuse =
+            KeyIsSaved.reuse(request.key(), EncodedRequest.of(checked).digest(), first);
+        if (reuse != null) {
+          throw reuse;
+        }
+        return new Speculation(this, TxResult.of(first));
       }
     });
   }

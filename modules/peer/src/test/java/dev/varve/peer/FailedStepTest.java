@@ -100,6 +100,7 @@ class FailedStepTest {
                 new Patterns(),
                 new Datalog(host, newest::allowance, 1, Steering.NONE),
                 rules,
+                null,
                 null),
             new Follower.View(
                 failing.value(newest.t(), newest.schema(), newest.nextFamily() - 1),

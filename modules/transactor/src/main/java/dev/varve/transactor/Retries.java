@@ -1,7 +1,6 @@
 package dev.varve.transactor;
 
 import dev.varve.index.root.StoredDatabase;
-import dev.varve.model.Coercion;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -10,6 +9,7 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.KeyIsSaved;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -88,14 +88,6 @@ final class Retries {
   }
 
   private static @Nullable ConflictException reuse(Attempt attempt, Frame first) {
-    if (first.requestDigest() != attempt.digest()) {
-      String key = attempt.request.key();
-      return new ConflictException(
-          "the key %s was used by transaction %s, with other data, user or reason"
-              .formatted(Coercion.describe(key), first.t()),
-          new ConflictException.Detail(
-              ConflictException.Reason.KEY_REUSED, List.of("key"), key, first.t()));
-    }
-    return null;
+    return KeyIsSaved.reuse(attempt.request.key(), attempt.digest(), first);
   }
 }

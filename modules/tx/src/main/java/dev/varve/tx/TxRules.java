@@ -107,13 +107,19 @@ public final class TxRules {
 
   /**
    * Returns the frame that a request would become after a database, for {@link Db#with}. Its
-   * instant is the one given, or the first that is free. Its key is not recorded.
+   * instant is the one given, or the first that is free.
    *
    * @param live false while the database is importing, when a request may give its own instant
+   * @throws KeyIsSaved before any other refusal
    */
   public Frame speculate(
       Db db, TxRequest request, String author, long instantMicros, boolean live) {
-    Plan plan = plan(db, EncodedRequest.of(request.withKey(null)));
+    EncodedRequest encoded = EncodedRequest.of(request);
+    long saved = encoded.key() == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, encoded.key());
+    if (saved != Ids.NONE) {
+      throw new KeyIsSaved(Ids.t(saved));
+    }
+    Plan plan = plan(db, encoded);
     List<Datom> last =
         db.t() == 0 ? List.of() : db.facts(Ids.transaction(db.t()), BuiltIns.TX_INSTANT);
     long settled =

@@ -131,7 +131,11 @@ final class QuestionBench implements Callable<Integer> {
         Tx tx = load.past().transaction(t);
         frames.add(
             rules.speculate(
-                source.latest(), EmbeddedTarget.request(tx), "bench", host.wallMicros(), false));
+                source.latest(),
+                EmbeddedTarget.request(tx).withKey(null),
+                "bench",
+                host.wallMicros(),
+                false));
         source.append(frames.getLast());
       }
       runs.add(
