@@ -1,5 +1,4 @@
-# W101: an import's mark passes over other transactions that have the same keys
-Status: open
+# W101: an import's mark passed over other transactions that had the same keys
 
 ## Found by
 
@@ -12,17 +11,20 @@ and one of them was not. Without the mark that is `key-reused`. A restore leads 
 
 ## Cause
 
-`PassedKeys` asks the writer only whether the keys are saved. The mark's digest is compared with the input, and not with the log.
+`PassedKeys` asked the writer only whether the keys were saved. The mark's digest was compared with the input, and not with the log.
 
 ## Fix
 
-None was built. The writer has to give the digests of saved keys too, which needs a new call beside `SavedKeys.FIND` and a read of the log for each key.
-Or a mark could carry the database's identity, which changes a record that applications store.
+A new call, `tx.savedDigests`, gives the digest that the log keeps for each key's request, and `PassedKeys` compares every transaction that the mark stands for.
+The last one no longer vouches for those before it, since any one may differ. The writer answers for as many keys as it reads in 2 s, so large or scattered transactions make no call late.
+The command compares a file in its rehearsal, and not again.
+
+The database's identity in the mark would have spared the reading. But applications store that record, and it would refuse every earlier mark, and one that a restored database holds whole.
 
 ## Cost
 
-None.
+Going on from a mark looks up every key and reads that part of the log through the writer. It still sends no transaction. A transactor of an earlier release lacks the call.
 
 ## Tests
 
-`ImportTest.aMarkIsRefusedWhereItsKeysHoldOtherTransactions` is expected to fail.
+`ImportTest.aMarkIsRefusedWhereItsKeysHoldOtherTransactions` and `aMarkFromElsewhereHoldsWhereTheSameTransactionsAreSaved`.

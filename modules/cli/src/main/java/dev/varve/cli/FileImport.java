@@ -94,29 +94,31 @@ final class FileImport {
                   .formatted(file.name(), from.transactions()));
         }
         if (file.isRegular()) {
-          Importer.rehearse(
-              target.host, target.cluster, job(input, from, options.anyOrder), keyless(earlier));
+          Importer.rehearse(target.host, target.cluster, job(input, from), keyless(earlier));
           mark(from, version);
         }
       } catch (VarveException e) {
         throw explained(e, from);
       }
-      report(save(job(input, from, options.anyOrder || file.isRegular())));
+      report(save(job(input, from)));
     }
   }
 
-  private Import job(ImportInput input, Mark from, boolean anyOrder) throws IOException {
+  private Import job(ImportInput input, Mark from) throws IOException {
     Import job =
         target.numbersChecked.apply(Import.of(options.name, new TransactionFile(input)).from(from));
-    return anyOrder ? job.inAnyOrder() : job;
+    return options.anyOrder ? job.inAnyOrder() : job;
   }
 
   private Import.Progress save(Import job) {
     startNs = System.nanoTime();
     markedNs = startNs;
     try {
+      Import heard = job.withListener(this::advanced);
       Import.Progress done =
-          Importer.run(target.host, target.cluster, job.withListener(this::advanced));
+          file.isRegular()
+              ? Importer.runRehearsed(target.host, target.cluster, heard)
+              : Importer.run(target.host, target.cluster, heard);
       finish(done.saved(), version);
       return done;
     } catch (VarveException e) {

@@ -9,6 +9,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Rpc;
 import dev.varve.tx.SavedKeys;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
@@ -75,7 +76,15 @@ public final class Importer {
   /** Does what {@link dev.varve.api.Connection#importAll} says, with no need of a peer. */
   public static Import.Progress run(Host host, Cluster cluster, Import job) {
     Importer importer = new Importer(host, cluster, job, _ -> {});
-    importer.sendAll(importer.passSaved());
+    importer.sendAll(importer.rest());
+    return importer.progress;
+  }
+
+  /** Runs a job whose mark and order a {@link #rehearse rehearsal} has just checked. */
+  public static Import.Progress runRehearsed(Host host, Cluster cluster, Import job) {
+    Importer importer = new Importer(host, cluster, job, _ -> {});
+    importer.passMarked(_ -> {});
+    importer.sendAll(importer.encoder::next);
     return importer.progress;
   }
 
@@ -90,16 +99,23 @@ public final class Importer {
             keyless.check(entry.item(), entry.number(), entry.request().digest());
           }
         };
-    Supplier<ImportEncoder.@Nullable Entry> rest =
-        new Importer(host, cluster, job, watcher).passSaved();
+    Supplier<ImportEncoder.@Nullable Entry> rest = new Importer(host, cluster, job, watcher).rest();
     while (rest.get() != null) {
       // Handing one out is what checks it.
     }
   }
 
-  /** Returns the source of the other transactions. */
-  private Supplier<ImportEncoder.@Nullable Entry> passSaved() {
-    PassedKeys passed = new PassedKeys(this::savedAt);
+  /** Returns the source of the transactions after the mark, if the database bears that out. */
+  private Supplier<ImportEncoder.@Nullable Entry> rest() {
+    PassedKeys passed = new PassedKeys(keys -> ask(SavedKeys.DIGESTS, keys));
+    passMarked(passed::add);
+    long lastSavedT = passed.requireSaved();
+    return job.ordered()
+        ? new ImportOrder(encoder, lastSavedT, this::savedAt)::next
+        : encoder::next;
+  }
+
+  private void passMarked(Consumer<ImportEncoder.Entry> passed) {
     Import.Mark mark = Import.Mark.START;
     while (mark.transactions() < job.from().transactions()) {
       ImportEncoder.Entry entry = encoder.next();
@@ -108,7 +124,7 @@ public final class Importer {
         break;
       }
       mark = entry.after(mark);
-      passed.add(entry);
+      passed.accept(entry);
     }
     if (!mark.equals(job.from())) {
       throw new ConflictException(
@@ -116,22 +132,17 @@ public final class Importer {
               .formatted(job.name(), job.from().transactions()),
           new ConflictException.Detail(ConflictException.Reason.KEY_REUSED, List.of(), null, null));
     }
-    long lastSavedT = passed.requireSaved();
     progress = new Import.Progress(mark, mark.transactions(), 0, 0);
-    return job.ordered()
-        ? new ImportOrder(encoder, lastSavedT, this::savedAt)::next
-        : encoder::next;
   }
 
   private long[] savedAt(List<String> keys) {
-    if (keys.isEmpty()) {
-      return new long[0];
-    }
+    return keys.isEmpty() ? new long[0] : ask(SavedKeys.FIND, new SavedKeys(keys));
+  }
+
+  private <R> R ask(Rpc<SavedKeys, R> question, SavedKeys keys) {
     for (long startNs = host.nowNs(); ; host.await(host.delay(PAUSE))) {
       try {
-        return host.await(
-            host.network()
-                .call(transactors.get(writer), SavedKeys.FIND, new SavedKeys(keys), CALL_LIMIT));
+        return host.await(host.network().call(transactors.get(writer), question, keys, CALL_LIMIT));
       } catch (VarveException e) {
         turnFrom(e);
         checkPatience(startNs, e);

@@ -10,6 +10,9 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.KeyIsSaved;
+import dev.varve.tx.SavedKeys;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers a request whose key is already saved, from the transaction's frame in the log. */
 final class Retries {
+  private static final Duration DIGESTS_LIMIT = Duration.ofSeconds(2);
 
   private final Host host;
   private final CommittedFrames frames;
@@ -77,6 +81,19 @@ final class Retries {
     for (int i = 0; i < saved.size(); i++) {
       saved.get(i).refusal = reuse(saved.get(i), host.await(firsts.get(i)));
     }
+  }
+
+  /** Takes committed transactions, or 0 for none. Blocks. */
+  SavedKeys.Digests digests(long[] transactions) {
+    List<SavedKeys.Saved> saved = new ArrayList<>();
+    long startNs = host.nowNs();
+    for (long t : transactions) {
+      saved.add(new SavedKeys.Saved(t, t == 0 ? 0 : host.await(frames.get(t)).requestDigest()));
+      if (host.nowNs() - startNs > DIGESTS_LIMIT.toNanos()) {
+        break;
+      }
+    }
+    return new SavedKeys.Digests(saved);
   }
 
   private static TxResult firstReply(Attempt attempt, Frame first) {

@@ -13,6 +13,7 @@ import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
 import dev.varve.tx.EncodedRequest;
+import dev.varve.tx.SavedKeys;
 import dev.varve.tx.TxProtocol;
 import dev.varve.tx.TxRules;
 import java.time.Duration;
@@ -262,6 +263,14 @@ final class Term {
       reply.completeExceptionally(e);
     }
     return reply;
+  }
+
+  CompletableFuture<SavedKeys.Digests> digests(SavedKeys keys) {
+    return host.spawn(() -> {
+      long[] found = host.await(keys.findIn(live.latest(), host));
+      host.await(settled());
+      return retries.digests(found);
+    });
   }
 
   private synchronized Load session(TxProtocol.Load call, Author author) {

@@ -180,6 +180,7 @@ public final class Transactor implements AutoCloseable {
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, author(caller, null)));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
+    network.serve(SavedKeys.DIGESTS, (_, keys) -> writing().digests(keys));
     network.serve(TxProtocol.HAIL, (_, hail) -> lookout.hailed(hail));
     network.serve(TxProtocol.STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
     network.serve(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.text.Edn;
 import dev.varve.peer.Importer;
@@ -316,15 +317,29 @@ class ImportTest {
     assertHoldsExactly(quiet, 1);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "W101: a mark passes over other transactions that have the same keys",
-      withExceptions = AssertionError.class)
-  void aMarkIsRefusedWhereItsKeysHoldOtherTransactions() {
-    Import.Mark mark = run(rig, job(story(2))).saved();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aMarkIsRefusedWhereItsKeysHoldOtherTransactions(int differing) {
+    Import.Mark mark = run(rig, job(story(3))).saved();
     Rig other = new Rig(1, true, TransactorConfig.defaults());
-    run(other, job(List.of(story(1).getFirst(), story(3).getLast())));
-    assertThatThrownBy(() -> run(other, job(story(2)).from(mark)));
+    List<String> changed = story(3);
+    changed.set(differing, changed.get(differing) + "{:claim/number \"other\"}");
+    run(other, job(changed));
+    assertThatThrownBy(() -> run(other, job(story(4)).from(mark)))
+        .hasMessageContaining("f/" + (differing + 1))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LOST_HISTORY);
+    assertHoldsExactly(other, 3);
+  }
+
+  @Test
+  void aMarkFromElsewhereHoldsWhereTheSameTransactionsAreSaved() {
+    Import.Mark mark = run(rig, job(story(4200))).saved();
+    Rig other = new Rig(2, true, TransactorConfig.defaults());
+    run(other, job(story(4200)));
+    other.a.host.kill();
+    other.failOver();
+    assertThat(run(other, job(story(4201)).from(mark)).repeated()).isEqualTo(4200);
+    assertHoldsExactly(other, 4201);
   }
 
   @Test

@@ -16,6 +16,15 @@ public record SavedKeys(List<String> keys) {
   public static final Rpc<SavedKeys, long[]> FIND =
       Rpc.restricted("tx.savedKeys", SavedKeys.class, long[].class, Role.PEER);
 
+  /** A committed transaction, and the digest of its request. Both are 0 if no such one exists. */
+  public record Saved(long t, long digest) {}
+
+  /** Has one for each key, but ends early if reading them all would take long. */
+  public record Digests(List<Saved> saved) {}
+
+  public static final Rpc<SavedKeys, Digests> DIGESTS =
+      Rpc.restricted("tx.savedDigests", SavedKeys.class, Digests.class, Role.PEER);
+
   public CompletableFuture<long[]> findIn(Db db, Host host) {
     return host.spawnHeavy(
         "keys",

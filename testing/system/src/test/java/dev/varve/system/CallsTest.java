@@ -66,6 +66,7 @@ class CallsTest {
             "tx.load",
             "tx.offer",
             "tx.relayedOffer",
+            "tx.savedDigests",
             "tx.savedKeys",
             "tx.sync",
             "tx.ticket",
