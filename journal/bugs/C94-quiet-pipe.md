@@ -12,19 +12,30 @@ Up to about 70,000 transactions that had arrived were not saved until more came 
 
 ## Cause
 
-`ImportEncoder`, `ImportOrder` and `Importer` each fill a batch from an iterator that blocks: the encoder lists several batches ahead, and a call is
-sent only once it is full. `ImportOrder` also reads 65,536 transactions past the first new one, so as to refuse inserted ones before any is saved.
+`ImportEncoder`, `ImportOrder` and `Importer` each filled a batch from an iterator that blocks, and `TransactionFile` read 256 characters past each opening bracket.
+`ImportOrder` also reads 65,536 transactions past the first new one, so as to refuse inserted ones before any is saved.
 
 ## Fix
 
-None was built. The batches could be sent when a reader of the pipe, on a thread of its own, finds it quiet, so that each stage goes on with
-what it has after a short wait. The look ahead cannot be cut short
-without saving inserted transactions out of order, for good, within the limit that the manual states.
+`ArrivingItems` reads a pipe on a thread of its own. Once the waits for it add up to 0.2 s it pauses, and each stage goes on with what it has. While no transaction has had a key of its own,
+the look ahead does not wait: it asks about the keys of the next 69,632 places, which it knows. `TransactionFile` reads only as far as it must.
+
+**Left: the first new transaction of a pipe that has keys of its own still waits** for the look ahead, unless `--any-order` is given. No design can avoid that and keep the order.
+Say that B is saved, and a pipe brings a new A and is quiet. If B comes next, A must be refused with nothing saved. If nothing comes, A should be saved. Until then the two pipes are the same,
+and only the sender knows which it is. A transaction out of order stays so for good, while one that waits is not acknowledged, so it waits.
+
+The same doubt holds, far more weakly, of a pipe that has shown no key, since one with a key may follow. That pipe is saved as it arrives. If the key then proves to be saved, the import fails there, as limits.md says.
+Under the same `--key`, the import's mark refuses it before anything is saved.
+
+## Tried and failed
+
+Judged by reading. To go on when nothing has been saved since the input's last saved transaction is sound, but helps no first run and no live database. To trust the mark misses the last seconds of a run that was killed,
+and whatever was saved under another name. Java's iterator cannot be watched for pauses, since it is promised to be read on the calling thread.
 
 ## Cost
 
-None.
+A thread and 4 MiB for a pipe, and up to 18 look-ups of keys at its first pause. The narrower limit above.
 
 ## Tests
 
-`ImportTest.whatHasArrivedIsSavedWhileItsInputIsQuiet` is expected to fail.
+`FileImportTest.aPipeIsSavedAsItArrives`; in `ImportOrderTest`, `whatHasArrivedIsSavedWhileAPipeIsQuiet` and `aPauseHidesNoInsertion`. `soAreThoseWithKeysOfTheirOwn` is expected to fail.

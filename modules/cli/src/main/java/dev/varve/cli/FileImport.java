@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.varve.api.Import;
 import dev.varve.api.Import.Mark;
+import dev.varve.api.ImportItem;
 import dev.varve.audit.ImportMarks;
 import dev.varve.audit.ImportedRequests;
 import dev.varve.model.ConflictException;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -105,9 +107,10 @@ final class FileImport {
   }
 
   private Import job(ImportInput input, Mark from) throws IOException {
-    Import job =
-        target.numbersChecked.apply(Import.of(options.name, new TransactionFile(input)).from(from));
-    return options.anyOrder ? job.inAnyOrder() : job;
+    Import job = target.numbersChecked.apply(Import.of(options.name, new TransactionFile(input)));
+    Iterator<? extends ImportItem> items =
+        file.isRegular() ? job.items() : ArrivingItems.of(job.items());
+    return new Import(options.name, items, from, job.listener(), !options.anyOrder);
   }
 
   private Import.Progress save(Import job) {

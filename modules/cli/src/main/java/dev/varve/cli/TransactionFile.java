@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionFile implements Iterator<ImportItem> {
   private static final int END = -1;
   private static final int LONGEST_TEXT = 256 << 20;
+  private static final int LOOK_AHEAD = 256;
   private static final Pattern POSITION = Pattern.compile("at line (\\d+), column (\\d+)");
 
   /** How the first item of a list of transactions starts, unlike that of a list of operations. */
@@ -169,10 +171,7 @@ final class TransactionFile implements Iterator<ImportItem> {
     if (listLine == 0 && (peek(0) == '[' || peek(0) == '(')) {
       at++;
       skipBlank();
-      peek(256);
-      if (TRANSACTION_START
-          .matcher(new String(buffer, at, Math.min(256, limit - at)))
-          .lookingAt()) {
+      if (atTransaction()) {
         listLine = text.firstLine;
         kept = -1;
         return cut();
@@ -184,6 +183,21 @@ final class TransactionFile implements Iterator<ImportItem> {
     text.text = new String(buffer, kept, at - kept);
     kept = -1;
     return text;
+  }
+
+  /** Reads no further than it must, since a pipe may have nothing more for a long time. */
+  @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more text could make a match.
+  private boolean atTransaction() {
+    while (true) {
+      int seen = Math.min(LOOK_AHEAD, limit - at);
+      Matcher start = TRANSACTION_START.matcher(new String(buffer, at, seen));
+      if (start.lookingAt()) {
+        return true;
+      }
+      if (!start.hitEnd() || seen == LOOK_AHEAD || peek(seen) == END) {
+        return false;
+      }
+    }
   }
 
   /** Passes white space, commas, and EDN's comments and discarded forms. */

@@ -6,8 +6,11 @@ import dev.varve.api.Import;
 import dev.varve.audit.ImportMarks;
 import dev.varve.runtime.Host;
 import java.io.IOException;
+import java.io.Writer;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FileImportTest {
+  private static final String KEYS = "[:find ?k :where [_ :db/txKey ?k]]";
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
   @TempDir Path home;
 
   @Test
@@ -65,6 +71,32 @@ class FileImportTest {
           .as("one is refused")
           .isOne();
     } finally {
+      varve.run("down");
+    }
+  }
+
+  @Test
+  void aPipeIsSavedAsItArrives() throws Exception {
+    Shell varve = new Shell(home);
+    varve.ok("up", "--port", "0", "--storage", "1", "--transactors", "1", "--peers", "1");
+    Process importing =
+        varve.builder("import", "--key", "k", "-").redirectInput(Redirect.PIPE).start();
+    try (Writer pipe = importing.outputWriter()) {
+      // The second write ends inside a transaction.
+      for (String text :
+          List.of("[{\"db/doc\": \"1\"}]", "\n[{\"db/doc\": \"2\"}]\n[{\"db", "/doc\": \"3\"}]")) {
+        String before = varve.ok("query", KEYS).at("result").toString();
+        pipe.append(text).flush();
+        long startNs = System.nanoTime();
+        while (varve.ok("query", KEYS).at("result").toString().equals(before)) {
+          assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(PATIENCE);
+        }
+      }
+      pipe.append("\n[{\"no/such\": 1}]").flush();
+      assertThat(importing.waitFor(PATIENCE)).as("it ends while the pipe is open").isTrue();
+      assertThat(importing.errorReader().lines()).anyMatch(l -> l.contains("1 to 3 are saved"));
+    } finally {
+      importing.destroy();
       varve.run("down");
     }
   }

@@ -58,6 +58,7 @@ final class ImportEncoder {
   private int batchItems = 1;
   private long listed;
   private boolean listedAll;
+  private boolean ownKeys;
   private @Nullable RuntimeException failure;
 
   /** The watcher sees each transaction, in order, before it is handed out. */
@@ -69,10 +70,13 @@ final class ImportEncoder {
     this.items = items;
   }
 
-  /** Returns the next transaction, or null at the end or at a {@link #failure}. Blocks. */
+  /**
+   * Returns the next transaction, or null at the end, at a {@link #failure} or where a pipe pauses.
+   * Blocks.
+   */
   @Nullable Entry next() {
     while (entries.isEmpty() && failure == null) {
-      while (!listedAll && batches.size() < Math.clamp(host.cores(), 2, MOST_WORKERS)) {
+      while (batches.size() < Math.clamp(host.cores(), 2, MOST_WORKERS) && mayList()) {
         list();
       }
       if (batches.isEmpty()) {
@@ -81,11 +85,30 @@ final class ImportEncoder {
       Batch batch = host.await(batches.remove());
       batch.entries().forEach(watcher);
       entries.addAll(batch.entries());
+      ownKeys = ownKeys || batch.entries().stream().anyMatch(entry -> !entry.keyless());
       failure = batch.failure();
       long fitting = (long) BATCH_BYTES * batch.entries().size() / (batch.bytes() + 1);
       batchItems = Math.clamp(fitting, 1, Math.min(BATCH_ITEMS, 2 * batchItems));
     }
     return entries.poll();
+  }
+
+  /** After {@link #next} has returned null, waits for a pipe to go on. Returns false at the end. */
+  boolean awaitMore() {
+    if (!listedAll && failure == null && items instanceof ImportPipe pipe) {
+      pipe.resume();
+      return true;
+    }
+    return false;
+  }
+
+  boolean isPaused() {
+    return !listedAll && !mayList();
+  }
+
+  /** Returns whether any transaction so far has had a key of its own. */
+  boolean hasOwnKeys() {
+    return ownKeys;
   }
 
   /** Returns the key of a transaction that has none of its own. */
@@ -98,11 +121,15 @@ final class ImportEncoder {
     return failure;
   }
 
+  private boolean mayList() {
+    return !listedAll && !(items instanceof ImportPipe pipe && pipe.pauses());
+  }
+
   private void list() {
     List<ImportItem> batch = new ArrayList<>(batchItems);
     RuntimeException broken = null;
     try {
-      for (long bytes = 0; batch.size() < batchItems && bytes < 4 * BATCH_BYTES && !listedAll; ) {
+      for (long bytes = 0; batch.size() < batchItems && bytes < 4 * BATCH_BYTES && mayList(); ) {
         listedAll = !items.hasNext();
         if (!listedAll) {
           batch.add(items.next());

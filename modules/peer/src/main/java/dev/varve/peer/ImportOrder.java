@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It also asks about the keys that those places would have had without keys of their own. If one
  * is saved, a transaction has moved, and would be saved again under its new number.
+ *
+ * <p>A pipe that pauses is waited for only if it has shown a key of its own. Otherwise the keys of
+ * the places to come are known, and are asked about at once.
  */
 final class ImportOrder {
   private static final int BATCH = 4096;
@@ -48,7 +51,7 @@ final class ImportOrder {
   /** As {@link ImportEncoder#next}, but throws a conflict in place of one that is out of order. */
   @Nullable Entry next() {
     if (ahead.isEmpty()) {
-      List<Entry> batch = read(BATCH, BATCH_BYTES);
+      List<Entry> batch = read(BATCH, BATCH_BYTES, false);
       ahead.addAll(batch);
       if (firstNew == null) {
         findFirstNew(batch);
@@ -68,11 +71,12 @@ final class ImportOrder {
     if (old < batch.size()) {
       Entry first = batch.get(old);
       firstNew = first;
-      ahead.addAll(read(AHEAD, AHEAD_BYTES));
+      ahead.addAll(read(AHEAD, AHEAD_BYTES, true));
       List<Entry> rest = ahead.stream().skip(old).toList();
       List<String> keys = new ArrayList<>(ownKeys(rest));
       // This goes past the end, where transactions were if some before them have been taken out.
-      for (int i = 0; i < rest.size() + BATCH; i++) {
+      int places = encoder.isPaused() ? Math.max(AHEAD, rest.size()) : rest.size();
+      for (int i = 0; i < places + BATCH; i++) {
         keys.add(encoder.keyOf(first.number() + i));
       }
       checkNoneSavedBefore(first, keys);
@@ -104,15 +108,16 @@ final class ImportOrder {
     return entries.stream().filter(entry -> !entry.keyless()).map(Entry::key).toList();
   }
 
-  private List<Entry> read(int most, int mostBytes) {
+  private List<Entry> read(int most, int mostBytes, boolean awaitsKeys) {
     List<Entry> entries = new ArrayList<>();
     for (long bytes = 0; entries.size() < most && bytes < mostBytes; ) {
       Entry entry = encoder.next();
-      if (entry == null) {
+      if (entry != null) {
+        entries.add(entry);
+        bytes += entry.request().body().length + entry.item().bytes() + entry.key().length();
+      } else if (!(awaitsKeys && encoder.hasOwnKeys() && encoder.awaitMore())) {
         break;
       }
-      entries.add(entry);
-      bytes += entry.request().body().length + entry.item().bytes() + entry.key().length();
     }
     return entries;
   }

@@ -119,12 +119,13 @@ public final class Importer {
     Import.Mark mark = Import.Mark.START;
     while (mark.transactions() < job.from().transactions()) {
       ImportEncoder.Entry entry = encoder.next();
-      if (entry == null) {
+      if (entry != null) {
+        mark = entry.after(mark);
+        passed.accept(entry);
+      } else if (!encoder.awaitMore()) {
         throwAnyFailure();
         break;
       }
-      mark = entry.after(mark);
-      passed.accept(entry);
     }
     if (!mark.equals(job.from())) {
       throw new ConflictException(
@@ -160,11 +161,14 @@ public final class Importer {
       if (mayAdd && send(source)) {
         continue;
       }
-      if (inFlight.isEmpty()) {
+      if (!inFlight.isEmpty()) {
+        receive();
+      } else if (encoder.awaitMore()) {
+        progressNs = host.nowNs();
+      } else {
         throwAnyFailure();
         return;
       }
-      receive();
     }
   }
 
@@ -188,7 +192,7 @@ public final class Importer {
       entries.add(entry);
       bytes += entry.request().body().length + entry.item().bytes() / 4;
     }
-    // A pipe may be quiet for hours, which is no fault of the writer's.
+    // The input may be quiet for hours, which is no fault of the writer's.
     progressNs += host.nowNs() - startNs;
     if (entries.isEmpty()) {
       return false;

@@ -7,14 +7,18 @@ import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.TxRequest;
+import dev.varve.peer.ImportPipe;
 import dev.varve.peer.Importer;
 import dev.varve.runtime.Unit;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A capital is a transaction with that key, and a small letter one with none. */
 class ImportOrderTest {
@@ -77,8 +81,79 @@ class ImportOrderTest {
     assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(1 + here.length());
   }
 
+  @Test
+  void whatHasArrivedIsSavedWhileAPipeIsQuiet() {
+    Import.Mark mark = run(letters("ab")).saved();
+    start(piped("a.b.c.de.f").from(mark));
+    rig.run(125_000);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1", "f/2", "f/3");
+    rig.run(60_000);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(6);
+    rig.a.host.kill();
+    rig.failOver();
+    rig.run(60_000);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(7);
+  }
+
+  @Test
+  void soAreThoseWithKeysOfTheirOwnIfOrderDoesNotMatter() {
+    start(piped("A.B").inAnyOrder());
+    rig.run(5000);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A");
+  }
+
+  @Test
+  @ExpectedToFail("C94: a quiet pipe holds back new transactions that have keys of their own")
+  void soAreThoseWithKeysOfTheirOwn() {
+    start(piped("A.B"));
+    rig.run(5000);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AC, A.B.C", "BC, A.B.C", "AC, A.b.b.C", "a, B.a", "Ab, A.C.b", "Ab, a.b"})
+  void aPauseHidesNoInsertion(String first, String second) {
+    run(letters(first));
+    assertThatThrownBy(() -> run(piped(second))).hasMessageContaining("this is not saved");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(1 + first.length());
+  }
+
+  private CompletableFuture<Import.Progress> start(Import job) {
+    return rig.peer.spawn(() -> Importer.run(rig.peer, rig.cluster, job));
+  }
+
+  /** At each full stop it is quiet for a minute. */
+  private Import piped(String letters) {
+    return Import.of(
+        "f",
+        new ImportPipe() {
+          private int at;
+
+          @Override
+          public boolean pauses() {
+            return letters.startsWith(".", at);
+          }
+
+          @Override
+          public void resume() {
+            rig.peer.await(rig.peer.delay(Duration.ofMinutes(1)));
+            at++;
+          }
+
+          @Override
+          public boolean hasNext() {
+            return at < letters.length();
+          }
+
+          @Override
+          public ImportItem next() {
+            return item(letters.charAt(at++));
+          }
+        });
+  }
+
   private Import.Progress run(Import job) {
-    return rig.world.await(rig.peer.spawn(() -> Importer.run(rig.peer, rig.cluster, job)));
+    return rig.world.await(start(job));
   }
 
   private static Import letters(String letters) {

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportTest {
   private static final Instant START = Instant.parse("2015-01-01T00:00:00Z");
@@ -299,22 +298,6 @@ class ImportTest {
     quiet.failOver();
     quiet.world.await(done);
     assertHoldsExactly(quiet, 20);
-  }
-
-  @Test
-  @ExpectedToFail("C94: an import holds transactions back while its input is quiet")
-  void whatHasArrivedIsSavedWhileItsInputIsQuiet() {
-    Rig quiet = new Rig(1, true, TransactorConfig.defaults());
-    Iterator<ImportItem> slow =
-        story(2).stream()
-            .<ImportItem>map(text -> {
-              quiet.peer.await(quiet.peer.delay(Duration.ofSeconds(20)));
-              return () -> request(text);
-            })
-            .iterator();
-    start(quiet, quiet.peer, Import.of("f", slow));
-    quiet.run(35_000);
-    assertHoldsExactly(quiet, 1);
   }
 
   @ParameterizedTest
