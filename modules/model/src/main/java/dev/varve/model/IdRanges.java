@@ -38,6 +38,12 @@ public record IdRanges(long firstFamily, long annexes, long firstNamed) {
     return drawn(lastFamily, lastNamed, random::nextLong);
   }
 
+  /** As {@link #after}, but skips no id of family 0. */
+  public static IdRanges familiesAfter(long lastFamily, RandomGenerator random) {
+    IdRanges drawn = after(lastFamily, 0, random);
+    return new IdRanges(drawn.firstFamily, drawn.annexes, ALL.firstNamed);
+  }
+
   /** Returns the highest ranges that {@link #after} can draw. */
   public static IdRanges highestAfter(long lastFamily, long lastNamed) {
     return drawn(lastFamily, lastNamed, bound -> bound - 1);
@@ -54,7 +60,7 @@ public record IdRanges(long firstFamily, long annexes, long firstNamed) {
         firstFree + named + below.applyAsLong(Math.max(1, named)));
   }
 
-  /** Reads the ref. A database that was restored by release 0.3.0 or earlier has none. */
+  /** Reads the ref, which is empty if nothing has been skipped. */
   public static IdRanges decode(byte[] bytes) {
     if (bytes.length == 0) {
       return ALL;

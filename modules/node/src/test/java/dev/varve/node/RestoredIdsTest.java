@@ -100,6 +100,41 @@ class RestoredIdsTest {
     }
   }
 
+  /** Its parent may have given any id that follows one of its own. */
+  @Test
+  void aDatabaseThatWasRestoredWithNoSkipGivesNoMoreIdsAgain() throws IOException {
+    Fixture.copy(Fixture.ALL.resolve("01/database"), dir.resolve("db"));
+    List<Long> next = new ArrayList<>();
+    List<Long> kept = new ArrayList<>();
+    for (String round : List.of("a", "b")) {
+      try (Connection varve = Embedded.open(dir.resolve("db"))) {
+        if (kept.isEmpty()) {
+          long note = (Long) varve.db().query("[:find (max ?n) . :where [_ :claim/notes ?n]]");
+          long claim = (Long) varve.db().query("[:find (max ?c) . :where [?c :claim/number]]");
+          next.addAll(List.of(note + 1, note + 2, Ids.of(Ids.family(claim) + 1, 0)));
+          kept.addAll(List.of(note, claim));
+        }
+        kept.addAll(
+            varve
+                .transact(
+                    """
+                    [{:claim/number "C-1" :claim/notes [{:db/id "n" :note/text "x"}]}
+                     {:db/id "c" :claim/number "%s"}]
+                    """
+                        .formatted(round))
+                .tempids()
+                .values());
+        assertThat(varve.db().pullMany("[*]", next)).containsOnlyNulls();
+        for (long e : next) {
+          assertThatThrownBy(() -> varve.transact(List.of(List.of("db/add", e, "db/doc", "x"))))
+              .hasMessageContaining("has never existed");
+        }
+        varve.transact(kept.stream().map(e -> List.of("db/add", e, "db/doc", round)).toList());
+      }
+    }
+    assertThat(kept).doesNotHaveDuplicates();
+  }
+
   @Test
   void noIdNeedsTheIdentityIfTheParentIsKnownToHaveLostNothing() throws IOException {
     try (Connection varve = Embedded.open(dir.resolve("old"))) {

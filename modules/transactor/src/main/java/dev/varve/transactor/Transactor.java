@@ -20,6 +20,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
+import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.RevokedTokens;
@@ -387,19 +388,31 @@ public final class Transactor implements AutoCloseable {
     return why.code() == ErrorCode.INVALID || why.code() == ErrorCode.INTERNAL;
   }
 
+  /** A restore by release 0.3.0 or earlier skipped no ids, so the first to come here does. */
+  private IdRanges rangesOfFork(long lastFamily) {
+    while (true) {
+      RefReader.Ref ref = awaitUnlessClosing(refs.read(IdRanges.REF));
+      if (ref.version() > 0) {
+        return IdRanges.decode(ref.bytes());
+      }
+      byte[] drawn = IdRanges.familiesAfter(lastFamily, host.random()).encode();
+      awaitUnlessClosing(refs.compareAndSet(IdRanges.REF, 0, drawn));
+    }
+  }
+
   /** Goes once round the steps, and returns or throws why that ended. */
   private VarveException followThenWrite(long notBeforeNs) {
     StoredDatabase.Opened opened = awaitUnlessClosing(stored.newest());
-    IdRanges ranges =
-        opened.root().database().forks().isEmpty()
-            ? IdRanges.ALL
-            : IdRanges.decode(awaitUnlessClosing(refs.read(IdRanges.REF)).bytes());
     TieredDb tiered =
         new TieredDb(
             host,
             opened.runs(),
             () -> stored.newest().thenApply(StoredDatabase.Opened::runs),
             config.db());
+    IdRanges ranges =
+        opened.root().database().forks().isEmpty()
+            ? IdRanges.ALL
+            : rangesOfFork(tiered.latest().nextFamily() - 1);
     tiered.skipFamiliesTo(ranges.firstFamily());
     Present live = new Present(tiered, opened.runs(), config.presentBytes(), host);
     TxRules rules = new TxRules(live, ranges, host, lookout::missing);
