@@ -42,6 +42,8 @@ public final class Margin {
   private enum Question {
     /** The node stays an owner meanwhile, so a draining keeper may drop its copies on its word. */
     MAY_FAIL,
+    /** As that, and a copy that alone would be left is read first. */
+    MAY_BE_WIPED,
     /** The node's copies are given up, so one that alone would be left is read first. */
     MAY_BE_STRUCK_OFF
   }
@@ -66,7 +68,12 @@ public final class Margin {
     List<String> objections = new ArrayList<>();
     try {
       objections.addAll(ofLog(node));
-      objections.addAll(ofSegments(node, Question.MAY_FAIL));
+      Keepers keepers = keepers();
+      objections.addAll(ofSegments(keepers, node, Question.MAY_FAIL));
+      // Reading takes long, so it comes last.
+      if (objections.isEmpty() && keepers.copies() <= 2) {
+        objections.addAll(ofSegments(keepers, node, Question.MAY_BE_WIPED));
+      }
     } catch (VarveException e) {
       objections.add("the copies cannot be counted: " + e.getMessage());
     }
@@ -77,7 +84,7 @@ public final class Margin {
   public void checkHoldsNoLastCopy(String node) {
     List<String> objections;
     try {
-      objections = ofSegments(node, Question.MAY_BE_STRUCK_OFF);
+      objections = ofSegments(keepers(), node, Question.MAY_BE_STRUCK_OFF);
     } catch (VarveException e) {
       objections = List.of("the copies cannot be counted: " + e.getMessage());
     }
@@ -88,6 +95,10 @@ public final class Margin {
                   + " down, and run this again. Only if its disk is lost for good, start %1$s on an empty one")
               .formatted(node, objections.getFirst()));
     }
+  }
+
+  private Keepers keepers() {
+    return Keepers.of(cluster, host.await(quorum.refs().read(Keepers.REF)));
   }
 
   /** The other members must make a quorum that votes, and has everything committed so far. */
@@ -121,8 +132,7 @@ public final class Margin {
    * Every segment that the catalog lists, or may come to list, must have enough copies on the other
    * keepers.
    */
-  private List<String> ofSegments(String node, Question question) {
-    Keepers keepers = Keepers.of(cluster, host.await(quorum.refs().read(Keepers.REF)));
+  private List<String> ofSegments(Keepers keepers, String node, Question question) {
     boolean striking = question == Question.MAY_BE_STRUCK_OFF;
     List<Keeper> others =
         keepers.all().stream()
@@ -137,7 +147,7 @@ public final class Margin {
       if (look == 1) {
         wanting.addAll(copies.keySet());
       }
-      if (striking) {
+      if (question != Question.MAY_FAIL) {
         List<SegmentId> lone =
             wanting.stream().filter(id -> copies.getOrDefault(id, 0) == 1).toList();
         lone.forEach(copies::remove);

@@ -105,6 +105,30 @@ class MarginTest {
   }
 
   @Test
+  void ofTwoKeepersOneMayGoOnlyOnceTheOtherHasReadItsCopies() {
+    rig.settle();
+    KeeperAdmin keepers = new KeeperAdmin(rig.admin, rig.cluster, rig.quorum.refs());
+    rig.world.run(() -> keepers.drain("storage-2"));
+    rig.world.runFor(Duration.ofSeconds(10));
+    assertThat(objections("storage-1")).isEmpty();
+
+    SegmentId first = rig.catalog().log().stretches().getFirst().segments().getFirst();
+    String path = "segments/" + SegmentFolder.fileName(first);
+    rig.world.disk("storage-3").flipByte(path, rig.world.disk("storage-3").files().get(path) - 1);
+    try (var _ =
+        rig.world
+            .network()
+            .drop(m -> m.rpc().equals("segments.read") && m.from().equals("storage-3"))) {
+      assertThat(objections("storage-1"))
+          .singleElement()
+          .asString()
+          .contains(SegmentFolder.fileName(first));
+    }
+    rig.world.runFor(Duration.ofSeconds(30));
+    assertThat(objections("storage-1")).isEmpty();
+  }
+
+  @Test
   void copiesThatAreAboutToBeDroppedAreNotCounted() {
     rig.settle();
     rig.world.network().drop(m -> m.rpc().equals("segments.survey") && m.to().equals("storage-1"));
