@@ -16,7 +16,7 @@ Each compared its file with the log before the other had saved anything. An impo
 
 Imports without `--key` take turns, by a lock in the directory. One that goes on compares what it has not saved yet.
 
-The lock does not reach another copy of the directory, and past ten million transactions the very same file goes on without being compared again.
+The lock does not reach another copy of the directory, which is W102. Past ten million transactions the very same file goes on without being compared again.
 
 ## Cost
 

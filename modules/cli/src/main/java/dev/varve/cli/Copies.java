@@ -21,7 +21,7 @@ record Copies(ClusterDir dir) {
   /** Leaves a mark that goes with the directory if it is renamed, and not if it is copied. */
   void markOriginal() throws IOException {
     SmallFiles.publish(original(), "This tells the directory that made the cluster from a copy.\n");
-    dir.set(MADE_AS, madeAs());
+    dir.set(MADE_AS, madeAs(original()));
   }
 
   /** Drops the mark, so that a copy that is put back over this directory does not inherit it. */
@@ -32,7 +32,7 @@ record Copies(ClusterDir dir) {
   /** Only the original knows whether the identity has been given to a database. */
   boolean isOriginal() throws IOException {
     String made = dir.setting(MADE_AS);
-    return made == null || (Files.exists(original()) && made.equals(madeAs()));
+    return made == null || (Files.exists(original()) && made.equals(madeAs(original())));
   }
 
   VarveException notOriginal() {
@@ -93,8 +93,9 @@ record Copies(ClusterDir dir) {
     return dir.root().resolve("original");
   }
 
-  private String madeAs() throws IOException {
-    Map<String, Object> file = Files.readAttributes(original(), "unix:ino,creationTime");
+  /** Tells a file from its copies. */
+  static String madeAs(Path path) throws IOException {
+    Map<String, Object> file = Files.readAttributes(path, "unix:ino,creationTime");
     return file.get("ino") + " " + file.get("creationTime");
   }
 }

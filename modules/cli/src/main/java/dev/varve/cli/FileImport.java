@@ -47,7 +47,8 @@ final class FileImport {
       Cluster cluster,
       ImportMarks marks,
       UnaryOperator<Import> numbersChecked,
-      ImportedRequests imported) {}
+      ImportedRequests imported,
+      Runnable checkTurn) {}
 
   private static final long MARK_EVERY_NS = Duration.ofSeconds(2).toNanos();
 
@@ -97,6 +98,7 @@ final class FileImport {
         }
         if (file.isRegular()) {
           Importer.rehearse(target.host, target.cluster, job(input, from), keyless(earlier));
+          target.checkTurn.run();
           mark(from, version);
         }
       } catch (VarveException e) {
@@ -210,6 +212,7 @@ final class FileImport {
   private void advanced(Import.Progress now) {
     boolean first = progress == null;
     progress = now;
+    target.checkTurn.run();
     long nowNs = System.nanoTime();
     boolean due = nowNs - markedNs > MARK_EVERY_NS;
     if (due) {

@@ -2,6 +2,7 @@ package dev.varve.cli;
 
 import dev.varve.api.Basis;
 import dev.varve.audit.ImportMarks;
+import dev.varve.audit.ImportTurn;
 import dev.varve.audit.ImportedRequests;
 import dev.varve.audit.RunningSource;
 import dev.varve.audit.Source;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Spec;
 final class ImportCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final String WAITING = "Waiting for another import that has no --key";
 
   @Mixin private final DirOption dirOption = new DirOption();
 
@@ -82,7 +84,8 @@ final class ImportCommand implements Callable<Integer> {
     Map<String, DataFile> imports = imports();
     if (!imports.isEmpty()) {
       try (Host host = dirOption.get().adminUntilRecovery();
-          Closeable _ = turn()) {
+          Closeable _ = localTurn();
+          ImportTurn turn = key == null ? turn(host) : null) {
         Cluster cluster = dirOption.get().cluster();
         ImportMarks marks = new ImportMarks(host, cluster);
         Source source = RunningSource.of(host, cluster, new RateOption().bytesPerSecond());
@@ -93,7 +96,8 @@ final class ImportCommand implements Callable<Integer> {
                 cluster,
                 marks,
                 job -> numbering.checked(job, database),
-                new ImportedRequests(source, Console::note));
+                new ImportedRequests(source, Console::note),
+                turn == null ? () -> {} : turn::check);
         for (Map.Entry<String, DataFile> one : imports.entrySet()) {
           FileImport.Options options = new FileImport.Options(one.getKey(), key != null, anyOrder);
           new FileImport(target, one.getValue(), options).run();
@@ -109,19 +113,27 @@ final class ImportCommand implements Callable<Integer> {
   /**
    * Without a key, a file is compared with what is saved, so no other may be saving a copy of it.
    */
-  private Closeable turn() throws IOException {
+  private Closeable localTurn() throws IOException {
     if (key != null) {
       return () -> {};
     }
-    Path run = Files.createDirectories(dirOption.get().root().resolve("run"));
     FileChannel lock =
-        FileChannel.open(
-            run.resolve("import.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel.open(lockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lock.tryLock() == null) {
-      Console.note("Waiting for another import that has no --key");
+      Console.note(WAITING);
       lock.lock();
     }
     return lock;
+  }
+
+  /** The lock does not reach other copies of the directory. */
+  private ImportTurn turn(Host host) throws IOException {
+    return ImportTurn.take(
+        host, dirOption.get().cluster(), Copies.madeAs(lockFile()), () -> Console.note(WAITING));
+  }
+
+  private Path lockFile() throws IOException {
+    return Files.createDirectories(dirOption.get().root().resolve("run")).resolve("import.lock");
   }
 
   /** Finds what is wrong with any argument before anything is saved. */

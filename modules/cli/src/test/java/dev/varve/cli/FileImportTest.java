@@ -70,6 +70,18 @@ class FileImportTest {
       assertThat(together.get(0).waitFor() + together.get(1).waitFor())
           .as("one is refused")
           .isOne();
+
+      Path elsewhere =
+          Files.createDirectories(home.resolve("elsewhere/db/credentials")).getParent();
+      for (String name : List.of("cluster.json", "credentials/admin.pem")) {
+        Files.copy(dir.root().resolve(name), elsewhere.resolve(name));
+      }
+      String here = file("here", "v".repeat(3000));
+      String there = home.resolve(file("there", "v".repeat(3000))).toString();
+      Process one = varve.builder("import", here).start();
+      Shell.Result other = new Shell(elsewhere.getParent()).run("import", there);
+      assertThat(one.waitFor() + other.status()).as("so is one from another copy").isOne();
+      assertThat(other.err() + one.errorReader().lines().toList()).contains("was imported as");
     } finally {
       varve.run("down");
     }
