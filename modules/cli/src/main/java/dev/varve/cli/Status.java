@@ -1,8 +1,13 @@
 package dev.varve.cli;
 
+import dev.varve.audit.Recovery;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Host;
 import dev.varve.server.Format;
 import dev.varve.server.Server;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +23,8 @@ import picocli.CommandLine.Option;
     name = "status",
     description = "Show how far the database has got, and which nodes are up.")
 final class Status implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
   @Mixin private final DirOption dirOption = new DirOption();
 
   @Option(names = "--json", description = "Print JSON.")
@@ -69,7 +76,25 @@ final class Status implements Callable<Integer> {
     }
     Console.table(table);
     nodes.stream().filter(Client.Health::isFailing).forEach(node -> Console.print(node.problem()));
+    if (writer == null
+        && nodes.stream().anyMatch(node -> node.is("voting"))
+        && isRecoveryUnfinished(dir)) {
+      Console.print(
+          "A recovery is not finished, and nothing is served until it is: if \"varve recover\" has ended, run it again.");
+    }
     return 0;
+  }
+
+  private static boolean isRecoveryUnfinished(ClusterDir dir) {
+    try (Host admin = dir.admin()) {
+      return admin.limited(
+          PATIENCE,
+          () -> new VarveException(ErrorCode.TIMEOUT, "storage did not answer"),
+          new Recovery(admin, dir.cluster())::isUnfinished);
+    } catch (VarveException _) {
+      // The table shows which storage does not answer, and it needs no credentials.
+      return false;
+    }
   }
 
   private static String state(Client.Health health, boolean running) {

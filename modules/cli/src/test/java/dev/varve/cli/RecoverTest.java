@@ -106,6 +106,29 @@ class RecoverTest {
     }
   }
 
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void theStatusSaysThatOneIsUnfinished(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    Files.writeString(home.resolve("t.edn"), "[{:db/doc \"kept\"}]");
+    try {
+      varve.ok("up", "--port", "0", "--transactors", "1", "--peers", "1");
+      varve.ok("transact", "t.edn");
+      varve.ok("can-lose", "storage-2", "--wait");
+      varve.ok("down");
+      Files.move(home.resolve("db/storage-2/log"), home.resolve("unmounted"));
+      varve.ok("start", "storage-2");
+      varve.ok("start", "storage-3");
+      assertThat(varve.run("recover", "--without", "storage-1", "--parent-last-t", "0").err())
+          .contains("Run this again");
+      assertThat(varve.ok("status").out()).contains("A recovery is not finished");
+      varve.ok("recover", "--without", "storage-1");
+      assertThat(varve.ok("status").out()).doesNotContain("recovery");
+    } finally {
+      varve.run("down");
+    }
+  }
+
   private static void awaitPeer(Shell varve, Bookmark next) throws Exception {
     String db = next.database().toString();
     while (varve.run("query", "[:find ?e :where [?e :db/doc]]", "--db", db).status() != 0) {
