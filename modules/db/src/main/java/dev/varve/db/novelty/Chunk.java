@@ -78,6 +78,15 @@ public final class Chunk {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // There is one appender.
   void append(Frame frame, Links links) {
+    // The heap may run out, so all that takes any comes before the first link.
+    long frameBytes = HeapBudget.footprint(frame.bytes().length) + FRAME_OVERHEAD_BYTES;
+    for (int i = 0; i < links.attributes.size(); i++) {
+      int page = links.attributes.get(i) / PAGE;
+      if (datomsByAttribute[page] == null) {
+        datomsByAttribute[page] = new int[PAGE];
+        heapBytes += 4L * PAGE;
+      }
+    }
     int place = frameCount;
     int first = linkCount;
     frames[place] = frame;
@@ -99,13 +108,10 @@ public final class Chunk {
     }
     for (int i = 0; i < links.attributes.size(); i++) {
       int a = links.attributes.get(i);
-      if (datomsByAttribute[a / PAGE] == null) {
-        datomsByAttribute[a / PAGE] = new int[PAGE];
-        heapBytes += 4L * PAGE;
-      }
+
       datomsByAttribute[a / PAGE][a % PAGE]++;
     }
-    heapBytes += HeapBudget.footprint(frame.bytes().length) + FRAME_OVERHEAD_BYTES;
+    heapBytes += frameBytes;
     linkCount = first + links.size;
     frameCount = place + 1;
   }

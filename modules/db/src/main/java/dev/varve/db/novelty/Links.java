@@ -86,8 +86,9 @@ public final class Links {
 
   private int add(long hash, Frame.Cursor at, int datoms) {
     if (size * WIDE == wide.length) {
+      // In this order, a second try mends a first for which the heap ran out.
+      narrow = Arrays.copyOf(narrow, 2 * size * NARROW);
       wide = Arrays.copyOf(wide, 2 * wide.length);
-      narrow = Arrays.copyOf(narrow, 2 * narrow.length);
     }
     wide[size * WIDE] = hash;
     wide[size * WIDE + 1] = at.e();

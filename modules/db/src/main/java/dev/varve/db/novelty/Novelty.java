@@ -40,8 +40,13 @@ public record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
 
   /**
    * Adds a frame whose links have been read. Chunks grow with novelty, since a lookup probes each.
+   * A follower whose heap ran out just after this offers the same frame again, which is passed
+   * over.
    */
   public Novelty append(Frame frame, Links links, int chunkLinks) {
+    if (chunks.length > 0 && chunks[chunks.length - 1].lastT() == frame.t()) {
+      return this;
+    }
     if (chunks.length > 0 && chunks[chunks.length - 1].hasRoom(links)) {
       chunks[chunks.length - 1].append(frame, links);
       return this;

@@ -1,0 +1,33 @@
+package dev.varve.db.novelty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.db.Ledger;
+import dev.varve.db.history.Key;
+import dev.varve.model.Frame;
+import dev.varve.model.Ids;
+import dev.varve.model.Schema;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NoveltyTest {
+  @Test
+  void aFrameThatIsOfferedAgainShiftsNoLaterOne() {
+    long claim = Ids.of(1, 0);
+    Ledger ledger = new Ledger();
+    Frame first = ledger.set(claim, Ledger.NAME, "first").commit();
+    Frame second = ledger.set(claim, Ledger.NAME, "second").commit();
+    Schema schema = ledger.schema(ledger.t());
+    Novelty novelty = Novelty.empty(schema);
+    Links links = new Links();
+
+    for (Frame frame : List.of(first, first, second)) {
+      links.read(frame, schema, novelty.linked());
+      novelty = novelty.append(frame, links, 64);
+    }
+
+    Key key = Key.entity(claim);
+    assertThat(novelty.read(key, 0, ledger.t()))
+        .containsExactlyInAnyOrderElementsOf(ledger.history(key.scan(), 0, ledger.t()));
+  }
+}
