@@ -117,10 +117,21 @@ public final class Scanner {
         (rest, from, room) -> open(new Runs.Read(rest, afterT, t, false), from, imagined, room));
   }
 
-  /** Reads an entity with too long a history to cache, with one seek for a single value. */
+  /**
+   * Reads an entity with too long a history to cache, with one seek for a single value. Those are
+   * made together, and counted as they land.
+   *
+   * @param single hears of each such value in turn
+   */
   List<Datom> giantEntity(
-      long e, List<Attribute> attributes, long t, List<Datom> imagined, Allowance allowance) {
+      long e,
+      List<Attribute> attributes,
+      long t,
+      List<Datom> imagined,
+      Allowance allowance,
+      Consumer<Datom> single) {
     Tiers now = tiers.get();
+    Hold landed = allowance.hold();
     List<Supplier<Iterator<Datom>>> parts = new ArrayList<>();
     for (Attribute attribute : maybeUsed(e, attributes, t, imagined)) {
       Scan scan = Scan.entity(e, attribute.id());
@@ -128,13 +139,24 @@ public final class Scanner {
       if (attribute.everMany() || !own.isEmpty() || e < Ids.FIRST_USER_MEMBER) {
         parts.add(() -> facts(scan, t, own, null, allowance::take, null));
       } else {
-        CompletableFuture<List<Datom>> last = last(scan, t, now);
-        parts.add(() -> host.await(last).stream().filter(Datom::added).iterator());
+        CompletableFuture<List<Datom>> last =
+            last(scan, t, now).thenApply(found -> holding(found, landed));
+        parts.add(() -> {
+          List<Datom> held = host.await(last);
+          held.forEach(single);
+          return held.iterator();
+        });
       }
     }
     List<Datom> facts = new ArrayList<>();
     parts.forEach(part -> part.get().forEachRemaining(facts::add));
     return facts;
+  }
+
+  private static List<Datom> holding(List<Datom> last, Hold room) {
+    List<Datom> held = last.stream().filter(Datom::added).toList();
+    room.need(Snapshot.heapBytes(held));
+    return held;
   }
 
   /** Rules out, in one round trip, the attributes that an entity has never had. */

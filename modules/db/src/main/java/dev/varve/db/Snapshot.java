@@ -210,7 +210,9 @@ public final class Snapshot implements Db {
     // Whether a history is giant depends on later facts, so it must not decide what a read may
     // hold.
     try (Allowance own = pins == null ? allowance() : pins.allowance.part()) {
-      return scanner().giantEntity(e, attributes, baseT, unsaved, own);
+      // A transaction that guards an entity reads all of it, and only the heap limits that.
+      return scanner()
+          .giantEntity(e, attributes, baseT, unsaved, own, pins == null ? _ -> {} : own::take);
     }
   }
 
@@ -218,17 +220,18 @@ public final class Snapshot implements Db {
   public Iterator<Integer> attributesOf(long e) {
     History history = historyOf(e);
     List<Attribute> possible =
-        history.isGiant()
-            ? scanner()
-                .maybeUsed(
-                    e, schema.attributes(), baseT, imagined.select(Scan.entity(e, Scan.ANY), baseT))
-            : history.attributesOf(e, t, schema);
+        history.isGiant() ? maybeUsedByGiant(e) : history.attributesOf(e, t, schema);
     List<Attribute> quickestFirst =
         possible.stream().sorted(Comparator.comparing(Attribute::everMany)).toList();
     return quickestFirst.stream()
         .map(Attribute::id)
         .filter(a -> scan(Scan.entity(e, a)).hasNext())
         .iterator();
+  }
+
+  private List<Attribute> maybeUsedByGiant(long e) {
+    return scanner()
+        .maybeUsed(e, schema.attributes(), baseT, imagined.select(Scan.entity(e, Scan.ANY), baseT));
   }
 
   @Override
@@ -246,6 +249,11 @@ public final class Snapshot implements Db {
 
   @Override
   public Iterator<Datom> scan(Scan scan, Sieve sieve) {
+    if (isOneEntity(scan) && scan.a() == Scan.ANY && historyOf(scan.firstE()).isGiant()) {
+      long e = scan.firstE();
+      return Datoms.concat(
+          maybeUsedByGiant(e).stream().map(used -> Scan.entity(e, used.id())).toList(), this::scan);
+    }
     if (isOneEntity(scan)) {
       Attribute only = schema.attribute(scan.a());
       return only != null && only.many() && historyOf(scan.firstE()).isGiant()

@@ -286,4 +286,30 @@ class LargeValuesTest {
       assertThat(Views.heapBytes(value)).isGreaterThan(text.length());
     }
   }
+
+  @Test
+  void anEntityWithManyOfThemIsStreamedAndIsNotFetchedWholeToBeRefused() {
+    Ledger wide = new Ledger();
+    List<Integer> attributes = IntStream.range(200, 240).boxed().toList();
+    attributes.forEach(a -> wide.define(a, "page/p" + a, ValueType.STRING, false));
+    wide.commit();
+    List<Datom> bodies = ledger.facts(Scan.attribute(BODY), ledger.t());
+    attributes.forEach(a -> wide.set(FOLDER, a, bodies.get(a - 200).v()).commit());
+    RealStorage runs = new RealStorage(host, RunConfig.defaults());
+    runs.flush(wide.frames, wide.schema(wide.t()));
+    Db db = runs.open(withReadBytes(4 << 20)).latest();
+
+    assertThat(db.facts(FOLDER, attributes.getFirst())).hasSize(1);
+    long before = runs.segments.bytesRead();
+    List<String> names = attributes.stream().map(a -> "page/p" + a).toList();
+    assertThatThrownBy(() -> Pull.pull(db, PullPattern.parse(names), FOLDER))
+        .hasMessageContaining("needs over 4 MiB");
+    assertThat(runs.segments.bytesRead() - before).isLessThan(15L * LENGTH);
+    try (Allowance read = db.allowance()) {
+      Db counted = new Batches(db, read).db;
+      assertThatThrownBy(() -> counted.facts(FOLDER)).hasMessageContaining("needs over 4 MiB");
+      Scan all = Scan.entity(FOLDER, Scan.ANY);
+      assertThat(Ledger.list(counted.scan(all)).equals(wide.facts(all, wide.t()))).isTrue();
+    }
+  }
 }

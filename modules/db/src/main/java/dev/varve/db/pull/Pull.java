@@ -294,18 +294,25 @@ public final class Pull {
       rows.read(db.facts(trail.e()), plan, base);
       return;
     }
+    // The row is charged once all its attributes have been read, so until then their values are.
+    long readBytes = 0;
     for (PullPlan.Step step : plan.steps) {
       if (step.attribute() != null && !step.reverse() && !isSkipped(step, trail)) {
         boolean isPaged =
             step.attribute().many() && plan.mostRead[step.place()] < Integer.MAX_VALUE;
-        rows.read(
+        List<Datom> facts =
             isPaged
                 ? firstFacts(trail.e(), plan, step.place())
-                : db.facts(trail.e(), step.attribute().id()),
-            plan,
-            base);
+                : db.facts(trail.e(), step.attribute().id());
+        for (Datom fact : page(facts, step.selection().options())) {
+          int bytes = Views.heapBytes(fact.v());
+          charge(bytes);
+          readBytes += bytes;
+        }
+        rows.read(facts, plan, base);
       }
     }
+    batches.allowance.take(-readBytes);
   }
 
   /** Reads a list as far as a plan's pages reach. Values before them only keep their places. */

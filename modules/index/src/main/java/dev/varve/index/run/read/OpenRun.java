@@ -177,8 +177,9 @@ public final class OpenRun implements Source {
       return new BlockStream(fetcher, ref.job(), List.of(), key, key);
     }
     byte[] last = Key.min(key, extent.lastKey());
-    return new BlockStream(fetcher, ref.job(), List.of(extent), last, last)
-        .as(new Lookup(this, fetcher.cache, scan));
+    BlockStream stream = new BlockStream(fetcher, ref.job(), List.of(extent), last, last);
+    stream.large = large.get(extent);
+    return stream.as(new Lookup(this, fetcher.cache, scan));
   }
 
   private @Nullable Extent floor(byte[] key) {

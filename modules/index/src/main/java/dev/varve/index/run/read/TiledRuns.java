@@ -353,9 +353,7 @@ final class TiledRuns implements Runs {
 
   /** Returns the last row that passes a test, in the first stream that has one. */
   private CompletableFuture<List<Datom>> lastOf(List<BlockStream> seeks, Cursor.Test test) {
-    return finish(
-        BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES),
-        seeks,
+    Supplier<List<Datom>> work =
         () -> {
           List<Datom> last = List.of();
           for (Iterator<BlockStream> left = seeks.iterator(); left.hasNext() && last.isEmpty(); ) {
@@ -370,7 +368,20 @@ final class TiledRuns implements Runs {
             }
           }
           return last;
-        });
+        };
+    LargeBlocks.Tally tally = new LargeBlocks.Tally();
+    seeks.forEach(tally::add);
+    if (tally.largeBytes() > 0) {
+      return runs.getFirst()
+          .fetcher
+          .withLarge(
+              tally.largeBytes(),
+              () -> {
+                BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES);
+                return work.get();
+              });
+    }
+    return finish(BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES), seeks, work);
   }
 
   @Override
