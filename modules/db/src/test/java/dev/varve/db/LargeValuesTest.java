@@ -23,6 +23,7 @@ import dev.varve.model.ValueType;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
+import java.lang.ref.WeakReference;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -311,5 +312,21 @@ class LargeValuesTest {
       Scan all = Scan.entity(FOLDER, Scan.ANY);
       assertThat(Ledger.list(counted.scan(all)).equals(wide.facts(all, wide.t()))).isTrue();
     }
+  }
+
+  @Test
+  void aLongValueThatWasAskedAboutIsNotKept() {
+    Db db = storage.open(DbConfig.defaults()).latest();
+    WeakReference<String> text = sieved(db, "x".repeat(LENGTH));
+
+    System.gc();
+
+    assertThat(text.refersTo(null)).isTrue();
+    assertThat(db.facts(documents.getFirst(), NAME)).hasSize(1);
+  }
+
+  private static WeakReference<String> sieved(Db db, String text) {
+    db.sieve(Ledger.NUMBER, text, 20);
+    return new WeakReference<>(text);
   }
 }

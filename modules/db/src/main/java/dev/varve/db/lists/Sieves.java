@@ -60,6 +60,9 @@ public final class Sieves {
 
   private static final int MOST_CHANGED_BYTES = 2 << 20;
 
+  /** Values are kept as keys, by their number, so a longer one gets no sieve. */
+  private static final int MOST_VALUE_BYTES = 1 << 10;
+
   /** What the want of a value's holders has cost, and the fetch that is under way. */
   private static final class Demand {
     long spent;
@@ -91,7 +94,9 @@ public final class Sieves {
     leastDatoms = config.maxLookupDatoms() / 32;
     kept =
         new FifoCache<>(
-            maxBytes, held -> Math.clamp(held.heapBytes(), 0, Integer.MAX_VALUE), (_, _) -> {});
+            maxBytes,
+            held -> Math.clamp(held.heapBytes() + MOST_VALUE_BYTES, 0, Integer.MAX_VALUE),
+            (_, _) -> {});
     scanned = metrics.counter("db_spans", "Common values whose whole history was scanned");
     fetchTime = metrics.timer("db_sieve", "Time to fetch the holders of a common value");
     metrics.gauge(
@@ -102,6 +107,9 @@ public final class Sieves {
 
   /** As {@link Db#sieve}, at a t that has been committed. */
   public Sieve of(Key key, long t, int candidates) {
+    if (key.valueHeapBytes() > MOST_VALUE_BYTES) {
+      return Sieve.OPEN;
+    }
     Tenures tenures = kept.get(key);
     if (tenures instanceof Spans spans) {
       if (spans.canReach(t) && !isFarBehind(spans, t) && catchUp(key, spans, t)) {

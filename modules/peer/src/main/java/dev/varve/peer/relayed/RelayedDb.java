@@ -8,6 +8,7 @@ import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.lists.Field;
 import dev.varve.db.lists.Sieve;
+import dev.varve.db.novelty.Views;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Progress;
 import dev.varve.feed.RelayProtocol.Date;
@@ -69,7 +70,10 @@ final class RelayedDb implements Backend {
   private static final int ESTIMATE_GROWTH = 16;
   private static final int MOST_ESTIMATES = 1024;
 
-  private record Estimate(long datoms, long t, long madeNs) {}
+  /** An estimate's scan is kept with it, and counts as one more for so many bytes of its values. */
+  private static final int BYTES_PER_ESTIMATE = 1024;
+
+  private record Estimate(long datoms, long t, long madeNs, int weight) {}
 
   final LocalFile file;
   final Semaphore askingForNews = new Semaphore(MOST_ASKING_FOR_NEWS);
@@ -80,7 +84,7 @@ final class RelayedDb implements Backend {
   private final PeerCache cache;
   private final Progress progress = new Progress(Position.start(false));
   private final FifoCache<Scan, Estimate> estimates =
-      new FifoCache<>(MOST_ESTIMATES, _ -> 1, (_, _) -> {});
+      new FifoCache<>(MOST_ESTIMATES, Estimate::weight, (_, _) -> {});
   private final Map<Key, CompletableFuture<Held>> underWay = new ConcurrentHashMap<>();
   private final HeapBudget.Account heap;
   private volatile long heardNs;
@@ -360,10 +364,19 @@ final class RelayedDb implements Backend {
           relays.read(
               relay -> relay.call(Timed.ESTIMATE, scan),
               () -> direct.reaching(newestT).estimate(scan, key, newestT));
-      known = new Estimate(datoms, newestT, host.nowNs());
+      known =
+          new Estimate(
+              datoms,
+              newestT,
+              host.nowNs(),
+              1 + (bytesOf(scan.from()) + bytesOf(scan.to())) / BYTES_PER_ESTIMATE);
       estimates.merge(scan, known, (_, newer) -> newer);
     }
     return known.datoms;
+  }
+
+  private static int bytesOf(Scan.@Nullable Bound bound) {
+    return bound == null ? 0 : Views.heapBytes(bound.value());
   }
 
   @Override
