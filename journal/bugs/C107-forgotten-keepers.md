@@ -1,5 +1,4 @@
 # C107: a `recover` that loses a keeper's addition hides its segments, if every keeper restarted too
-Status: open
 
 ## Found by
 
@@ -16,13 +15,13 @@ A keeper holds the list only in memory, so none is left to restore it.
 
 ## Fix
 
-None was built. A keeper could store its list on its disk. It would then have to tell a list that was lost from one of an old disk, and from that of a
-keeper that was struck off on purpose.
+A keeper writes each list that it adopts into `segments/deleted`, and starts from that as the list that it holds. The rule of L23 does the rest. An old disk,
+or a keeper that was struck off, has a lower version than the committed list, and changes nothing. It still acts on no list until a quorum has confirmed one.
 
 ## Cost
 
-None.
+One small write for each change of the list. Earlier releases pass over the file's new end. A keeper whose disk refuses that write remembers the list only in memory.
 
 ## Tests
 
-`LostListTest.segmentsAreFoundThoughEveryKeeperRestartedWithTheRecovery` is expected to fail.
+`LostListTest`: `segmentsAreFoundThoughEveryKeeperRestartedWithTheRecovery`, `aKeeperThatWasStruckOffDoesNotListItselfAgain`.

@@ -17,10 +17,18 @@ The collector went by its term's catalog, which is the committed one only while 
 Just before it trims or deletes stretches, it peeks at the catalog in storage, and drops only what that one has let go too. It takes no quorum, since
 trimming must work while the log's disks are full. Runs need no such care, since they can be made again from the log.
 
+A pause after that look was not stopped, so storage now judges too, by the era in the caller's greeting:
+
+- A log member refuses a trim from an earlier era. At a recovery it drops a trim that is still waiting for its transactions, which would have taken the new ones with those numbers.
+- A keeper peeks at the log group before it deletes, and refuses a caller from an earlier era.
+- A keeper forgets its deleted jobs in a new era, and asks a quorum before it calls a job deleted to another keeper. Otherwise one that was away would have spread a deletion of the lost history.
+
 ## Cost
 
-One more call for each trim. Not measured. An indexer that is paused between that look and the deletion, for a whole recovery, is not stopped.
+One more call for each trim, each deletion on a keeper, and each survey that meets a deleted job. Not measured. The file `segments/deleted` gains an end that
+earlier releases pass over. Indexers of 0.4.0 name no era, and are not stopped. A keeper that can reach only the member that was given up may still delete its own copy.
 
 ## Tests
 
-`GarbageTest.anIndexerThatMissedARecoveryDropsNothingByTheCatalogThatWasLost`.
+`GarbageTest.anIndexerThatMissedARecoveryDropsNothingByTheCatalogThatWasLost`. In audit's `RecoveryTest`: `anIndexerThatSleptThroughARecoveryTrimsNothing`, `…DeletesNothing`,
+`aTrimOfWhatIsLostDoesNotTakeWhatGetsItsNumbers` and `aDeletionThatOnlyTheLostHistoryMadeDoesNotSpread`.

@@ -19,7 +19,7 @@ A keeper that peeks at an older list than its own, or at another of the same ver
 keeper writes it forward until its version is past the lost one, and adds the keepers that only its own list names. It does the same for a version that a put
 or a survey shows. So versions rise again, for clients and earlier releases too, and no node that holds segments drops out.
 
-A keeper that is paused until others have taken the list past its version restores nothing. C107 is the case in which nobody remembers the list.
+A keeper that is paused until others have taken the list past its version restores nothing. C107 is the case in which all have restarted.
 
 ## Cost
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.api.Basis;
 import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
+import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
@@ -15,10 +16,19 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimDisk;
 import dev.varve.storage.Refs;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentStore;
+import dev.varve.storage.segment.SegmentClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -105,6 +115,67 @@ class RecoveryTest {
     rig.world.await(ParentEnd.write(refs, 20));
     finish(11);
     assertThat(rig.world.await(ParentEnd.peek(rig.quorum.refs()))).isEqualTo(20);
+  }
+
+  @Test
+  void anIndexerThatSleptThroughARecoveryTrimsNothing() {
+    QuorumClient sleeper = new QuorumClient(sleeper(), rig.cluster, LogConfig.defaults());
+    recoverOn(copyDisks());
+    finish(ParentEnd.UNKNOWN);
+    rig.world.await(sleeper.log().trim(20).exceptionally(_ -> Unit.UNIT));
+
+    assertNewTransactionsStay();
+  }
+
+  @Test
+  void aTrimOfWhatIsLostDoesNotTakeWhatGetsItsNumbers() {
+    rig.settle();
+    rig.world.await(rig.quorum.log().trim(20));
+    recoverOn(copyDisks());
+    finish(ParentEnd.UNKNOWN);
+
+    assertNewTransactionsStay();
+  }
+
+  private void assertNewTransactionsStay() {
+    rig.start(Role.TRANSACTOR);
+    Peer.start(rig.world.host("new peer", Role.ADMIN), rig.cluster, PeerConfig.defaults())
+        .transact(Rig.note(100));
+    rig.settle();
+    assertThat(rig.world.await(rig.quorum.log().read(11, 1 << 20)).frames()).hasSize(1);
+  }
+
+  @Test
+  void anIndexerThatSleptThroughARecoveryDeletesNothing() {
+    SegmentStore sleeper = new SegmentClient(sleeper(), rig.cluster, rig.quorum.refs());
+    recoverOn(copyDisks());
+    finish(ParentEnd.UNKNOWN);
+    rig.world.await(sleeper.delete(stretches()).exceptionally(_ -> Unit.UNIT));
+
+    assertThat(rig.frames()).hasSize(11);
+  }
+
+  @Test
+  void aDeletionThatOnlyTheLostHistoryMadeDoesNotSpread() {
+    Map<String, SimDisk.Image> old = copyDisks();
+    rig.stop(Role.INDEXER);
+    rig.world.await(
+        new SegmentClient(sleeper(), rig.cluster, rig.quorum.refs()).delete(stretches()));
+    rig.settle();
+    recoverOn(old);
+    finish(ParentEnd.UNKNOWN);
+    rig.start(Role.STORAGE);
+    rig.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(rig.frames()).hasSize(11);
+  }
+
+  private Host sleeper() {
+    return rig.world.host(new Network.Caller("sleeper", Role.INDEXER, 0), null);
+  }
+
+  private List<SegmentId.Job> stretches() {
+    return rig.catalog().log().stretches().stream().map(Stretch::job).toList();
   }
 
   private Map<String, SimDisk.Image> copyDisks() {

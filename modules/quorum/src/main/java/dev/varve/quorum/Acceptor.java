@@ -20,6 +20,7 @@ import dev.varve.quorum.Protocol.Vote;
 import dev.varve.quorum.Registers.Register;
 import dev.varve.quorum.Registers.Value;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Network;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
 import java.util.Comparator;
@@ -244,7 +245,11 @@ final class Acceptor {
     return current;
   }
 
-  CompletableFuture<Vote> trim(long t) {
+  /** What was sealed before a recovery may have been lost, and its numbers given again. */
+  CompletableFuture<Vote> trim(Network.Caller caller, long t) {
+    if (caller.hasMissed(store.group().era())) {
+      return CompletableFuture.completedFuture(vote(Verdict.FENCED));
+    }
     store.trim(t);
     return onceDurable(vote(Verdict.GRANTED));
   }

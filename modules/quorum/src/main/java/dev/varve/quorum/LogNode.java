@@ -5,6 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
+import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -83,7 +85,7 @@ public final class LogNode implements AutoCloseable {
             (_, _) -> host.spawnHeavy("inspect", () -> LogFiles.inspect(host.disk())));
     serveLater(Protocol.PROMISE, Acceptor::promise);
     serveLater(Protocol.APPEND, Acceptor::append);
-    serveLater(Protocol.TRIM, Acceptor::trim);
+    serveCaller(Protocol.TRIM, caller -> (a, t) -> a.trim(caller, t));
     serveLater(Protocol.REF, Acceptor::ref);
     serveLater(Protocol.POLL, Acceptor::poll);
     serveLater(Protocol.COPY, (a, afterT) -> a.reader().copy(afterT, config.copyBytes()));
@@ -122,6 +124,12 @@ public final class LogNode implements AutoCloseable {
 
   private <Q, R> void serveLater(
       Rpc<Q, R> rpc, BiFunction<Acceptor, Q, CompletableFuture<R>> handler) {
+    serveCaller(rpc, _ -> handler);
+  }
+
+  private <Q, R> void serveCaller(
+      Rpc<Q, R> rpc,
+      Function<Network.Caller, BiFunction<Acceptor, Q, CompletableFuture<R>>> handler) {
     host.network()
         .serve(
             rpc,
@@ -147,7 +155,8 @@ public final class LogNode implements AutoCloseable {
                 throw new VarveException(ErrorCode.FORBIDDEN, "storage may append no transaction");
               }
               current();
-              return Unit.done().thenComposeAsync(_ -> handler.apply(current(), request), loop);
+              return Unit.done()
+                  .thenComposeAsync(_ -> handler.apply(caller).apply(current(), request), loop);
             });
   }
 

@@ -107,6 +107,8 @@ final class Store {
     if (heard.generation() > group.generation()) {
       if (heard.recoveries() > group.recoveries()) {
         promised += EPOCHS_SKIPPED_ON_RECOVERY;
+        // A trim that waits for transactions would take those that get their numbers.
+        trimmedT = chain.base().t();
       }
       group = heard;
       saveState();

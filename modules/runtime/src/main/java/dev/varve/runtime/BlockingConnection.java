@@ -149,7 +149,7 @@ final class BlockingConnection implements AutoCloseable {
     Credentials.checkServer(to, Credentials.holder(certificate));
     serial = certificate.getSerialNumber();
     send(greeting.write(new ByteWriter().writeInt(0)));
-    greeting.check(receive(), Credentials.holder(certificate).role());
+    greeting.check(receive(), Credentials.holder(certificate));
   }
 
   /** Takes a message whose first four bytes are left for its length. */

@@ -21,8 +21,11 @@ record Greeting(UUID database, Era era) {
         .writeLong(era.number());
   }
 
-  /** Throws unless the other end accepts this one, and is of the same database and era. */
-  void check(ByteReader in, Role sender) {
+  /**
+   * Returns the other end with its era. Throws unless it accepts this one, and is of the same
+   * database and era.
+   */
+  Network.Caller check(ByteReader in, Network.Caller sender) {
     int magic = in.readInt();
     if (magic == REVOKED) {
       throw new VarveException(
@@ -36,9 +39,10 @@ record Greeting(UUID database, Era era) {
       throw VarveException.invalid("it belongs to database " + theirs + ", not " + database);
     }
     long theirEra = in.remaining() == 0 ? Era.ANY.number() : in.readLong();
-    if (sender != Role.PEER) {
+    if (sender.role() != Role.PEER) {
       era.hear(theirEra);
     }
     era.require(theirEra, "it");
+    return new Network.Caller(sender.name(), sender.role(), theirEra);
   }
 }

@@ -19,8 +19,21 @@ public interface Network {
   /** A message over this size can take a slow link longer than a lease lasts. */
   int LARGE_MESSAGE = 2 << 20;
 
-  /** Who made a call, as its credentials say. */
-  record Caller(String name, Role role) {}
+  /**
+   * Who made a call, as its credentials say.
+   *
+   * @param era the number of its {@link Era}, or a negative one if it is held to none
+   */
+  record Caller(String name, Role role, long era) {
+    public Caller(String name, Role role) {
+      this(name, role, Era.ANY.number());
+    }
+
+    /** Tells whether it acts on what it learnt before the recovery that began an era. */
+    public boolean hasMissed(long begun) {
+      return era >= 0 && era < begun;
+    }
+  }
 
   /** Answers one kind of call. It runs on a network thread, so it must not block. */
   interface Handler<Q, R> {

@@ -165,8 +165,7 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
       received(context.channel(), other, in.readVarLong(), in);
       return;
     }
-    Network.Caller who = Credentials.holder(certificate(context));
-    greeting.check(in, who.role());
+    Network.Caller who = greeting.check(in, Credentials.holder(certificate(context)));
     greeted(context.channel(), who);
     other = who;
   }

@@ -203,6 +203,7 @@ final class Balancer implements AutoCloseable {
       Keepers keepers, Keeper me, Collection<SegmentId> ids, boolean offer) {
     Map<SegmentId, List<String>> lackingOwners = withNoneLacking(ids);
     List<SegmentId> held = ids.stream().filter(shelf::has).toList();
+    long era = shelf.era();
     Map<Keeper, Map<SegmentId, Holding>> replies = survey(keepers, me, held, offer);
     Set<SegmentId.Job> deleted = new LinkedHashSet<>();
     Set<Keeper> mute = new HashSet<>();
@@ -227,7 +228,7 @@ final class Balancer implements AutoCloseable {
       lackingOwners.put(id, lacking);
     }
     if (!deleted.isEmpty()) {
-      host.await(shelf.delete(List.copyOf(deleted)));
+      host.await(shelf.delete(List.copyOf(deleted), now -> era < now));
     }
     return lackingOwners;
   }

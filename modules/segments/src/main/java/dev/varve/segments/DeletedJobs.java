@@ -5,6 +5,7 @@ import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Disk;
+import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.SegmentFile;
 import java.io.IOException;
@@ -22,11 +23,12 @@ import org.slf4j.LoggerFactory;
  * Forgetting one is safe: readers then ask every keeper, and the indexer deletes it again.
  *
  * <pre>
- * file = magic:i32 version:u8 database:uuid jobs crc32c:i32
+ * file = magic:i32 version:u8 database:uuid jobs [era keepers] crc32c:i32
  * </pre>
  *
  * <p>The file also marks the directory as one database's, so that a node started on another's
- * directory does not repair or collect what it finds there.
+ * directory does not repair or collect what it finds there. And it has what a recovery may put
+ * back: the era of the deletions, and the last keeper list.
  */
 final class DeletedJobs {
   private static final Logger LOG = LoggerFactory.getLogger(DeletedJobs.class);
@@ -35,12 +37,18 @@ final class DeletedJobs {
   private static final int VERSION = 1;
   private static final int REMEMBERED = 16_384;
   private static final Codec<Content> CONTENT = Codec.of(Content.class);
+  private static final Codec<Setting> SETTING = Codec.of(Setting.class);
 
   private record Content(UUID database, List<SegmentId.Job> jobs) {}
+
+  /** Earlier releases neither write nor read this. */
+  private record Setting(long era, long keepersVersion, byte[] keepers) {}
 
   private final Disk disk;
   private final UUID database;
   private final LinkedHashSet<SegmentId.Job> jobs = new LinkedHashSet<>();
+  private long era;
+  private RefReader.Ref keepers = RefReader.Ref.ABSENT;
 
   DeletedJobs(Disk disk, UUID database) {
     this.disk = disk;
@@ -58,6 +66,31 @@ final class DeletedJobs {
       jobs.removeFirst();
     }
     return changed;
+  }
+
+  synchronized long era() {
+    return era;
+  }
+
+  /** Forgets the jobs if an era is new, since its catalog may list them. Tells whether it was. */
+  synchronized boolean enter(long begun) {
+    if (begun <= era) {
+      return false;
+    }
+    era = begun;
+    jobs.clear();
+    return true;
+  }
+
+  synchronized RefReader.Ref keepers() {
+    return keepers;
+  }
+
+  /** Returns whether the list was newer. */
+  synchronized boolean remember(RefReader.Ref list) {
+    boolean newer = list.version() > keepers.version();
+    keepers = newer ? list : keepers;
+    return newer;
   }
 
   void load() throws IOException {
@@ -80,6 +113,11 @@ final class DeletedJobs {
     Content content = CONTENT.read(in);
     if (!content.database.equals(database)) {
       throw belongsTo(content.database);
+    }
+    if (in.remaining() > 0) {
+      Setting setting = SETTING.read(in);
+      enter(setting.era);
+      remember(new RefReader.Ref(setting.keepersVersion, setting.keepers));
     }
     addAll(content.jobs);
   }
@@ -116,6 +154,7 @@ final class DeletedJobs {
     ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
     synchronized (this) {
       CONTENT.write(out, new Content(database, List.copyOf(jobs)));
+      SETTING.write(out, new Setting(era, keepers.version(), keepers.bytes()));
     }
     try {
       disk.replace(PATH, out.writeInt(crc(out.buffer(), out.size())).toArray());

@@ -6,6 +6,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
+import dev.varve.runtime.Network;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
@@ -23,6 +24,7 @@ import dev.varve.storage.segment.SegmentProtocol.Put;
 import dev.varve.storage.segment.SegmentProtocol.Read;
 import dev.varve.storage.segment.SegmentProtocol.Receipt;
 import dev.varve.storage.segment.SegmentProtocol.Survey;
+import dev.varve.storage.tail.Group;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,25 +108,29 @@ public final class SegmentNode implements AutoCloseable {
         SegmentFolder.INSPECT_DELETED,
         _ -> host.spawnHeavy("inspect", () -> SegmentFolder.inspectDeleted(host.disk())));
     node.serve(SegmentProtocol.ROOM, _ -> host.spawn(() -> host.disk().room()));
-    node.serve(SegmentProtocol.DELETE, request -> node.shelf.delete(request.jobs()));
+    node.serveCaller(SegmentProtocol.DELETE, node::delete);
     node.serve(Neighbours.HEARTBEAT, beat -> host.spawn(() -> node.balancer.answer(beat)));
     node.loop.execute(node::load);
     return node;
   }
 
-  /** Calls wait for the first attempt to list the disk: an unlisted node would look empty. */
   private <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, CompletableFuture<R>> handler) {
+    serveCaller(rpc, (_, request) -> handler.apply(request));
+  }
+
+  /** Calls wait for the first attempt to list the disk: an unlisted node would look empty. */
+  private <Q, R> void serveCaller(Rpc<Q, R> rpc, Network.Handler<Q, R> handler) {
     host.network()
         .serve(
             rpc,
-            (_, request) ->
+            (caller, request) ->
                 firstLoad.thenCompose(_ -> {
                   String why = closed ? "it has stopped" : refusal.get();
                   if (why != null) {
                     throw new VarveException(
                         ErrorCode.UNAVAILABLE, host.name() + " serves no segments: " + why);
                   }
-                  return handler.apply(request);
+                  return handler.handle(caller, request);
                 }));
   }
 
@@ -160,10 +167,31 @@ public final class SegmentNode implements AutoCloseable {
   }
 
   private CompletableFuture<Unit> confirmKeepers(long seenVersion) {
-    return lists.read(shelf.keepers(), seenVersion).thenCompose(this::adopt);
+    RefReader.Ref remembered = shelf.rememberedKeepers();
+    Keepers held = shelf.keepers();
+    if (held == null && remembered.version() > 0) {
+      held = Keepers.of(cluster, remembered);
+    }
+    return lists.read(held, seenVersion).thenCompose(this::adopt);
+  }
+
+  /** Takes in the era that the log group's replies have shown. */
+  private CompletableFuture<Unit> followEra() {
+    return shelf.enter(Group.eraAfter(refs.recoveries()));
+  }
+
+  /** It takes no quorum, since deleting may be what frees the log's disks. */
+  private CompletableFuture<Unit> delete(Network.Caller caller, Jobs request) {
+    return refs.peek(Keepers.REF)
+        .thenCompose(_ -> followEra())
+        .thenCompose(_ -> shelf.delete(request.jobs(), caller::hasMissed));
   }
 
   private CompletableFuture<Unit> adopt(Keepers keepers) {
+    return followEra().thenCompose(_ -> adoptIfNewer(keepers));
+  }
+
+  private CompletableFuture<Unit> adoptIfNewer(Keepers keepers) {
     if (keepers.version() <= shelf.keepersVersion()) {
       return Unit.done();
     }
@@ -250,8 +278,17 @@ public final class SegmentNode implements AutoCloseable {
     return false;
   }
 
+  /**
+   * A keeper deletes what another calls deleted, which must not rest on a catalog that was lost.
+   */
   private CompletableFuture<Holdings> survey(Survey survey) {
-    return reach(survey.keepersVersion()).thenCompose(_ -> host.spawn(() -> holdings(survey)));
+    Supplier<CompletableFuture<Holdings>> look = () -> host.spawn(() -> holdings(survey));
+    return reach(survey.keepersVersion())
+        .thenCompose(_ -> look.get())
+        .thenCompose(found ->
+            found.holdings().contains(Holding.DELETED)
+                ? confirmKeepers(0).thenCompose(_ -> look.get())
+                : CompletableFuture.completedFuture(found));
   }
 
   private CompletableFuture<Holdings> check(Survey survey) {

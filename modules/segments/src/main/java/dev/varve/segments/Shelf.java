@@ -7,6 +7,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.segment.SegmentProtocol;
@@ -31,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -193,10 +195,35 @@ final class Shelf implements AutoCloseable {
     return onLoop(() -> {
       boolean newer = next.version() > keepersVersion();
       if (newer) {
+        if (deleted.remember(next.toRef())) {
+          deleted.save();
+        }
         keepers = next;
         onNewKeepers.run();
       }
       return newer;
+    });
+  }
+
+  /** Returns the last list that this node acted on, in this life or an earlier one. */
+  RefReader.Ref rememberedKeepers() {
+    return deleted.keepers();
+  }
+
+  /** Returns the latest era that this node has heard of. */
+  long era() {
+    return deleted.era();
+  }
+
+  CompletableFuture<Unit> enter(long era) {
+    if (era <= era()) {
+      return Unit.done();
+    }
+    return onLoop(() -> {
+      if (deleted.enter(era)) {
+        deleted.save();
+      }
+      return Unit.UNIT;
     });
   }
 
@@ -340,10 +367,18 @@ final class Shelf implements AutoCloseable {
     }
   }
 
-  /** Deletes jobs. Their files go on another thread, since a large run has thousands. */
-  CompletableFuture<Unit> delete(List<SegmentId.Job> jobs) {
+  /**
+   * Deletes jobs. Their files go on another thread, since a large run has thousands.
+   *
+   * @param predates tells whether they were found dead before an era
+   */
+  CompletableFuture<Unit> delete(List<SegmentId.Job> jobs, LongPredicate predates) {
     return onLoop(
             () -> {
+              if (predates.test(era())) {
+                throw new VarveException(
+                    ErrorCode.FENCED, "a recovery has come since these jobs were found dead");
+              }
               boolean changed = deleted.addAll(jobs);
               List<SegmentId> doomed = new ArrayList<>();
               for (SegmentId.Job job : jobs) {

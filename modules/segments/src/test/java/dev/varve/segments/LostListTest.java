@@ -1,12 +1,13 @@
 package dev.varve.segments;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.varve.storage.RefReader;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.Keepers;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery puts the keeper list back, under nodes that have acted on a later one. */
 class LostListTest {
@@ -70,13 +71,24 @@ class LostListTest {
   }
 
   @Test
-  @ExpectedToFail("C107: nobody remembers the keepers that only the lost list named")
   void segmentsAreFoundThoughEveryKeeperRestartedWithTheRecovery() {
     moveAllAndLoseTheList();
     restartKeepers();
     settle();
 
     ids.forEach(id -> w.check(w.staleReader("peer-" + id.shard()), id));
+  }
+
+  @Test
+  void aKeeperThatWasStruckOffDoesNotListItselfAgain() {
+    w.add("n3");
+    settle();
+    w.hosts.get("n3").kill();
+    long version = w.admin.remove("n3").version();
+    restartKeepers();
+    settle();
+
+    assertThat(w.admin.list().version()).isEqualTo(version);
   }
 
   @Test

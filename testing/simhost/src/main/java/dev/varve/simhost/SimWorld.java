@@ -42,13 +42,17 @@ public final class SimWorld {
 
   /** Starts a process, on the disk of any earlier one of that name, which is killed if need be. */
   public SimHost host(String name, Role role, @Nullable Address address) {
+    return host(new Network.Caller(name, role), address);
+  }
+
+  /** As {@link #host(String, Role, Address)}, for a process that others see as this caller. */
+  public SimHost host(Network.Caller self, @Nullable Address address) {
+    String name = self.name();
     SimHost earlier = hosts.get(name);
     if (earlier != null) {
       earlier.kill();
     }
-    SimHost host =
-        new SimHost(
-            scheduler, network, disk(name), sharedMemory, new Network.Caller(name, role), address);
+    SimHost host = new SimHost(scheduler, network, disk(name), sharedMemory, self, address);
     hosts.put(name, host);
     return host;
   }

@@ -51,7 +51,11 @@ public record Group(long generation, List<Member> members, List<Member> next) {
 
   /** Returns the number of the {@link dev.varve.runtime.Era} that the last recovery began. */
   public long era() {
-    return recoveries() / RECOVERIES_PER_ERA;
+    return eraAfter(recoveries());
+  }
+
+  public static long eraAfter(long recoveries) {
+    return recoveries / RECOVERIES_PER_ERA;
   }
 
   private long nextRecovery(long place) {
