@@ -14,7 +14,7 @@ A flush was bounded only in bytes.
 
 ## Fix
 
-No fact counts for less than eight bytes of that bound, so sorting takes about a fifth of such a heap for each flush.
+No fact counts for less than eight bytes of that bound, so sorting takes about a fifth of such a heap for each flush. The pieces of a run that is being rebuilt are bounded alike.
 
 ## Cost
 
@@ -22,4 +22,4 @@ A backlog of such facts makes up to twice as many runs. Not measured.
 
 ## Tests
 
-`IndexerTest.aFlushOfVerySmallFactsIsBoundedInFactsToo`, which checks the bound and not the heap.
+`IndexerTest.aFlushOfVerySmallFactsIsBoundedInFactsToo`, which checks the bound and not the heap. `RebuildTest.aRunOfSmallFactsIsMadeAgainInPiecesOfFewBytes`.

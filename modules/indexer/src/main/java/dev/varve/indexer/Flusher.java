@@ -131,7 +131,11 @@ final class Flusher {
   }
 
   private boolean isFull() {
-    return Math.max(waitingBytes, waitingFacts * LEAST_FACT_BYTES) >= config.limits().flushBytes();
+    return fillsFlush(config, waitingBytes, waitingFacts);
+  }
+
+  static boolean fillsFlush(IndexerConfig config, long bytes, long facts) {
+    return Math.max(bytes, facts * LEAST_FACT_BYTES) >= config.limits().flushBytes();
   }
 
   /**

@@ -161,6 +161,7 @@ final class Rebuilder {
     private final List<RunRef> runs = new ArrayList<>();
     private final List<Frame> frames = new ArrayList<>();
     private long bytes;
+    private long facts;
     private long flushed;
     private Schema schema;
 
@@ -172,7 +173,8 @@ final class Rebuilder {
       schema = Flusher.shapesSchema(frame) ? schema.with(frame.datoms()) : schema;
       frames.add(frame);
       bytes += frame.bytes().length;
-      if (bytes >= config.limits().flushBytes()) {
+      facts += frame.datomCount();
+      if (Flusher.fillsFlush(config, bytes, facts)) {
         flush();
       }
     }
@@ -192,6 +194,7 @@ final class Rebuilder {
       worked(bytes);
       frames.clear();
       bytes = 0;
+      facts = 0;
       for (long made = ++flushed; made % fanIn == 0; made /= fanIn) {
         mergeNewest();
       }

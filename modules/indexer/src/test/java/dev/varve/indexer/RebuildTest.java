@@ -9,7 +9,9 @@ import dev.varve.storage.SegmentId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,36 @@ class RebuildTest {
     assertThat(figure(host, "indexer_rebuilt")).isEqualTo(1);
     assertThat(figure(host, "indexer_lost")).isZero();
     assertThat(rig.catalog().root().runs().getFirst().digest()).isEqualTo(largest.digest());
+  }
+
+  @Test
+  void aRunOfSmallFactsIsMadeAgainInPiecesOfFewBytes() {
+    IndexerConfig tiny = rig.config;
+    rig.config =
+        new IndexerConfig(
+            1_000_000,
+            tiny.timing(),
+            new IndexerConfig.Limits(2048, 16 << 10, 1, 1 << 20),
+            new Tiering(3, 30, 1_000_000),
+            tiny.logTiers(),
+            tiny.runs(),
+            tiny.stretches());
+    rig.write(1);
+    rig.write(300, 60);
+    rig.start("a");
+    rig.settleAndCheck();
+    RunRef largest = rig.catalog().root().runs().getFirst();
+    Set<SegmentId.Job> written = new HashSet<>();
+    rig.damage =
+        (id, blocks) -> {
+          written.add(id.job());
+          return blocks;
+        };
+
+    lose(id -> id.job().equals(largest.job()));
+    rig.world.runUntil(() -> !rig.listed().contains(largest.job()), Duration.ofMinutes(5));
+
+    assertThat(written).hasSizeGreaterThan((int) largest.datoms() / (2048 + 128));
   }
 
   @Test
