@@ -11,6 +11,8 @@ import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.storage.LogWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +146,30 @@ class RestartTest {
     rig.run(1000);
     assertThat(List.of("s1", "s2", "s3")).allMatch(rig::votes);
     assertThat(rig.writer("b").start().t()).isEqualTo(1);
+  }
+
+  @Test
+  void disksThatWereGivenUpComeBackOneAtATime() {
+    Map<String, SimDisk.Image> volumes = new TreeMap<>();
+    rig.write(rig.writer("a"), 1, 5);
+    rig.run(500);
+    List.of("a", "s1", "s2", "s3").forEach(name -> rig.host(name).kill());
+    for (String name : List.of("s1", "s2")) {
+      volumes.put(name, rig.world.disk(name).copy());
+      rig.startEmpty(name);
+    }
+    rig.start("s3");
+    rig.run(3000);
+    rig.await(rig.admin().recoverWithout("s1"));
+    rig.run(1000);
+    rig.write(rig.writer("b"), 6, 8);
+    rig.host("b").kill();
+    volumes.forEach((name, volume) -> {
+      rig.startFrom(name, volume);
+      rig.run(3000);
+      assertThat(List.of("s1", "s2", "s3")).allMatch(rig::votes);
+    });
+    assertThat(rig.writer("c").start().t()).isEqualTo(8);
   }
 
   @Test
