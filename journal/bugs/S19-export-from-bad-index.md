@@ -1,5 +1,4 @@
 # An export that is signed as complete leaves out what a forged index hides
-Status: open
 
 ## Found by
 
@@ -15,23 +14,30 @@ The signer proves each fact that it shows against the log, but only the indexes 
 
 ## Fix
 
-None yet. Both checkers now say that the signer's statement rests on its indexes.
+The indexes are not made provable. The signer gets a second source instead, which storage cannot write.
 
-A fix needs an index whose parts can be proved: a hash of each block, bound through the manifest to something that the indexer signs when it writes or merges a run. That is a new format of runs,
-and older runs must be verified once before they are bound.
+- `Ledger` lists, for each entity, the transactions that changed it. Each signer makes its own from the log, in sorted pieces of a million entries on its own disk. It hashes what it reads
+  into a tree, and answers only if the checkpoint is a prefix of that tree. Otherwise it goes back to the last piece that the log agrees with, which serves for a `recover`, a restore or an old folder.
+- `Witness` notes a keyed digest of every history that the export reads from the indexes, by transaction. It adds the histories of the attributes, and holds the schema's names and component flags against them.
+- `Exporter` reads every transaction that either names, proves it against the checkpoint, and compares the digests. This replaces the checks that found only added facts.
+
+The ledger depends on no run and no key, so merges, rebuilds and `rekey` do not touch it. Indexing and writes never wait for it.
 
 ## Tried and failed
 
 By reading only:
 
-- Reading the whole log for each export proves it, but takes about an hour at full size. With a bound it would guard only small databases, and an auditor could not tell which.
+- Reading the whole log for each export takes about an hour at full size.
 - Verifying each run once leaves a swap after that unseen, and holds up exports for hours after a large merge.
-- A hash in the manifest or the catalog alone stops this swap, but whoever can write the segments can write those.
+- A hash in the manifest or the catalog stops this swap, but whoever can write the segments can write those. Signing it needs a new format of runs, and a check of every older one.
 
 ## Cost
 
-None.
+A signer with no ledger signs no export until it has read the whole log: by arithmetic, an hour or two at 5 billion facts. That size was not run. Every indexer, standby or not, reads the sealed log once more.
+An export reads its transactions twice, and one block of each piece for each family. A stretch of the log that is lost or forged stops all of a new signer's exports. One new limit: a million transactions to read.
+No stored format or protocol changes, so a checker cannot tell an earlier release's export, which rests on the indexes. Whoever can write the signer's own folder can still mislead it.
 
 ## Tests
 
-The check `export_from_bad_index` fails.
+`ExportTest`: `anExportThatLacksWhatAnIndexHidesIsNotSigned`, `anIndexCannotHideThatAnAttributeHasComponents`, `anIndexCannotHideThatAnAttributeWasRenamed`.
+`LedgerTest`. The check `export_from_bad_index`.

@@ -337,8 +337,7 @@ def main(export_file, key_file, kept_file=None, *replaced_key_files):
         sys.exit(3)
     else:
         print(
-            f"Sound: the signer states that this is the whole history of entity {export['entity']}."
-            ' It has that from its indexes, which only "varve verify" proves.',
+            f"Sound: the signer states that this is the whole history of entity {export['entity']}.",
             file=sys.stderr,
         )
 

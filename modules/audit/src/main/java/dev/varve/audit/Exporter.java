@@ -16,7 +16,6 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
-import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.ValueCodec;
@@ -28,11 +27,10 @@ import dev.varve.peer.NotaryProtocol.Wanted;
 import dev.varve.runtime.Host;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -47,21 +45,23 @@ import org.jspecify.annotations.Nullable;
  * Makes and signs exports for a {@link Notary}, one at a time. Its methods block.
  *
  * <p>The indexes say which facts belong to an entity's history. Nothing is signed on their word
- * alone: each fact must be found in a transaction that the checkpoint's tree holds.
+ * alone: the {@link Ledger} names every transaction that changed the entities which were read, and
+ * those, as the checkpoint's tree holds them, must have just the facts that the indexes gave.
  */
 final class Exporter {
   private static final int MAX_TRANSACTIONS = 10_000;
   private static final long MAX_BYTES = 34 << 20;
   private static final int MAX_FACTS = 1_000_000;
+  private static final int MAX_READ_TRANSACTIONS = 1_000_000;
   private static final int PAGE_ROWS = 100_000;
   private static final long CACHE_BYTES = 16 << 20;
 
   /**
-   * What an export shows of one transaction, and the rows of it that the log does not have.
+   * What an export shows of one transaction.
    *
    * @param stamped whether its stamps are rows
    */
-  private record Part(Frame frame, boolean whole, boolean stamped, List<Datom> unlogged) {}
+  private record Part(Frame frame, boolean whole, boolean stamped) {}
 
   private record Proven<T>(T value, List<Hash> proof) {}
 
@@ -70,16 +70,18 @@ final class Exporter {
   private final Host host;
   private final StoredReader stored;
   private final TreeReader tree;
+  private final Ledger ledger;
   private @Nullable LiveDb live;
 
-  Exporter(Host host, StoredReader stored) {
+  Exporter(Host host, StoredReader stored, Ledger ledger) {
+    this.ledger = ledger;
     this.host = host;
     this.stored = stored;
     this.tree = new TreeReader(host, stored);
   }
 
   Export export(Wanted wanted, Checkpoint checkpoint, SigningKey key) {
-    Db db = reach(checkpoint.size());
+    Witness db = new Witness(host, reach(checkpoint.size()));
     Long entity = wanted.entity();
     Map<Long, Proven<Part>> parts =
         entity == null ? whole(wanted.transactions(), checkpoint) : history(db, entity, checkpoint);
@@ -97,10 +99,10 @@ final class Exporter {
         excerpts.add(frame);
       }
       for (Frame.Cursor datom = frame.cursor(); datom.next(); ) {
-        names.computeIfAbsent(datom.a(), a -> db.schema().attributeOf(a).ident().text());
+        names.computeIfAbsent(datom.a(), db::name);
       }
     }
-    requireLogged(meanings(db, names.keySet()), checkpoint);
+    requireLogged(db.close(), checkpoint);
     Function<String, Export> signed =
         signature ->
             new Export(
@@ -112,7 +114,7 @@ final class Exporter {
     return signed.apply(key.signNote(signed.apply("").statement()));
   }
 
-  /** Catches up only when asked, so a notary that makes no exports reads nothing. */
+  /** Catches up only when asked, so a notary that makes no exports reads no index. */
   private Db reach(long t) {
     Runs runs = host.await(stored.newest()).runs();
     if (live == null) {
@@ -142,21 +144,16 @@ final class Exporter {
           if (seen.put(frame.t(), frame) == null) {
             require(bytes.addAndGet(frame.bytes().length), MAX_BYTES, "bytes");
           }
-          return new Part(frame, true, false, List.of());
+          return new Part(frame, true, false);
         });
   }
 
   private Map<Long, Proven<Part>> history(Db db, long e, Checkpoint checkpoint) {
     Map<Long, List<Datom>> rows = rows(db, e);
-    Map<Long, Proven<Part>> parts =
-        read(
-            rows.keySet(),
-            checkpoint,
-            frame -> part(frame, Objects.requireNonNull(rows.get(frame.t()))));
-    List<Datom> moved =
-        parts.values().stream().flatMap(p -> p.value().unlogged().stream()).toList();
-    requireLogged(origins(db, moved), checkpoint);
-    return parts;
+    return read(
+        rows.keySet(),
+        checkpoint,
+        frame -> part(frame, Objects.requireNonNull(rows.get(frame.t()))));
   }
 
   /** Returns the history of an entity and its components, by transaction. */
@@ -201,60 +198,37 @@ final class Exporter {
     Set<Long> entities = shown.stream().map(Datom::e).collect(Collectors.toSet());
     boolean stamped = rows.stream().anyMatch(Export::isKey);
     if (whole && unlogged.isEmpty() && entities.containsAll(frame.tempids().values())) {
-      return new Part(frame, true, stamped, List.of());
+      return new Part(frame, true, stamped);
     }
-    return new Part(excerpt(frame, List.copyOf(shown)), false, stamped, List.copyOf(unlogged));
+    return new Part(excerpt(frame, List.copyOf(shown)), false, stamped);
   }
 
   private static Frame excerpt(Frame frame, List<Datom> shown) {
     return Frame.of(frame.t(), frame.instantMicros(), shown, Map.of(), 0);
   }
 
-  /**
-   * Returns the stored fact behind each row that its transaction does not hold. What a component
-   * brings or takes away is stored only as an earlier assertion. Any other row stands for itself.
-   */
-  private static List<Datom> origins(Db db, List<Datom> unlogged) {
-    Map<List<Object>, List<Datom>> stored = new HashMap<>();
-    for (long e : unlogged.stream().map(Datom::e).distinct().toList()) {
-      db.history(Scan.entity(e, Scan.ANY), 0)
-          .forEachRemaining(
-              datom -> stored.computeIfAbsent(fact(datom), _ -> new ArrayList<>()).add(datom));
+  /** Proves that the indexes gave every fact that the log has of the entities, and no other. */
+  private void requireLogged(Witness.Testimony read, Checkpoint checkpoint) {
+    if (read.entities().length == 0) {
+      return;
     }
-    return unlogged.stream()
-        .map(row ->
-            stored.getOrDefault(fact(row), List.of()).stream()
-                .filter(datom -> datom.equals(row) || (datom.added() && datom.t() < row.t()))
-                .max(Comparator.comparingLong(Datom::t))
-                .orElse(row))
-        .toList();
-  }
-
-  /** Returns the stored facts that name some attributes, and say when they had components. */
-  private static List<Datom> meanings(Db db, Set<Integer> attributes) {
-    List<Datom> facts = new ArrayList<>();
-    for (int a : attributes) {
-      db.history(Scan.entity(a, BuiltIns.IDENT), 0).forEachRemaining(facts::add);
-      db.history(Scan.entity(a, BuiltIns.IS_COMPONENT), 0).forEachRemaining(facts::add);
+    NavigableSet<Long> ts = ledger.changing(read.entities(), checkpoint);
+    ts.addAll(read.digests().keySet());
+    while (!ts.isEmpty()) {
+      NavigableSet<Long> some = new TreeSet<>();
+      while (!ts.isEmpty() && some.size() < MAX_TRANSACTIONS) {
+        some.add(ts.pollFirst());
+      }
+      read(some, checkpoint, read::agreesWith)
+          .forEach((t, agrees) -> {
+            if (!agrees.value()) {
+              throw unsound(
+                  "an index has a fact that transaction "
+                      + t
+                      + " does not, or lacks one that it has");
+            }
+          });
     }
-    return facts;
-  }
-
-  private void requireLogged(List<Datom> facts, Checkpoint checkpoint) {
-    Map<Long, List<Datom>> byT = facts.stream().collect(Collectors.groupingBy(Datom::t));
-    read(
-        byT.keySet(),
-        checkpoint,
-        frame -> {
-          if (!part(frame, Objects.requireNonNull(byT.get(frame.t()))).unlogged().isEmpty()) {
-            throw unsound("an index has a fact that transaction " + frame.t() + " does not");
-          }
-          return frame.t();
-        });
-  }
-
-  private static List<Object> fact(Datom datom) {
-    return List.of(datom.e(), datom.a(), Values.key(datom.v()));
   }
 
   /** Makes something of each transaction, and checks that the checkpoint's tree holds them all. */
@@ -276,7 +250,17 @@ final class Exporter {
     return proven;
   }
 
-  private static VarveException unsound(String problem) {
+  static void requireFewToRead(int transactions) {
+    if (transactions > MAX_READ_TRANSACTIONS) {
+      throw new VarveException(
+          ErrorCode.TOO_LARGE,
+          "the entity and all that were ever its components have changed in more than "
+              + MAX_READ_TRANSACTIONS
+              + " transactions, which an export would have to read");
+    }
+  }
+
+  static VarveException unsound(String problem) {
     return VarveException.corrupt(problem + ": run varve verify");
   }
 

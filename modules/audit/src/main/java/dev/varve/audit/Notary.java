@@ -3,6 +3,7 @@ package dev.varve.audit;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.RunConfig;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
@@ -14,11 +15,14 @@ import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.TailClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +34,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Notary {
   private static final Logger LOG = LoggerFactory.getLogger(Notary.class);
+
+  private static final Duration LEDGER_REST = Duration.ofSeconds(5);
+
+  /** Keeps a ledger that is far behind to 40 MiB of log a second, to spare live reads. */
+  private static final Duration LEDGER_PACE = Duration.ofMillis(50);
 
   private record Asked(long t, CompletableFuture<Checkpoint> reply) {}
 
@@ -55,9 +64,24 @@ public final class Notary {
    *
    * @param key is asked for each signature, so that the key can be replaced. It may block
    * @param disk where what has been signed outlasts a restart
+   * @param ledgerDisk where the {@link Ledger} does
    */
   public static void start(
-      Host host, Cluster cluster, Supplier<SigningKey> key, @Nullable Disk disk) {
+      Host host,
+      Cluster cluster,
+      Supplier<SigningKey> key,
+      @Nullable Disk disk,
+      @Nullable Disk ledgerDisk) {
+    start(host, cluster, key, disk, LedgerFiles.of(host, ledgerDisk), Ledger.pieceEntries(host));
+  }
+
+  static void start(
+      Host host,
+      Cluster cluster,
+      Supplier<SigningKey> key,
+      @Nullable Disk disk,
+      LedgerFiles ledgerFiles,
+      int pieceEntries) {
     StoredReader stored =
         StoredReader.of(host, cluster, new TailClient(host, cluster), RunConfig.defaults());
     Notary notary =
@@ -67,7 +91,9 @@ public final class Notary {
             new TreeReader(host, stored),
             SignedSoFar.start(host, cluster, disk, () -> key.get().publicKey()));
     host.network().serve(NotaryProtocol.SIGN, (_, t) -> notary.checkpoint(t));
-    Exporter exporter = new Exporter(host, stored);
+    Ledger ledger = new Ledger(host, stored, ledgerFiles, pieceEntries);
+    host.spawn(() -> notary.keepUp(host, ledger));
+    Exporter exporter = new Exporter(host, stored, ledger);
     host.network()
         .serve(
             NotaryProtocol.EXPORT,
@@ -77,6 +103,33 @@ public final class Notary {
                     .thenCompose(checkpoint ->
                         notary.exports.take(
                             () -> exporter.export(wanted, checkpoint, notary.key.get()))));
+  }
+
+  /** Follows the log in turn with the exports, so that they find little of it left to read. */
+  private Unit keepUp(Host host, Ledger ledger) {
+    AtomicLong readT = new AtomicLong();
+    host.metrics()
+        .gauge("notary_ledger_t", "The last transaction in the signer's ledger", readT::get);
+    Callable<Boolean> step =
+        () -> {
+          boolean behind = ledger.follow();
+          readT.set(ledger.t());
+          return behind;
+        };
+    ErrorCode lastProblem = null;
+    while (true) {
+      Duration rest = LEDGER_REST;
+      try {
+        rest = host.await(exports.take(step)) ? LEDGER_PACE : LEDGER_REST;
+        lastProblem = null;
+      } catch (VarveException e) {
+        if (e.code() != lastProblem) {
+          LOG.info("{} cannot add to its ledger now: {}", host.name(), e.getMessage());
+        }
+        lastProblem = e.code();
+      }
+      host.await(host.delay(rest));
+    }
   }
 
   private static SigningKey checked(SigningKey key, Cluster cluster) {

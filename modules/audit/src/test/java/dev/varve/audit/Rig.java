@@ -66,6 +66,7 @@ final class Rig {
        {:db/ident :note/scan :db/valueType :db.type/bytes :db/cardinality :db.cardinality/one}]\
       """;
   static final int CLAIMS = 7;
+  private static final int LEDGER_PIECE = 20;
 
   final SimWorld world;
   final Cluster cluster;
@@ -125,7 +126,13 @@ final class Rig {
           SegmentNode.start(host, cluster, client.refs(), SegmentConfig.defaults());
         } else if (node.role() == Role.INDEXER) {
           Indexer.start(host, client.log(), client.refs(), segments, IndexerConfig.tiny());
-          Notary.start(host, cluster, () -> key, host.disk());
+          Notary.start(
+              host,
+              cluster,
+              () -> key,
+              host.disk(),
+              LedgerFiles.of(host, host.disk()),
+              LEDGER_PIECE);
         } else {
           StoredReader stored =
               new StoredReader(host, client.log(), client.refs(), segments, RunConfig.defaults());

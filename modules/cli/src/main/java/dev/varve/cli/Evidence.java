@@ -200,7 +200,7 @@ final class Evidence {
         export.attestation().excerpts().forEach(frame -> inPart.add(frame.t()));
         export.transactions().forEach(one -> inPart.remove(one.frame().t()));
         Console.note(
-            "The signer states that they are the entity's whole history. It has that from its indexes, which only \"varve verify\" proves. Shown whole, and proved by hashes too: %d. Shown in part, on that signature alone: %d."
+            "The signer states that they are the entity's whole history. Shown whole, and proved by hashes too: %d. Shown in part, on that signature alone: %d."
                 .formatted(export.transactions().size(), inPart.size()));
       } else if (open) {
         Console.note(

@@ -14,6 +14,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Disk;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
@@ -311,7 +312,8 @@ class RunNode implements Callable<Integer> {
             () -> beside.unretired(ClusterFile.read(file)));
     if (role == Role.INDEXER) {
       Path key = pemFile.resolveSibling(KeyFiles.SECRET);
-      Notary.start(host, cluster, () -> KeyFiles.load(key), dataDir == null ? null : host.disk());
+      Disk disk = dataDir == null ? null : host.disk();
+      Notary.start(host, cluster, () -> KeyFiles.load(key), disk, disk);
       if (!Files.exists(key)) {
         log().warn("{} signs no checkpoints until there is a {}", self, key);
       }
@@ -410,7 +412,9 @@ class RunNode implements Callable<Integer> {
               "{} has no --data, so a restart of every {} will {}",
               self,
               role.label(),
-              role == Role.INDEXER ? "forget what was signed" : "leave it cold");
+              role == Role.INDEXER
+                  ? "forget what was signed, and hold up exports while it reads the whole log"
+                  : "leave it cold");
       return null;
     }
     if (data == null && role == Role.STORAGE) {

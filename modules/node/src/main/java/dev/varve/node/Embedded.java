@@ -170,7 +170,12 @@ public final class Embedded {
     run(host(node(Role.TRANSACTOR), null), cluster, Role.TRANSACTOR, config);
     Host indexer = host(node(Role.INDEXER), null);
     run(indexer, cluster, Role.INDEXER, config);
-    Notary.start(indexer, cluster, () -> KeyFiles.load(directory.resolve(KeyFiles.SECRET)), null);
+    Notary.start(
+        indexer,
+        cluster,
+        () -> KeyFiles.load(directory.resolve(KeyFiles.SECRET)),
+        null,
+        storage.disk());
     Connection connection =
         Peer.start(host(node(Role.ADMIN), null), cluster, peerConfig, this::close);
     connection.db(Basis.NEWEST.synced().within(peerConfig.connectTimeout()));

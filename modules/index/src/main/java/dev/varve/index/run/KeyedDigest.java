@@ -3,12 +3,15 @@ package dev.varve.index.run;
 import dev.varve.index.run.format.LongValues;
 import dev.varve.index.run.format.Rows;
 import dev.varve.index.run.verify.Audit;
+import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.codec.ByteWriter;
+import dev.varve.model.codec.ValueCodec;
 import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Host;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.function.ToLongFunction;
 
 /**
  * An order-free digest of datoms that a forger cannot aim at: the sum, modulo 2^64, of the start of
@@ -40,6 +43,16 @@ public final class KeyedDigest {
   /** Returns the same digest for a run's rows, on one thread. */
   public Audit.Digest ofRows() {
     return new Hasher();
+  }
+
+  /** Returns the same digest for single datoms, on one thread. */
+  public ToLongFunction<Datom> ofDatoms() {
+    Hasher hasher = new Hasher();
+    return datom -> {
+      ValueCodec.write(
+          hasher.start(datom.e(), datom.a(), Rows.time(datom.t(), datom.added())), datom.v());
+      return hasher.finish();
+    };
   }
 
   private final class Hasher implements Audit.Digest {
