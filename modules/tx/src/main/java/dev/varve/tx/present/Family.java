@@ -61,7 +61,12 @@ final class Family {
   /** The attributes that were wanted when this was made. It leaves out any that grow too large. */
   private final BitSet offered;
 
+  /** Is shared with other families, since it is as large as its highest attribute's id. */
   private BitSet kept;
+
+  /** Those of {@link #kept} that it has left out since. */
+  private int[] dropped = NO_ENDS;
+
   private byte[] bytes = NO_BYTES;
   private int[] ends = NO_ENDS;
   private int members;
@@ -110,6 +115,11 @@ final class Family {
   }
 
   synchronized boolean keeps(int a) {
+    for (int other : dropped) {
+      if (other == a) {
+        return false;
+      }
+    }
     return kept.get(a);
   }
 
@@ -124,7 +134,7 @@ final class Family {
    */
   synchronized @Nullable List<Datom> facts(long e, int a) {
     read();
-    if (a != Scan.ANY && !kept.get(a)) {
+    if (a != Scan.ANY && !keeps(a)) {
       return null;
     }
     int member = Ids.member(e);
@@ -134,7 +144,7 @@ final class Family {
     List<Datom> facts = new ArrayList<>(1);
     for (ByteReader in = new ByteReader(bytes, start(member), ends[member]); in.remaining() > 0; ) {
       int next = in.readVarInt();
-      if (next == a || (a == Scan.ANY && kept.get(next))) {
+      if (next == a || (a == Scan.ANY && keeps(next))) {
         facts.add(new Datom(e, next, ValueCodec.read(in), 0, true));
       } else {
         ValueCodec.skip(in);
@@ -147,7 +157,7 @@ final class Family {
   /** Returns a member that is known to have an encoded value, or {@link Ids#NONE}. */
   synchronized long holder(int a, ByteWriter value) {
     read();
-    for (int member = 0; kept.get(a) && member < members; member++) {
+    for (int member = 0; keeps(a) && member < members; member++) {
       ByteReader in = new ByteReader(bytes, start(member), ends[member]);
       while (in.remaining() > 0) {
         boolean sameAttribute = in.readVarInt() == a;
@@ -196,6 +206,7 @@ final class Family {
   /** Keeps nothing from now on, and stays to say that the family is too large. */
   synchronized void giveUp() {
     kept = NONE;
+    dropped = NO_ENDS;
     members = UNKNOWN;
     bytes = NO_BYTES;
     ends = NO_ENDS;
@@ -211,7 +222,11 @@ final class Family {
       change();
       savedAt = lost ? null : append.apply(this);
     }
-    return savedAt == null ? null : new Saved(id, offered, kept, knownT, usedT, members, savedAt);
+    BitSet left = dropped.length == 0 ? kept : (BitSet) kept.clone();
+    for (int a : dropped) {
+      left.clear(a);
+    }
+    return savedAt == null ? null : new Saved(id, offered, left, knownT, usedT, members, savedAt);
   }
 
   synchronized Chunk.@Nullable Place savedAt() {
@@ -263,6 +278,7 @@ final class Family {
   /** One that has not been read counts as if it had. */
   synchronized int heapBytes() {
     return OVERHEAD_BYTES
+        + (dropped.length == 0 ? 0 : Integer.BYTES * (4 + dropped.length))
         + (unread
             ? Objects.requireNonNull(savedAt).length() + (Integer.BYTES - 1) * Math.max(members, 0)
             : bytes.length + Integer.BYTES * ends.length);
@@ -283,7 +299,7 @@ final class Family {
         finish(family);
         family.reach(Ids.member(e));
       }
-      if (!family.kept.get(a)) {
+      if (!family.keeps(a)) {
         return;
       }
       if (member == UNKNOWN) {
@@ -294,9 +310,8 @@ final class Family {
       if (added && record.size() + end - start <= MOST_RECORD_BYTES) {
         record.writeVarLong(a).writeRaw(source, start, end - start);
       } else if (added || !remove(a, source, start, end)) {
-        BitSet fewer = (BitSet) family.kept.clone();
-        fewer.clear(a);
-        family.kept = fewer;
+        family.dropped = Arrays.copyOf(family.dropped, family.dropped.length + 1);
+        family.dropped[family.dropped.length - 1] = a;
         while (remove(a, null, 0, 0)) {
           // Makes room for the other attributes.
         }
