@@ -24,9 +24,20 @@ An embedded database and a peer inside an application still run functions in the
 
 By reading only. Without the flag one large allocation would fail alone, but a function that grows step by step would make any thread fail. Counting a thread's allocations cannot stop a loop that reads nothing, and comes too late for one array.
 
+At first every read and every value was a trip of its own, which gave 600 and 1,000 transactions and 5,700 facts a second. Now a transaction's values go together. And a call takes along fresh answers to what the same call read last, so the serial stage mostly waits for one trip.
+
 ## Cost
 
-A round trip between two processes for each call, and for each of its reads: see below. One more JVM beside each such node. A call may use 1 GiB, or half the node's heap if that is less, where it had whatever was free. Static state is no longer shared with the node. `Db.allowance`, `Schema.with` and `Schema.size`, which the manual never offered to functions, throw there. `Schema` is no longer final.
+A round trip between two processes for each call, and for each read that `Habits` has not foreseen. An embedded database and its client on two cores of a busy machine, with 32 transactions in flight, gave these medians of the last three of six rounds of 5 s.
+The second JVM shared those cores. A transactor with cores of its own was not measured.
+
+| Every transaction | In the node | In a second JVM |
+| --- | --- | --- |
+| Calls a function that makes four reads | 4,900 a second | 2,400 |
+| Has `db/ensure` of a predicate that makes two | 4,500 a second | 2,600 |
+| Is imported, with 20 values under an attribute predicate | 279,000 facts a second | 115,000 |
+
+One more JVM beside each such node. A call may use 1 GiB, or half the node's heap if that is less, where it had whatever was free. Static state is no longer shared with the node. `Db.allowance`, `Schema.with` and `Schema.size`, which the manual never offered to functions, throw there. `Schema` is no longer final.
 
 ## Tests
 

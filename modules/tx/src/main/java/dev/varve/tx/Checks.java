@@ -42,9 +42,14 @@ final class Checks {
     if (!predicates.isEmpty()) {
       minder.run(
           calls -> {
+            Map<Symbol, Integer> passed = new HashMap<>();
             for (Change change : changes) {
-              if (change.added()) {
-                value(calls, predicates.getOrDefault(change.a(), List.of()), change);
+              for (Symbol name : of(predicates, change)) {
+                passed.computeIfAbsent(
+                    name, _ -> passing(calls, name, change, predicates, changes));
+                if (passed.merge(name, -1, Integer::sum) < 0) {
+                  value(calls, name, change);
+                }
               }
             }
             return Unit.UNIT;
@@ -53,18 +58,39 @@ final class Checks {
     }
   }
 
-  private static void value(Calls calls, List<Symbol> predicates, Change change) {
-    for (Symbol name : predicates) {
-      AttributePredicate predicate = calls.extensions().attributePredicate(name, change.place());
-      if (!calls.guarded(name.text(), change.place(), () -> predicate.test(change.v()))) {
-        throw change
-            .place()
-            .conflict(
-                ConflictException.Reason.CHECK,
-                change.describe() + " fails " + name,
-                name,
-                change.v());
-      }
+  private static List<Symbol> of(Map<Integer, List<Symbol>> predicates, Change change) {
+    return change.added() ? predicates.getOrDefault(change.a(), List.of()) : List.of();
+  }
+
+  /** Counts a predicate's first values that are known to pass. The next is tested by itself. */
+  private static int passing(
+      Calls calls,
+      Symbol name,
+      Change first,
+      Map<Integer, List<Symbol>> predicates,
+      List<Change> changes) {
+    if (!(calls.extensions().attributePredicate(name, first.place())
+        instanceof Isolation.Batched batched)) {
+      return 0;
+    }
+    List<Object> values =
+        changes.stream()
+            .filter(change -> of(predicates, change).contains(name))
+            .map(Change::v)
+            .toList();
+    return calls.guarded(name.text(), first.place(), () -> batched.passing(values));
+  }
+
+  private static void value(Calls calls, Symbol name, Change change) {
+    AttributePredicate predicate = calls.extensions().attributePredicate(name, change.place());
+    if (!calls.guarded(name.text(), change.place(), () -> predicate.test(change.v()))) {
+      throw change
+          .place()
+          .conflict(
+              ConflictException.Reason.CHECK,
+              change.describe() + " fails " + name,
+              name,
+              change.v());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.varve.tx;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gives stand-ins for functions and predicates, which run them away from this process's heap. */
@@ -11,6 +12,12 @@ public interface Isolation {
     }
   }
 
+  /** A stand-in that can test many values in one trip. */
+  interface Batched extends AttributePredicate {
+    /** Counts the values before the first that fails or throws. */
+    int passing(List<Object> values);
+  }
+
   /** Applies to all {@link TxRules} that this process makes from now on, as its class path does. */
   static void use(@Nullable Isolation isolation) {
     Extensions.isolation = isolation;
@@ -20,5 +27,5 @@ public interface Isolation {
 
   EntityPredicate entityPredicate(String name);
 
-  AttributePredicate attributePredicate(String name);
+  Batched attributePredicate(String name);
 }

@@ -108,7 +108,7 @@ final class Answers {
       bytes += Views.heapBytesOf(page.getLast());
     }
     boolean more = datoms.hasNext();
-    if (more) {
+    if (more && asked.had() > 0) {
       open.put(asked.stream(), datoms);
       if (open.size() > OPEN_SCANS) {
         open.pollFirstEntry();

@@ -37,7 +37,8 @@ final class RemoteDb implements Db {
     this.call = call;
     this.view = view;
     this.t = t;
-    this.schema = new RemoteSchema(question -> call.ask(new Wire.Read(view, question)), t);
+    this.schema =
+        new RemoteSchema(question -> call.ask(new Wire.Read(view, question)), Long.MAX_VALUE);
   }
 
   @Override
@@ -193,7 +194,8 @@ final class RemoteDb implements Db {
     @Override
     public boolean hasNext() {
       if (!page.hasNext() && more) {
-        Wire.Facts facts = (Wire.Facts) ask(new Wire.Page(stream, scan, afterT, had));
+        Wire.Facts facts =
+            (Wire.Facts) ask(new Wire.Page(had == 0 ? 0 : stream, scan, afterT, had));
         page = facts.datoms().iterator();
         had += facts.datoms().size();
         more = facts.more();

@@ -28,8 +28,13 @@ final class Wire {
 
   sealed interface Body {}
 
+  record Request(Kind kind, String name, Object argument) {}
+
   /** Takes the t of the database that the call sees, if it sees one. */
-  record Start(Kind kind, String name, long t, Object argument) implements Body {}
+  record Start(Request request, long t, List<Foreseen> reads) implements Body {}
+
+  /** A read that the call is likely to make, and its answer, both encoded. */
+  record Foreseen(byte[] read, byte[] answer) {}
 
   /** Takes the steps that lead from the call's database to the one that is read. */
   record Read(List<Step> view, Question question) implements Body {}
@@ -60,7 +65,8 @@ final class Wire {
   enum Kind {
     FUNCTION,
     ENTITY_PREDICATE,
-    ATTRIBUTE_PREDICATE
+    ATTRIBUTE_PREDICATE,
+    PASSING_VALUES
   }
 
   sealed interface Step {}
@@ -84,6 +90,7 @@ final class Wire {
   /**
    * Asks for more of a scan.
    *
+   * @param stream tells it from the call's other scans. It is 0 for the first page
    * @param afterT set for a history
    * @param had how many of its datoms the call has been given
    */
@@ -112,6 +119,7 @@ final class Wire {
     WAS_EVER_NAMED
   }
 
+  static final Codec<Body> BODIES = Codec.of(Body.class);
   private static final Codec<Message> CODEC = Codec.of(Message.class);
 
   private final DataInputStream in;

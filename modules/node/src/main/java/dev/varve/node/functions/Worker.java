@@ -11,6 +11,8 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,15 +30,23 @@ public final class Worker {
   final class Call {
     private final long number;
     private volatile CompletableFuture<Wire.Body> answer = new CompletableFuture<>();
+    private final Map<ByteBuffer, byte[]> foreseen = new HashMap<>();
     private boolean over;
 
-    private Call(long number) {
+    private Call(long number, List<Wire.Foreseen> reads) {
       this.number = number;
+      reads.forEach(known -> foreseen.put(ByteBuffer.wrap(known.read()), known.answer()));
     }
 
     synchronized Wire.Body ask(Wire.Read read) {
       if (over) {
         throw new VarveException(ErrorCode.TIMEOUT, "nobody waits for this call any more");
+      }
+      // Each serves once, so that a loop still comes to the node, which can end it.
+      byte[] known =
+          foreseen.isEmpty() ? null : foreseen.remove(ByteBuffer.wrap(Wire.BODIES.encode(read)));
+      if (known != null) {
+        return Wire.BODIES.decode(known);
       }
       answer = new CompletableFuture<>();
       wire.send(number, read);
@@ -87,7 +97,7 @@ public final class Worker {
     while (true) {
       Wire.Message message = wire.receive();
       if (message.body() instanceof Wire.Start start) {
-        Call call = new Call(message.call());
+        Call call = new Call(message.call(), start.reads());
         calls.put(call.number, call);
         threads.execute(() -> run(call, start));
       } else {
@@ -98,7 +108,7 @@ public final class Worker {
 
   private void run(Call call, Wire.Start start) {
     try {
-      call.end(new Wire.Value(apply(new RemoteDb(call, List.of(), start.t()), start)));
+      call.end(new Wire.Value(apply(new RemoteDb(call, List.of(), start.t()), start.request())));
     } catch (Exception | Error e) {
       try {
         call.end(Wire.Failed.of(e));
@@ -109,19 +119,32 @@ public final class Worker {
     }
   }
 
-  private Object apply(RemoteDb db, Wire.Start start) {
-    Object argument = start.argument();
-    return switch (start.kind()) {
+  private Object apply(RemoteDb db, Wire.Request request) {
+    Object argument = request.argument();
+    return switch (request.kind()) {
       case FUNCTION ->
-          EncodedRequest.of(TxRequest.of(find(functions, start).apply(db, (List<?>) argument)))
+          EncodedRequest.of(TxRequest.of(find(functions, request).apply(db, (List<?>) argument)))
               .body();
-      case ENTITY_PREDICATE -> find(entityPredicates, start).test(db, (Long) argument);
-      case ATTRIBUTE_PREDICATE -> find(attributePredicates, start).test(argument);
+      case ENTITY_PREDICATE -> find(entityPredicates, request).test(db, (Long) argument);
+      case ATTRIBUTE_PREDICATE -> find(attributePredicates, request).test(argument);
+      case PASSING_VALUES -> passing(find(attributePredicates, request), (List<?>) argument);
     };
   }
 
-  private static <T> T find(Map<String, T> loaded, Wire.Start start) {
-    T found = loaded.get(start.name());
+  private static long passing(AttributePredicate predicate, List<?> values) {
+    int count = 0;
+    try {
+      while (count < values.size() && predicate.test(values.get(count))) {
+        count++;
+      }
+    } catch (Exception | Error _) {
+      // The node asks about that value by itself.
+    }
+    return count;
+  }
+
+  private static <T> T find(Map<String, T> loaded, Wire.Request request) {
+    T found = loaded.get(request.name());
     if (found == null) {
       throw new VarveException(
           ErrorCode.INTERNAL, "it has left the class path since the node started");

@@ -27,6 +27,7 @@ final class WorkerProcess {
 
   private final Process process;
   private final Wire wire;
+  private final Habits habits = new Habits();
   private final AtomicLong calls = new AtomicLong();
   private final Map<Long, CompletableFuture<Wire.Body>> waiting = new ConcurrentHashMap<>();
   private volatile Wire.@Nullable Ended ended;
@@ -44,7 +45,7 @@ final class WorkerProcess {
         .forEach(command::add);
     command.addAll(
         List.of(
-            "-Xms8m",
+            "-Xms" + Math.min(64, heapBytes >> 20) + "m",
             "-Xmx" + (heapBytes >> 20) + "m",
             "-XX:+UseSerialGC",
             "-XX:+ExitOnOutOfMemoryError",
@@ -83,7 +84,7 @@ final class WorkerProcess {
    * Returns a call's value, its failure, or the end of this process, which comes about if the call
    * outlasts its deadline. Blocks.
    */
-  Wire.Body call(Wire.Start start, @Nullable Db db, long deadlineNs) {
+  Wire.Body call(Wire.Request request, @Nullable Db db, long deadlineNs) {
     long call = calls.incrementAndGet();
     CompletableFuture<Boolean> returned = new CompletableFuture<>();
     returned
@@ -94,16 +95,18 @@ final class WorkerProcess {
           }
         });
     try {
-      Wire.Body heard = exchange(call, start);
-      if (db != null) {
-        Answers answers = new Answers(db);
-        while (heard instanceof Wire.Read read) {
-          heard = exchange(call, answers.to(read));
-        }
+      if (db == null) {
+        return exchange(call, new Wire.Start(request, 0, List.of()));
       }
-      returned.complete(true);
+      Habits.Run run = habits.new Run(request, new Answers(db));
+      Wire.Body heard = exchange(call, new Wire.Start(request, db.t(), run.foresee()));
+      while (heard instanceof Wire.Read read) {
+        heard = exchange(call, run.answer(read));
+      }
+      run.end();
       return heard;
     } finally {
+      returned.complete(true);
       waiting.remove(call);
     }
   }

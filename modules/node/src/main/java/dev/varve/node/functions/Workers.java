@@ -4,7 +4,6 @@ import dev.varve.db.Db;
 import dev.varve.model.Bytes;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.tx.AttributePredicate;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.EntityPredicate;
 import dev.varve.tx.Isolation;
@@ -103,9 +102,9 @@ public final class Workers implements Isolation, AutoCloseable {
   }
 
   @Override
-  public AttributePredicate attributePredicate(String name) {
+  public Batched attributePredicate(String name) {
     shared.worker();
-    return new AttributePredicate() {
+    return new Batched() {
       @Override
       public String name() {
         return name;
@@ -114,6 +113,11 @@ public final class Workers implements Isolation, AutoCloseable {
       @Override
       public boolean test(Object value) {
         return (Boolean) call(Wire.Kind.ATTRIBUTE_PREDICATE, name, null, value);
+      }
+
+      @Override
+      public int passing(List<Object> values) {
+        return ((Long) call(Wire.Kind.PASSING_VALUES, name, null, values)).intValue();
       }
     };
   }
@@ -125,12 +129,12 @@ public final class Workers implements Isolation, AutoCloseable {
   }
 
   private Object call(Wire.Kind kind, String name, @Nullable Db db, Object argument) {
-    Wire.Start start = new Wire.Start(kind, name, db == null ? 0 : db.t(), argument);
+    Wire.Request request = new Wire.Request(kind, name, argument);
     long deadlineNs = System.nanoTime() + LONGEST_CALL.toNanos();
-    Wire.Body outcome = shared.worker().call(start, db, deadlineNs);
+    Wire.Body outcome = shared.worker().call(request, db, deadlineNs);
     if (outcome instanceof Wire.Ended(int status)) {
       LOG.warn("The process for functions ended with status {} while {} ran", status, name);
-      outcome = alone(start, db, deadlineNs);
+      outcome = alone(request, db, deadlineNs);
     }
     return switch (outcome) {
       case Wire.Failed failed -> throw failed.refusal().toException("");
@@ -142,13 +146,13 @@ public final class Workers implements Isolation, AutoCloseable {
     };
   }
 
-  private Wire.Body alone(Wire.Start start, @Nullable Db db, long deadlineNs) {
+  private Wire.Body alone(Wire.Request request, @Nullable Db db, long deadlineNs) {
     turn.lock();
     try {
       if (System.nanoTime() - deadlineNs >= 0) {
         throw new VarveException(ErrorCode.OVERLOADED, "it had no time left to run again");
       }
-      return solitary.worker().call(start, db, deadlineNs);
+      return solitary.worker().call(request, db, deadlineNs);
     } finally {
       if (!turn.hasQueuedThreads()) {
         solitary.vacate();

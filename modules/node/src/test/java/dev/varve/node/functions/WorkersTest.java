@@ -41,6 +41,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Its nested class is listed in META-INF/services. */
@@ -59,6 +60,12 @@ public class WorkersTest {
             case "array" -> "rows: " + new long[20_000_000].length;
             case "growth" ->
                 "rows: " + Stream.generate(() -> new byte[1000]).limit(200_000).toList().size();
+            case "copy" ->
+                (String)
+                    before
+                        .facts(before.resolve(":x/valid"), before.attribute("db/doc").id())
+                        .getFirst()
+                        .v();
             case "throw" -> throw new IllegalStateException("no");
             case "wait" -> waitOnce(Path.of((String) arguments.getLast()));
             default -> readAll(before);
@@ -73,6 +80,9 @@ public class WorkersTest {
 
     @Override
     public boolean test(Object value) {
+      if (value.equals("worse")) {
+        throw new IllegalStateException();
+      }
       return !value.equals("bad");
     }
 
@@ -165,6 +175,23 @@ public class WorkersTest {
     } finally {
       Isolation.use(WORKERS);
     }
+  }
+
+  @Test
+  void aRepeatedCallSeesWhatHasChangedSince() {
+    for (int i = 1; i <= 3; i++) {
+      transact(apart, List.of(Map.of("db/id", ":x/valid", "db/doc", "version " + i)));
+      assertThat(call(apart, "copy")).isEqualTo("version " + i);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bad, fails test/probe", "worse, refused: java.lang.IllegalStateException"})
+  void ofManyValuesTheOneAtFaultIsNamed(String value, String message) {
+    List<?> data = Stream.of("a", "b", value, "c").map(text -> Map.of("x/text", text)).toList();
+    assertThatThrownBy(() -> transact(apart, data))
+        .hasMessageStartingWith("data[2]")
+        .hasMessageContaining(message);
   }
 
   @Test
