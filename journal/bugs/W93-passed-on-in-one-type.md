@@ -1,38 +1,47 @@
-# W93: a given value that is passed on serves only one of two attribute types
-Status: open
+# W93: a given value that is passed on served only one of two attribute types
 
 ## Found by
 
-A model that fixed W76 and W80, by reading.
+A model that fixed W76 and W80, by reading. A model that tested the first fix found a further form (the check passed_on_to_a_pattern).
 
 ## How it showed
 
-`"hail"` finds a keyword and a string in the two branches of an `or`, as an argument or straight from a list of tuples. If it first comes out of a
-function such as `first`, or out of a rule that reads the list, it finds only the string. It was seen only in a test.
+`"hail"` found a keyword and a string as an argument. If it first came out of a function such as `first`, or out of a rule, it found only one of them.
+The test of this fix showed two more routes that gave a value no type at all: a map that a call binds as pairs, and a list inside the last item of a list.
 
 ## Cause
 
-A function's result and a rule's answer are plain values, with the one type that was chosen before the run.
+A function's result and a rule's answer were plain values, with the one type that was chosen before the run. Each earlier fix made a value given again
+in one more kind of place, by looking at the variable. A variable cannot tell which of its values were written, nor how.
 
 ## Fix
 
-Partial. Where a call or a rule can only give what the caller wrote, and its variable is matched with several types, the value is given again. The
-other clauses with that variable wait for it. If one has to run first, it is joined with the given value afterwards, so nothing need run early.
+One rule: **a variable holds a written value if some clause gives it one, and every other clause meets that as it would an argument. Otherwise it holds one
+stored or computed value.**
 
-What is passed on is the typed value. A query is refused if that would miss something that the written one matches, as an entity's id misses the
-keyword that named it.
+- A written value is *open* if no one type serves all that it meets. Any other is typed and passed on plain, as before, so its queries keep their plans.
+- An open value stays a `Given` through `identity`, `first`, `get`, `tuple`, defaults, bindings and rules. So each row knows which of its values were written.
+- `TypeGraph.passOn` follows it, and marks the clauses that can bind it (`Givers`). The other clauses with that variable run after them.
+- A clause may still run early, if it runs again afterwards: a data pattern that proposes values for a join, or one whose other variable the giver needs.
+- Where two rules give one variable, the body runs with each of them first.
 
-Two forms are left, and still lose rows: a rule that gives stored or computed values too, and a variable that is passed on and matched inside one rule
-of which it is a parameter. Both need to know of each row's value where it came from. Until then, bind the value in `:in`.
+One form is refused: a rule that must run before the giver, and reads the variable in two clauses. It cannot be asked without the value.
 
-A model that tested this fix found a third form: a data pattern with a fixed attribute on that variable, in the same body, turns off both the fix and the refusal, as in
-`[(first ?p) ?k] [?c :claim/cause ?k] [_ :claim/label ?k]`. The fix also caused C115.
+The first fix is gone, with its guess at variables, its refusal of values that would lose a meaning, and the separate test for a list's columns.
+
+## Tried and failed
+
+- Making the typed value given again (1e063e46). It could not serve rules that give stored values too, and caused C115.
+- Only waiting for the givers. The answers were right, but 3 of 147 generated queries multiplied a list with other rows, and two of those timed out.
 
 ## Cost
 
-Such a call or rule runs before the clauses that share its variable. Not measured.
+An open value in a list or a collection takes about 40 bytes more. More values are open than before: also those that are compared with a second type, or
+meet a function's result. A query with a giver keeps its rows to find repeats before it aggregates. A list that is matched with a variable attribute, or in an `or`, now runs first, as an argument does: one such query took 0.19 s in place of 0.01 s.
+A body with n rules that give one variable runs n times.
+A text such as `"0.10"` that is passed on matched a double by way of a decimal since the first fix. It no longer does, as it never did as an argument.
+For times, see C115.
 
 ## Tests
 
-`GivenValuesTest.aValueThatIsPassedOnServesAttributesOfTwoTypes` and the two after it. `aValueThatIsPassedOnAmongStoredOnesServesAttributesOfTwoTypes`
-is expected to fail.
+`AnyRouteTest` holds random queries, by 15 routes and random plans, against a naive reading of the rule. `GivenValuesTest` has each form.

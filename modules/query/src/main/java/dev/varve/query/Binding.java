@@ -71,8 +71,8 @@ sealed interface Binding {
   }
 
   /**
-   * Passes on a row for each way in which a checked value fits. The parts of a given value are
-   * given too.
+   * Passes on a row for each way in which a checked value fits. The parts of an argument are given
+   * too.
    *
    * @param held makes what the row holds of a term's part
    */
@@ -128,15 +128,23 @@ sealed interface Binding {
 
   /** A map is a collection of pairs. */
   private static List<Object> parts(Object value, String wanted) {
-    Object whole =
-        Given.plain(value) instanceof Map<?, ?> map ? Ordering.items(map) : Given.plain(value);
-    if (!(whole instanceof Collection<?> items)) {
+    Object passed = value instanceof Given given ? given.parts() : null;
+    Object each =
+        passed instanceof Map<?, ?> pairs
+            ? pairs.values().stream().map(pair -> Given.tuple((List<?>) pair)).toList()
+            : passed != null
+                ? passed
+                : Given.plain(value) instanceof Map<?, ?> map
+                    ? Ordering.items(map)
+                    : Given.plain(value);
+    if (!(each instanceof Collection<?> items)) {
       throw VarveException.invalid(Coercion.describe(Given.plain(value)) + " is not " + wanted);
     }
+    boolean untyped = value instanceof Given given && !given.isPassed();
     List<Object> parts = new ArrayList<>(items.size());
     for (Object item : items) {
       Object part = item == null ? Given.Nil.NIL : item;
-      parts.add(value instanceof Given ? new Given(part) : part);
+      parts.add(untyped ? new Given(part) : part);
     }
     return parts;
   }

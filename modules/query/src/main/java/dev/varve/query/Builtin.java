@@ -66,6 +66,23 @@ record Builtin(
       return itemsOf(value(i));
     }
 
+    /** Returns an argument as it is passed on. */
+    @Nullable Object passed(int i) {
+      return Given.passedOn(held.get(i));
+    }
+
+    /** Returns the {@link #items} as they are passed on. */
+    Collection<?> passedItems(int i) {
+      return switch (held.get(i) instanceof Given given ? given.parts() : null) {
+        case List<?> items -> items;
+        case Map<?, ?> pairs ->
+            pairs.values().stream()
+                .<@Nullable Object>map(pair -> ((List<?>) pair).getFirst())
+                .toList();
+        case null, default -> items(i);
+      };
+    }
+
     static Collection<?> itemsOf(@Nullable Object value) {
       return switch (value) {
         case Collection<?> items -> items;

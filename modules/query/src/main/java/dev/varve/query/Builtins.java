@@ -13,7 +13,6 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -252,13 +251,13 @@ final class Builtins {
   }
 
   private static void collections() {
-    define("ground untuple", 1, 1, args -> args.value(0));
+    define("ground untuple", 1, 1, args -> args.passed(0));
     ALL.put("identity", new Builtin("ground", 1, 1, false, Builtins::identity));
     define(
         "tuple vector list",
         0,
         ANY,
-        args -> Collections.<@Nullable Object>unmodifiableList(args.values()));
+        args -> Given.tuple(args.held().stream().<@Nullable Object>map(Given::passedOn).toList()));
     define(
         "count .length",
         1,
@@ -272,7 +271,7 @@ final class Builtins {
         args -> args.value(0) instanceof String text ? text.isEmpty() : args.items(0).isEmpty());
     define("first", 1, 1, args -> item(args, 0));
     define("second", 1, 1, args -> item(args, 1));
-    define("last", 1, 1, args -> item(args, args.items(0).size() - 1));
+    define("last", 1, 1, args -> item(args, args.passedItems(0).size() - 1));
     define(
         "nth", 2, 2, args -> item(args, Objects.checkIndex(args.whole(1), args.items(0).size())));
     define(
@@ -282,7 +281,7 @@ final class Builtins {
         args -> {
           Object found =
               args.value(0) instanceof Map<?, ?> map ? get(map, args) : item(args, args.whole(1));
-          return found == null && args.size() == 3 ? args.value(2) : found;
+          return found == null && args.size() == 3 ? args.passed(2) : found;
         });
     define("contains?", 2, 2, Builtins::contains);
     define(
@@ -324,7 +323,7 @@ final class Builtins {
             throw VarveException.invalid("the default cannot be nil");
           }
           Datom found = sole(args, 2);
-          return found != null ? found.v() : isNobody(args) ? null : args.value(3);
+          return found != null ? found.v() : isNobody(args) ? null : args.passed(3);
         });
     reading(
         "get-some",
@@ -343,7 +342,7 @@ final class Builtins {
   private static @Nullable Object identity(Builtin.Arguments args) {
     return args.held().getFirst() instanceof Given given && given.isNameOfNothing()
         ? null
-        : args.value(0);
+        : args.passed(0);
   }
 
   private static long entity(Builtin.Arguments args) {
@@ -386,16 +385,25 @@ final class Builtins {
   }
 
   private static @Nullable Object get(Map<?, ?> map, Builtin.Arguments args) {
-    Object found = map.get(args.value(1));
+    Object found = under(args.value(1), map, args);
     Object key = found == null ? member(args) : null;
     if (key != null) {
       for (Map.Entry<?, ?> entry : map.entrySet()) {
         if (Ordering.same(key, entry.getKey(), args.db())) {
-          return entry.getValue();
+          return under(entry.getKey(), map, args);
         }
       }
     }
     return found;
+  }
+
+  private static @Nullable Object under(
+      @Nullable Object key, Map<?, ?> map, Builtin.Arguments args) {
+    return args.held().getFirst() instanceof Given given
+            && given.parts() instanceof Map<?, ?> pairs
+            && pairs.get(key) instanceof List<?> pair
+        ? pair.getLast()
+        : map.get(key);
   }
 
   /**
@@ -407,12 +415,12 @@ final class Builtins {
     // No function makes a map or a set, so the caller wrote it.
     Given given =
         held instanceof Given whole
-            ? whole
+            ? whole.kind() == Given.Kind.TUPLE ? null : whole
             : held instanceof Map || held instanceof Set ? new Given(held) : null;
     for (Object items :
         given != null && given.varies()
             ? List.of(given.value(), given.raw())
-            : List.of(args.items(0))) {
+            : List.of(given == null ? args.passedItems(0) : args.items(0))) {
       for (Object item : Builtin.Arguments.itemsOf(items)) {
         Object member = given != null && item != null ? given.part(item, item) : item;
         if (Ordering.same(member, args.held().get(1), args.db())) {
@@ -424,7 +432,7 @@ final class Builtins {
   }
 
   private static @Nullable Object item(Builtin.Arguments args, long index) {
-    List<?> items = new ArrayList<>(args.items(0));
+    List<?> items = new ArrayList<>(args.passedItems(0));
     return index >= 0 && index < items.size() ? items.get((int) index) : null;
   }
 

@@ -147,17 +147,17 @@ final class CallStep implements Step {
     if (binding == null && Builtins.isTrue(result)) {
       out.add(row, null);
     } else if (binding instanceof Binding.Scalar(Term term) && result != null) {
-      if (Rows.unify(row, term, context.bodies().held(call, term, result))) {
+      if (Rows.unify(row, term, context.givers().held(call, term, result))) {
         out.add(row, result);
       }
     } else if (binding != null && result != null) {
-      long bytes = Rows.bytes(result);
+      long bytes = Rows.bytes(Given.plain(result));
       context.budget().hold(bytes);
       binding.bind(
           row,
           result,
           context.budget(),
-          (term, part) -> context.bodies().held(call, term, part),
+          (term, part) -> context.givers().held(call, term, part),
           out::add);
       context.budget().hold(-bytes);
     }

@@ -17,6 +17,15 @@ sealed interface Clause {
   /** Tells whether it can run once these variables are bound. */
   boolean canRun(BitSet bound);
 
+  /** Returns the variables that it can give values. */
+  default BitSet binds() {
+    return switch (this) {
+      case Pattern pattern -> pattern.slots();
+      case Call call -> call.binding() == null ? new BitSet() : Term.slots(call.binding().terms());
+      case Use use -> use.negated() ? new BitSet() : use.slots();
+    };
+  }
+
   /** Returns the same clause with other terms. */
   default Clause renamed(UnaryOperator<Term> rename) {
     return switch (this) {

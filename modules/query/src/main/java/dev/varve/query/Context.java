@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What one run of a query is given: its named arguments, its budget and its clauses. */
 record Context(Map<Symbol, Object> named, Budget budget, Steering steering, TypedBodies bodies) {
+  Givers givers() {
+    return bodies.givers();
+  }
+
   Source source(Symbol name) {
     if (named.get(name) instanceof Source source) {
       return source;

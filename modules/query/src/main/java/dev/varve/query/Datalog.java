@@ -167,6 +167,7 @@ public final class Datalog {
     }
     int slots = query.flat().variables().size();
     arguments.type(types, query.flat());
+    context.bodies().findGivers(types, budget);
 
     long start = Math.min(find.offset(), MOST_ROWS) + Math.min(limits.skip(), MOST_ROWS);
     long end =

@@ -2,7 +2,6 @@ package dev.varve.query;
 
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +23,12 @@ final class Defaults {
       Attribute attribute = Probe.attribute(db, name);
       // A name that has been found need not be looked up again.
       Object typed =
-          attribute == null || (attribute.isRef() && given.isNameOfEntity())
+          attribute == null
               ? null
-              : Probe.valueIfItFits(db, attribute, given);
-      lastValue = Objects.requireNonNullElse(typed, given.value());
+              : attribute.isRef() && given.isNameOfEntity()
+                  ? given.value()
+                  : Probe.valueIfItFits(db, attribute, given);
+      lastValue = typed == null ? Given.passedOn(given) : typed;
       lastGiven = given;
       lastName = name;
     }

@@ -42,6 +42,10 @@ final class Distinctness {
 
   private static boolean decidesAll(
       Context context, Program query, BitSet decided, boolean oneParent) {
+    if (context.givers().anyIn(context.bodies().of(query.flat()))) {
+      // A clause that runs ahead of a giver may match in several ways.
+      return false;
+    }
     List<Clause> left = new ArrayList<>(query.flat().clauses());
     while (left.removeIf(clause -> decides(context, clause, decided, oneParent))) {
       // Each pass may decide variables that an earlier clause needed.

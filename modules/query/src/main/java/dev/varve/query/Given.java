@@ -41,17 +41,37 @@ import org.jspecify.annotations.Nullable;
  * @param namesNothing whether some name in it has no entity, and so is still a name in the value
  * @param varies whether it is a constant or a collection that meets several types, so that no one
  *     value serves them all. It then takes the type of a given value too
- * @param isCell whether it is from a list of tuples, or has been passed on. It matches nothing in
- *     an attribute that it does not fit
+ * @param parts those of a collection as they are {@link #passedOn}, or null if all are plain then.
+ *     A map has a pair under each key
  */
-record Given(Object raw, Object value, boolean namesNothing, boolean varies, boolean isCell) {
+record Given(
+    Object raw,
+    Object value,
+    boolean namesNothing,
+    boolean varies,
+    Kind kind,
+    @Nullable Object parts) {
+  /** A value is open if no one type serves all that it meets. Only an open one is passed on. */
+  enum Kind {
+    /** An argument or a constant that is passed on as its plain value. */
+    CLOSED,
+    /** An argument or a constant that is open, or has an open part. */
+    OPEN,
+    /** An open value in a list of tuples, whose name an answer shows. */
+    CELL,
+    /** An open value that a function, a rule or a list of tuples has passed on. */
+    PASSED,
+    /** A tuple that a function has made, with an open part. */
+    TUPLE
+  }
+
   /** Stands in a row for a variable that is bound to nil. */
   enum Nil {
     NIL
   }
 
   Given(Object raw) {
-    this(raw, raw, false, false, false);
+    this(raw, raw, false, false, Kind.CLOSED, null);
   }
 
   static Given of(@Nullable Object written) {
@@ -65,7 +85,46 @@ record Given(Object raw, Object value, boolean namesNothing, boolean varies, boo
         Objects.requireNonNull(Values.spelling(value)),
         namesNothing,
         varies,
-        isCell);
+        kind,
+        parts instanceof List<?> items ? Rows.key(items) : null);
+  }
+
+  Given as(Kind other) {
+    return new Given(raw, value, namesNothing, varies, other, parts);
+  }
+
+  /** Tells whether {@link Checks} has not seen it, so that it may not fit what it meets. */
+  boolean isPassed() {
+    return kind != Kind.CLOSED && kind != Kind.OPEN;
+  }
+
+  /** Returns something in a row as a function or a rule gives it. */
+  static @Nullable Object passedOn(@Nullable Object held) {
+    return held instanceof Given given
+        ? switch (given.kind) {
+          case CLOSED -> plain(held);
+          case OPEN, CELL -> given.as(Kind.PASSED);
+          case PASSED, TUPLE -> given;
+        }
+        : plain(held);
+  }
+
+  /** Makes a tuple of things that have been passed on. */
+  static Object tuple(List<?> items) {
+    if (items.stream().noneMatch(Given.class::isInstance)) {
+      return Collections.<@Nullable Object>unmodifiableList(items);
+    }
+    return new Given(
+        items.stream().<@Nullable Object>map(Given::spelling).toList(),
+        items.stream().<@Nullable Object>map(Given::plain).toList(),
+        false,
+        false,
+        Kind.TUPLE,
+        items);
+  }
+
+  private static @Nullable Object spelling(@Nullable Object held) {
+    return held instanceof Given given ? given.raw : held;
   }
 
   /** Returns what a row holds as a plain value. */
@@ -76,7 +135,9 @@ record Given(Object raw, Object value, boolean namesNothing, boolean varies, boo
 
   /** As {@link #plain}, but an entity keeps the name that the caller knows it by. */
   static @Nullable Object asNamed(@Nullable Object held) {
-    return held instanceof Given given && given.isNameOfEntity() ? given.raw : plain(held);
+    return held instanceof Given given && given.kind != Kind.PASSED && given.isNameOfEntity()
+        ? given.raw
+        : plain(held);
   }
 
   /**
@@ -84,10 +145,13 @@ record Given(Object raw, Object value, boolean namesNothing, boolean varies, boo
    * be.
    */
   static @Nullable Object like(@Nullable Object held, @Nullable Object other, @Nullable Db db) {
-    if (held instanceof Given one && one.varies && other instanceof Given two && !two.varies) {
-      return like(held, plain(other), db);
+    if (held instanceof Given one && other instanceof Given two) {
+      if (one.isWrittenAs(two)) {
+        return one.raw;
+      }
+      return one.firmness() < two.firmness() ? like(held, plain(other), db) : plain(held);
     }
-    if (!(held instanceof Given given) || other instanceof Given || other == null) {
+    if (!(held instanceof Given given) || other == null) {
       return plain(held);
     }
     Object raw = given.raw;
@@ -98,7 +162,9 @@ record Given(Object raw, Object value, boolean namesNothing, boolean varies, boo
       for (int i = 0; i < slots.size(); i++) {
         typed.add(
             like(
-                given.part(slots.get(i), values.get(i)),
+                given.isPassed() && given.parts instanceof List<?> passed
+                    ? passed.get(i)
+                    : given.part(slots.get(i), values.get(i)),
                 i < others.size() ? others.get(i) : null,
                 db));
       }
@@ -107,6 +173,10 @@ record Given(Object raw, Object value, boolean namesNothing, boolean varies, boo
     ValueType type = typeOf(other);
     if (type == null || type == typeOf(given.value)) {
       return plain(held);
+    }
+    if (type == ValueType.LONG && namesEntity(raw) && given.isPassed() && !given.namesNothing) {
+      long e = db == null ? Ids.NONE : Probe.entity(db, given);
+      return e == Ids.NONE ? plain(held) : e;
     }
     if (type == ValueType.LONG && namesEntity(raw) && (given.namesNothing || db != null)) {
       return db == null || given.namesNothing ? Ids.NONE : db.resolve(raw);
@@ -119,6 +189,19 @@ record Given(Object raw, Object value, boolean namesNothing, boolean varies, boo
     } catch (VarveException e) {
       return plain(held);
     }
+  }
+
+  /** What was written alike is one value, though the two have taken different types. */
+  private boolean isWrittenAs(Given other) {
+    return kind != Kind.TUPLE
+        && other.kind != Kind.TUPLE
+        && typeOf(value) != typeOf(other.value)
+        && Ordering.compare(raw, other.raw) == 0;
+  }
+
+  /** Of two given values, the less firm takes the other's type. */
+  private int firmness() {
+    return isPassed() ? 2 : varies ? 0 : 1;
   }
 
   /** Tells whether all of it is one name, whose entity was found. */
@@ -139,7 +222,8 @@ record Given(Object raw, Object value, boolean namesNothing, boolean varies, boo
         Objects.requireNonNullElse(meant, Nil.NIL),
         namesNothing,
         varies,
-        isCell);
+        kind,
+        null);
   }
 
   static boolean namesEntity(Object raw) {

@@ -41,6 +41,9 @@ final class PatternJoin implements Step {
    */
   private static final int SWEEP = 1024;
 
+  /** How many values an attribute with no index is taken to have. */
+  static final double GUESSED_VALUES = 10;
+
   static final int FETCH_TOGETHER = 256;
   private static final int WORTH_SIEVING = 4;
   private static final Estimate ONE_HOLDER = new Estimate(1, SEEK_COST);
@@ -55,6 +58,7 @@ final class PatternJoin implements Step {
   private final List<Clause> left;
   private final BitSet bound;
   private final Stage.Plan plan;
+  private final Misfits misfits;
   private @Nullable Hints hints;
   private @Nullable Scan firstSought;
   private @Nullable Scan firstWalked;
@@ -82,6 +86,7 @@ final class PatternJoin implements Step {
     this.pattern = pattern;
     this.left = left;
     this.bound = bound;
+    this.misfits = new Misfits(db, budget);
   }
 
   @Override
@@ -124,7 +129,7 @@ final class PatternJoin implements Step {
         long walked = db.estimate(scan);
         boolean selects =
             probe.v() != null || hints().limitsValue() || pattern.at(Probe.TX).isBound(bound);
-        rows += selects && scan.index() == Index.AEVT ? walked / 10.0 : walked;
+        rows += selects && scan.index() == Index.AEVT ? walked / GUESSED_VALUES : walked;
         work += walked;
         whole |= !selects;
       }
@@ -177,13 +182,13 @@ final class PatternJoin implements Step {
 
   private Hints hints() {
     if (hints == null) {
-      hints = new Hints(db, pattern, left, bound);
+      hints = new Hints(db, pattern, plan.context().givers().settled(left), bound);
     }
     return hints;
   }
 
   List<Probe> probes(List<@Nullable Object[]> rows) {
-    return Syntax.at(pattern.text(), () -> Probe.of(db, pattern, rows, budget));
+    return Syntax.at(pattern.text(), () -> Probe.of(db, pattern, rows, misfits, budget));
   }
 
   private void join(List<@Nullable Object[]> rows, Rows.Out out) {

@@ -46,7 +46,7 @@ final class Planner {
         best = better(best, new Priced(option, estimate, estimate.cost()));
       }
     }
-    return best != null ? best.option() : leastMultiplying(options, sample(rows), left, bound);
+    return best != null ? best.option() : leastMultiplying(options, rows, left, bound);
   }
 
   /**
@@ -55,7 +55,8 @@ final class Planner {
    * smaller risk.
    */
   private static Option leastMultiplying(
-      List<Option> options, List<@Nullable Object[]> sample, List<Clause> left, BitSet bound) {
+      List<Option> options, List<@Nullable Object[]> rows, List<Clause> left, BitSet bound) {
+    List<@Nullable Object[]> sample = sample(rows);
     Priced selective = null;
     List<Priced> whole = new ArrayList<>();
     boolean entityKnown = followsFromKnownEntity(options, left, bound);
@@ -64,7 +65,8 @@ final class Planner {
         continue;
       }
       Step.Estimate estimate = option.step().estimate(sample);
-      Priced priced = new Priced(option, estimate, estimate.cost());
+      Priced priced =
+          new Priced(option, estimate, estimate.cost() / sharing(option.clause(), rows));
       if (estimate.whole() && !option.clause().slots().intersects(bound)) {
         whole.add(
             leadsOn(option.clause(), left, bound)
@@ -91,6 +93,28 @@ final class Planner {
                   : scan);
     }
     return Objects.requireNonNull(best).option();
+  }
+
+  /**
+   * An open value is sought in several attributes, and each without an index is guessed to hold it
+   * in a tenth of its datoms. Many such values share one pass over those datoms, which must not
+   * look dearer than multiplying them with something unrelated. Returns by how much the guess is
+   * too high.
+   */
+  private static double sharing(Clause clause, List<@Nullable Object[]> rows) {
+    if (rows.size() <= PatternJoin.GUESSED_VALUES) {
+      return 1;
+    }
+    long values =
+        clause.slots().stream()
+            .filter(slot ->
+                rows.getFirst()[slot] instanceof Given given
+                    && given.kind() != Given.Kind.CLOSED
+                    && given.value() instanceof Comparable)
+            .mapToLong(slot -> rows.stream().map(row -> Given.plain(row[slot])).distinct().count())
+            .max()
+            .orElse(0);
+    return Math.max(1, values / PatternJoin.GUESSED_VALUES);
   }
 
   /**

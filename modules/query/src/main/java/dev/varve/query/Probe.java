@@ -11,6 +11,7 @@ import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,11 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
    * a value is known.
    */
   static List<Probe> of(
-      Db db, Clause.Pattern pattern, List<@Nullable Object[]> rows, Budget budget) {
-
+      Db db,
+      Clause.Pattern pattern,
+      List<@Nullable Object[]> rows,
+      Misfits misfits,
+      Budget budget) {
     List<Probe> probes = new ArrayList<>(rows.size());
     Term entityTerm = pattern.at(E);
     Term nameTerm = pattern.at(A);
@@ -48,7 +52,7 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
       if (last != null && last.resolves(nameTerm, valueTerm, row)) {
         probes.add(new Probe(row, e, last.attribute, last.v));
       } else {
-        collect(db, pattern, row, e, probes);
+        collect(db, pattern, row, e, misfits, probes);
         last = probes.isEmpty() ? null : probes.getLast();
       }
     }
@@ -63,7 +67,12 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
   }
 
   private static void collect(
-      Db db, Clause.Pattern pattern, @Nullable Object[] row, long e, List<Probe> out) {
+      Db db,
+      Clause.Pattern pattern,
+      @Nullable Object[] row,
+      long e,
+      Misfits misfits,
+      List<Probe> out) {
     Object name = pattern.at(A).in(row);
     Object value = pattern.at(V).in(row);
     if (name != null) {
@@ -72,9 +81,9 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
       Object v =
           attribute == null || value == null
               ? null
-              : name instanceof Given
+              : name instanceof Given given && !given.isPassed() && !isPassed(value)
                   ? value(db, attribute, value)
-                  : valueIfItFits(db, attribute, value);
+                  : misfits.valueIfItFits(attribute, value);
       if (attribute != null && (value == null || v != null)) {
         out.add(new Probe(row, e, attribute, v));
       }
@@ -82,7 +91,7 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
       out.add(new Probe(row, e, null, null));
     } else {
       for (Attribute attribute : db.schema().attributes()) {
-        Object v = valueIfItFits(db, attribute, value);
+        Object v = misfits.valueIfItFits(attribute, value);
         if (v != null) {
           out.add(new Probe(row, e, attribute, v));
         }
@@ -90,9 +99,21 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
     }
   }
 
+  private static boolean isPassed(Object held) {
+    return held instanceof Given given && given.isPassed();
+  }
+
+  /** A name that is passed on stays the entity that it has found. */
+  private static boolean isFound(Given given) {
+    return given.kind() == Given.Kind.PASSED && given.isNameOfEntity();
+  }
+
   /** Returns the entity that something in a row stands for, or {@link Ids#NONE}. */
   static long entity(Db db, Object held) {
-    if (held instanceof Given given && given.isCell() && !given.isNameOfEntity()) {
+    if (held instanceof Given given && (isFound(given) || given.kind() == Given.Kind.TUPLE)) {
+      return entity(db, given.value());
+    }
+    if (held instanceof Given given && given.isPassed() && !given.isNameOfEntity()) {
       try {
         return Names.knownThen(db).resolve(given.raw());
       } catch (VarveException e) {
@@ -109,16 +130,30 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
   }
 
   static @Nullable Attribute attribute(Db db, Object held) {
+    if (held instanceof Given given && given.isPassed()) {
+      return given.value() instanceof Long id ? db.schema().attribute(id) : named(db, given.raw());
+    }
     if (held instanceof Given given) {
       return db.attribute(given.raw());
     }
     return held instanceof Long id ? db.schema().attribute(id) : null;
   }
 
+  private static @Nullable Attribute named(Db db, Object name) {
+    try {
+      return Names.knownThen(db).attribute(name);
+    } catch (VarveException e) {
+      if (isMisfit(e, ValueType.KEYWORD)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
   /** Returns something in a row as a value of an attribute, or null if no datom can have it. */
   static @Nullable Object value(Db db, Attribute attribute, Object held) {
     if (held instanceof Given given) {
-      return given.isCell()
+      return given.isPassed()
           ? valueIfItFits(db, attribute, held)
           : Names.known(db).coerce(attribute, given.raw());
     }
@@ -129,22 +164,33 @@ record Probe(@Nullable Object[] row, long e, @Nullable Attribute attribute, @Nul
 
   /** As {@link #value}, with null for a mistake too. Only the names of the basis count. */
   static @Nullable Object valueIfItFits(Db db, Attribute attribute, Object held) {
+    if (!(held instanceof Given given)) {
+      return value(db, attribute, held);
+    }
+    if (attribute.isRef() && (isFound(given) || given.kind() == Given.Kind.TUPLE)) {
+      return value(db, attribute, given.value());
+    }
     try {
-      return held instanceof Given given
-          ? Names.knownThen(db).coerce(attribute, given.raw())
-          : value(db, attribute, held);
+      Object value = Names.knownThen(db).coerce(attribute, given.raw());
+      return given.kind() != Given.Kind.TUPLE || keepsPlainParts(given, value) ? value : null;
     } catch (VarveException e) {
       if (isMisfit(e, attribute.type())) {
         // Typing has taken a later name if the cell was an error without it.
-        return attribute.isRef()
-                && held instanceof Given given
-                && given.isCell()
-                && given.isNameOfEntity()
+        return attribute.isRef() && given.isPassed() && given.isNameOfEntity()
             ? given.value()
             : null;
       }
       throw e;
     }
+  }
+
+  /** Only the given parts of a tuple that a function has made take other types. */
+  private static boolean keepsPlainParts(Given tuple, @Nullable Object typed) {
+    return typed instanceof List<?> slots
+        && tuple.parts() instanceof List<?> parts
+        && IntStream.range(0, slots.size())
+            .allMatch(i ->
+                parts.get(i) instanceof Given || Ordering.compare(parts.get(i), slots.get(i)) == 0);
   }
 
   /**

@@ -37,6 +37,7 @@ final class RowCodec {
   private static final int TEXT = 12;
   private static final int KEYWORD = 13;
   private static final int DIGITS_IN_A_LONG = 18;
+  private static final List<Given.Kind> KINDS = List.of(Given.Kind.values());
 
   private final @Nullable Object[] last;
 
@@ -89,6 +90,7 @@ final class RowCodec {
     return readValue(in, in.readByte());
   }
 
+  @SuppressWarnings("EnumOrdinal") // No scratch file outlives its process.
   private static void writeOther(ByteWriter out, @Nullable Object value) {
     switch (value) {
       case Instant instant ->
@@ -103,7 +105,7 @@ final class RowCodec {
         writeValue(out.writeByte(GIVEN), given.raw());
         writeValue(out, given.isNameOfNothing() ? null : given.value());
         out.writeByte(given.namesNothing() ? 1 : 0).writeByte(given.varies() ? 1 : 0);
-        out.writeByte(given.isCell() ? 1 : 0);
+        writeValue(out.writeByte(given.kind().ordinal()), given.parts());
       }
       case Given.Nil _ -> out.writeByte(NIL);
       case Collection<?> items -> writeAll(out.writeByte(items instanceof Set ? SET : LIST), items);
@@ -142,7 +144,8 @@ final class RowCodec {
             Objects.requireNonNullElse(readValue(in), raw),
             in.readByte() != 0,
             in.readByte() != 0,
-            in.readByte() != 0);
+            KINDS.get(in.readByte()),
+            readValue(in));
       }
       case NIL -> Given.Nil.NIL;
       case LIST -> Collections.<@Nullable Object>unmodifiableList(readAll(in));

@@ -107,14 +107,19 @@ final class Rows {
     return rows.hasNext() ? rows.next() : null;
   }
 
-  /** Binds a term in a row, or checks the value that it has. Returns false if they differ. */
+  /**
+   * Binds a term in a row, or checks the value that it has. Returns false if they differ. A given
+   * value takes the place of a plain one.
+   */
   static boolean unify(@Nullable Object[] row, Term term, Object value) {
     Object held = term.in(row);
     if (held != null && !Ordering.same(held, value, null)) {
       return false;
     }
     if (term instanceof Term.Variable variable
-        && (held == null || (!(held instanceof Given) && Ordering.isFiner(value, held)))) {
+        && (held == null
+            || (!(held instanceof Given)
+                && (value instanceof Given || Ordering.isFiner(value, held))))) {
       row[variable.slot()] = value;
     }
     return true;
@@ -136,7 +141,7 @@ final class Rows {
   static long rowBytes(@Nullable Object[] row) {
     long bytes = 16;
     for (Object slot : row) {
-      bytes += slot == null || slot instanceof Given ? 4 : slot instanceof Long ? 24 : bytes(slot);
+      bytes += slot == null ? 4 : slot instanceof Long ? 24 : bytes(slot);
     }
     return bytes;
   }
@@ -161,6 +166,8 @@ final class Rows {
   private static long rarerBytes(@Nullable Object value) {
     return switch (value) {
       case null -> 4;
+      // All but a tuple that a function has made are counted with the arguments.
+      case Given given -> given.kind() == Given.Kind.TUPLE ? 3 * bytes(given.value()) : 4;
       case Tally tally -> tally.bytes();
       case @Nullable Object[] row -> rowBytes(row);
 

@@ -94,7 +94,8 @@ final class RuleCopies {
   /** The mark tells {@link Typing} that the constant has fitted some other use. */
   private Term copy(Term term) {
     return term instanceof Term.Constant(Given given) && varying.contains(given)
-        ? new Term.Constant(new Given(given.raw(), given.raw(), false, true, false))
+        ? new Term.Constant(
+            new Given(given.raw(), given.raw(), false, true, Given.Kind.CLOSED, null))
         : term;
   }
 

@@ -18,6 +18,10 @@ final class RuleStep implements Step {
   private final Budget budget;
   private final Clause.Use use;
   private final BitSet knownParameters;
+
+  /** Those that are not answered. A rule may give a known one anew, in place of a stored value. */
+  private final BitSet settled = new BitSet();
+
   private final List<Term> known = new ArrayList<>();
   private final List<Term> asked = new ArrayList<>();
   private final boolean last;
@@ -39,13 +43,21 @@ final class RuleStep implements Step {
     this.last = last;
     this.together = use.rule().isRecursive() ? FIRST_RECURSIVE_ROWS : Rows.BATCH;
     for (int i = 0; i < use.args().size(); i++) {
-      (knownParameters.get(i) ? known : asked).add(use.args().get(i));
+      Term arg = use.args().get(i);
+      if (knownParameters.get(i)) {
+        known.add(arg);
+      }
+      if (knownParameters.get(i) && !plan.context().givers().gives(use, arg)) {
+        settled.set(i);
+      } else {
+        asked.add(arg);
+      }
     }
   }
 
   @Override
   public @Nullable Estimate ifNarrowing(@Nullable Object[] row) {
-    return asked.isEmpty() ? new Estimate(0.5, 2 * PatternJoin.SEEK_COST) : null;
+    return known.size() == use.args().size() ? new Estimate(0.5, 2 * PatternJoin.SEEK_COST) : null;
   }
 
   @Override
@@ -58,7 +70,7 @@ final class RuleStep implements Step {
   public void run(List<@Nullable Object[]> rows, Rows.Out out) {
     if (isUnion()) {
       if (union == null) {
-        union = new Union(plan, use.rule(), knownParameters, this, out);
+        union = new Union(plan, use.rule(), knownParameters, settled, this, out);
       }
       union.run(rows, this::question);
       return;
@@ -110,7 +122,7 @@ final class RuleStep implements Step {
   }
 
   private Fixpoint.Table table() {
-    return rules().table(use.rule(), knownParameters);
+    return rules().table(use.rule(), knownParameters, settled);
   }
 
   /** A query that asks for all of a recursive rule's answers tables only the uses inside it. */

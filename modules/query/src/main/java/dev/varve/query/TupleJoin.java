@@ -8,11 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Joins rows with the tuples of a source that the caller gave. They have been typed, and like a
- * database's values they keep those types, but for the columns that stay given.
+ * database's values they keep those types, but for the open ones, which stay given.
  */
 final class TupleJoin implements Step {
   private final Budget budget;
@@ -53,13 +54,6 @@ final class TupleJoin implements Step {
         if (tuple.size() >= terms.size()
             && IntStream.range(0, terms.size())
                 .allMatch(i -> Rows.unify(next, terms.get(i), cell(tuple, i)))) {
-          for (int i = 0; i < terms.size(); i++) {
-            if (staysGiven(i)
-                && terms.get(i) instanceof Term.Variable at
-                && !(next[at.slot()] instanceof Given)) {
-              next[at.slot()] = cell(tuple, i);
-            }
-          }
           out.add(next);
         }
       }
@@ -73,45 +67,56 @@ final class TupleJoin implements Step {
 
   private List<List<?>> candidates(@Nullable Object[] row) {
     for (int column = 0; keyColumn < 0 && column < terms.size(); column++) {
-      if (key(row, column) != null) {
+      if (hasKey(row, column)) {
         keyColumn = column;
       }
     }
-    Object key = keyColumn < 0 ? null : key(row, keyColumn);
-    if (key == null) {
+    if (keyColumn < 0 || !hasKey(row, keyColumn)) {
       return tuples;
     }
     Object held = Objects.requireNonNull(terms.get(keyColumn).in(row));
-    return byKey
-        .computeIfAbsent(staysGiven(keyColumn) ? held.getClass() : Object.class, _ -> index(held))
-        .getOrDefault(key, List.of());
+    boolean given = staysGiven(keyColumn) || held instanceof Given;
+    Map<Object, List<List<?>>> index =
+        byKey.computeIfAbsent(given ? held.getClass() : Object.class, _ -> index(held, given));
+    List<Object> keys = keys(held, given);
+    return keys.size() == 1
+        ? index.getOrDefault(keys.getFirst(), List.of())
+        : keys.stream().flatMap(key -> index.getOrDefault(key, List.of()).stream()).toList();
   }
 
-  private Map<Object, List<List<?>>> index(Object like) {
+  private Map<Object, List<List<?>>> index(Object like, boolean given) {
     budget.hold(80L * tuples.size());
     Map<Object, List<List<?>>> index = new HashMap<>();
     for (List<?> tuple : tuples) {
       if (tuple.size() > keyColumn) {
-        Object cell =
-            Objects.requireNonNullElse(
-                Given.like(cell(tuple, keyColumn), like, null), Given.Nil.NIL);
-        index.computeIfAbsent(keyOf(cell, keyColumn), _ -> new ArrayList<>(1)).add(tuple);
+        Object cell = cell(tuple, keyColumn);
+        Object typed = like instanceof Given ? cell : Given.like(cell, like, null);
+        for (Object key : keys(Objects.requireNonNullElse(typed, Given.Nil.NIL), given)) {
+          index.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(tuple);
+        }
       }
     }
     return index;
   }
 
-  private @Nullable Object key(@Nullable Object[] row, int column) {
+  /** An argument takes the type of each cell, and so may a tuple's parts. */
+  private boolean hasKey(@Nullable Object[] row, int column) {
     Object held = terms.get(column).in(row);
-    return held == null || (staysGiven(column) ? held instanceof List : held instanceof Given)
-        ? null
-        : keyOf(held, column);
+    return held instanceof Given given
+        ? given.isPassed() && given.kind() != Given.Kind.TUPLE
+        : held != null && !(held instanceof List && staysGiven(column));
+  }
+
+  /** Two given values may be equal as they were written, or as they are typed. */
+  private static List<Object> keys(Object held, boolean given) {
+    return held instanceof Given both
+        ? Stream.of(both.value(), both.raw()).map(one -> keyOf(one, true)).distinct().toList()
+        : List.of(keyOf(held, given));
   }
 
   /** Given numbers are equal by value, whatever their types. */
-  private Object keyOf(Object held, int column) {
-    Object value = held instanceof Given given ? given.value() : held;
-    return value instanceof Number number && staysGiven(column)
+  private static Object keyOf(Object value, boolean given) {
+    return value instanceof Number number && given
         ? (Object) number.doubleValue()
         : Values.key(value);
   }

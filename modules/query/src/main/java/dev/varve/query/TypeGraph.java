@@ -15,7 +15,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ final class TypeGraph {
   /** Any value of a map. The places below are those of the values under single keys. */
   private static final int VALUE = -4;
 
-  private static final int DEEPEST_PATH = 3;
+  static final int DEEPEST_PATH = 3;
   private static final int STEP_BYTES = 128;
 
   /** What the values in some place are. */
@@ -77,9 +76,8 @@ final class TypeGraph {
    * @param compared whether one of those calls only compares the value, outside any tuple
    * @param direct false if the value is only compared with an argument that goes on to meet the
    *     type. It then takes the type if it can, but need not
-   * @param givenAgain whether it is passed on to a variable that holds it as a given value again
    */
-  record Met(Type type, int distance, boolean compared, boolean direct, boolean givenAgain) {}
+  record Met(Type type, int distance, boolean compared, boolean direct) {}
 
   static final class Node {
     private final List<Type> types = new ArrayList<>(1);
@@ -87,18 +85,27 @@ final class TypeGraph {
     private boolean isArgument;
     private boolean isVariable;
     private boolean isConstant;
+    private int slot;
 
-    /** Each of its edges that leads to what a call or a rule gives it. */
-    private final List<Binder> binders = new ArrayList<>();
+    /** The call that binds a variable to this result, or to this part of one. */
+    private @Nullable Clause boundBy;
 
-    private final List<Clause> givenBy = new ArrayList<>();
+    /** The type in which a {@code get-else} gives any default that fits it. */
+    private @Nullable ValueType defaultsTo;
+
+    boolean isArgument() {
+      return isArgument;
+    }
+
+    /** Tells whether a clause of its own body fixes its type. */
+    boolean hasOwnType() {
+      return types.stream().anyMatch(type -> type instanceof Stored || isEntity(type));
+    }
 
     List<Type> ownTypes() {
       return types;
     }
   }
-
-  private record Binder(Clause clause, Edge edge) {}
 
   private enum Way {
     SAME,
@@ -114,8 +121,10 @@ final class TypeGraph {
    *
    * @param place in a whole, or among a rule's parameters
    * @param upstream whether the node may get its value from the one that this leads to
+   * @param downstream whether the node may pass its value on to that one
    */
-  private record Edge(Way way, Node to, int place, @Nullable Caller caller, boolean upstream) {}
+  private record Edge(
+      Way way, Node to, int place, @Nullable Caller caller, boolean upstream, boolean downstream) {}
 
   /** One use of a rule, in the body of another or, with null, of the query. */
   private static final class Caller {
@@ -145,20 +154,19 @@ final class TypeGraph {
 
   /** The caller is the outermost one by which the value has come into a rule. */
   private record Visit(
-      Node node,
-      List<Integer> path,
-      boolean compared,
-      boolean direct,
-      boolean givenAgain,
-      @Nullable Caller caller) {
+      Node node, List<Integer> path, boolean compared, boolean direct, @Nullable Caller caller) {
     Visit(Node node, List<Integer> path) {
-      this(node, path, false, true, false, null);
+      this(node, path, false, true, null);
     }
   }
 
   private record Reached(Visit visit, int distance) {}
 
   private record Origin(Node node, List<Integer> path) {}
+
+  private record Passing(Origin origin, @Nullable ValueType type) {}
+
+  private record Flow(Visit visit, @Nullable Edge cameBy) {}
 
   private final Context context;
   private final Map<Term, List<Given>> arguments;
@@ -170,6 +178,8 @@ final class TypeGraph {
 
   private final Map<Origin, List<Met>> found = new HashMap<>();
   private final Map<String, Integer> namedKeys = new HashMap<>();
+  private final Set<Passing> passing = new HashSet<>();
+  private final IdentityHashMap<Clause, BitSet> givers = new IdentityHashMap<>();
   private int places;
 
   TypeGraph(Context context, Program query, Map<Term, List<Given>> arguments) {
@@ -186,56 +196,6 @@ final class TypeGraph {
         node(query.flat(), pulled.variable())
             .types
             .add(new Stored(ValueType.REF, facts.db(), true));
-      }
-    }
-    bodies.forEach(this::findGivenAgain);
-  }
-
-  /** Returns the variables that a call or a rule binds to values that are to be given again. */
-  @SuppressWarnings("ReferenceEquality")
-  BitSet givenAgain(Body body, Clause clause) {
-    return Term.slots(
-        boundBy(clause).stream()
-            .filter(term -> node(body, term).givenBy.stream().anyMatch(by -> by == clause))
-            .toList());
-  }
-
-  private static List<Term> boundBy(Clause clause) {
-    return clause instanceof Clause.Use use
-        ? use.args()
-        : clause instanceof Clause.Call call && call.binding() != null
-            ? call.binding().terms()
-            : List.of();
-  }
-
-  /** No one type serves what the caller wrote, if it is passed on to attributes of several. */
-  @SuppressWarnings("ReferenceEquality")
-  private void findGivenAgain(Body body) {
-    Budget budget = context.budget();
-    for (Clause clause : body.clauses()) {
-      for (Term term : boundBy(clause)) {
-        Node node = node(body, term);
-        List<Edge> sources =
-            node.binders.stream()
-                .filter(binder -> binder.clause() == clause)
-                .map(Binder::edge)
-                .toList();
-        if (node.isVariable
-            && !node.isArgument
-            && (body == bodies.getFirst() || !body.head().contains(term))
-            && node.types.stream().allMatch(type -> type instanceof AnyFact || isWritten(type))
-            && !sources.isEmpty()
-            && sources.stream().allMatch(TypeGraph::givesValue)
-            && isWritten(
-                sources.stream()
-                    .map(edge -> follow(new Visit(node, List.of()), edge))
-                    .filter(Objects::nonNull)
-                    .toList(),
-                node,
-                budget)
-            && Typing.hasNoOneType(search(new Origin(node, List.of()), budget))) {
-          node.givenBy.add(clause);
-        }
       }
     }
   }
@@ -257,6 +217,7 @@ final class TypeGraph {
         };
     node.isVariable = term instanceof Term.Variable;
     node.isConstant = term instanceof Term.Constant;
+    node.slot = term instanceof Term.Variable variable ? variable.slot() : -1;
     return node;
   }
 
@@ -287,6 +248,60 @@ final class TypeGraph {
     return path.size() > DEEPEST_PATH
         ? List.of()
         : found.computeIfAbsent(new Origin(node, path), origin -> search(origin, budget));
+  }
+
+  /**
+   * Follows an open value through the calls and rules that pass it on, and notes each as a giver.
+   *
+   * @param type the one that it has where it is not given
+   */
+  void passOn(Node node, List<Integer> path, @Nullable ValueType type, Budget budget) {
+    if (!passing.add(new Passing(new Origin(node, path), type))) {
+      return;
+    }
+    Set<Flow> seen = new HashSet<>();
+    Deque<Flow> waiting = new ArrayDeque<>(List.of(new Flow(new Visit(node, path), null)));
+    for (Flow flow = waiting.poll(); flow != null; flow = waiting.poll()) {
+      Node from = flow.visit().node();
+      budget.work(1L + from.edges.size());
+      for (Edge edge : from.edges) {
+        Node to = edge.to();
+        Visit next = passes(edge, flow.cameBy()) ? follow(flow.visit(), edge) : null;
+        if (next == null
+            || to.isArgument
+            || to.isConstant
+            || (to.defaultsTo != null && to.defaultsTo == type)) {
+          continue;
+        }
+        Caller caller = edge.way() == Way.OUT_OF_RULE ? edge.caller() : null;
+        Clause giver = caller != null ? caller.use : edge.way() == Way.SAME ? from.boundBy : null;
+        if (giver != null && to.isVariable) {
+          givers.computeIfAbsent(giver, _ -> new BitSet()).set(to.slot);
+        }
+        Flow onward = new Flow(next, edge.way() == Way.INTO_RULE ? edge : null);
+        if (seen.add(onward)) {
+          budget.hold(STEP_BYTES);
+          waiting.add(onward);
+        }
+      }
+    }
+    budget.hold((long) -STEP_BYTES * seen.size());
+  }
+
+  /** Returns the variables to which a call or a rule's use may pass an open value on. */
+  BitSet gives(Clause clause) {
+    return givers.getOrDefault(clause, new BitSet());
+  }
+
+  /** A rule does not give what it only tests, nor a value back where it came from. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean passes(Edge edge, @Nullable Edge intoRule) {
+    Caller caller = edge.way() == Way.OUT_OF_RULE ? edge.caller() : null;
+    return edge.downstream()
+        && (caller == null
+            || ((intoRule == null
+                    || (intoRule.caller() == caller && intoRule.place() != edge.place()))
+                && caller.canBind(edge.place())));
   }
 
   /**
@@ -339,18 +354,10 @@ final class TypeGraph {
    * that is stored or computed is joined with it or passed to it.
    */
   static boolean isWritten(Node node, List<Integer> path, Budget budget) {
-    return isWritten(List.of(new Visit(node, path)), null, budget);
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean isWritten(List<Visit> from, @Nullable Node except, Budget budget) {
     Set<Visit> seen = new HashSet<>();
-    Deque<Visit> waiting = new ArrayDeque<>(from);
+    Deque<Visit> waiting = new ArrayDeque<>(List.of(new Visit(node, path)));
     for (Visit visit = waiting.poll(); visit != null; visit = waiting.poll()) {
-      if (visit.node().isConstant
-          || visit.node().isArgument
-          || visit.node() == except
-          || !seen.add(visit)) {
+      if (visit.node().isConstant || visit.node().isArgument || !seen.add(visit)) {
         continue;
       }
       budget.work(1L + visit.node().edges.size());
@@ -403,8 +410,7 @@ final class TypeGraph {
       heldBytes += bytes;
       for (Type type : visit.node().types) {
         if (appliesAt(type, visit.path())) {
-          met.add(
-              new Met(type, at.distance(), visit.compared(), visit.direct(), visit.givenAgain()));
+          met.add(new Met(type, at.distance(), visit.compared(), visit.direct()));
         }
       }
       for (Edge edge : visit.node().edges) {
@@ -449,8 +455,7 @@ final class TypeGraph {
     }
     boolean compared = from.compared() || (edge.way() == Way.COMPARED && path.isEmpty());
     boolean direct = from.direct() && !(from.compared() && from.node().isArgument);
-    boolean givenAgain = from.givenAgain() || (path.isEmpty() && !edge.to().givenBy.isEmpty());
-    return new Visit(edge.to(), path, compared, direct, givenAgain, caller);
+    return new Visit(edge.to(), path, compared, direct, caller);
   }
 
   private static boolean overlap(int place, int other) {
@@ -477,9 +482,8 @@ final class TypeGraph {
       for (int i = 0; i < inner.head().size(); i++) {
         Node argument = node(body, caller.use.args().get(i));
         Node parameter = node(inner, inner.head().get(i));
-        argument.edges.add(new Edge(Way.INTO_RULE, parameter, i, caller, true));
-        noteBinder(argument, caller.use);
-        parameter.edges.add(new Edge(Way.OUT_OF_RULE, argument, i, caller, false));
+        argument.edges.add(new Edge(Way.INTO_RULE, parameter, i, caller, true, true));
+        parameter.edges.add(new Edge(Way.OUT_OF_RULE, argument, i, caller, false, true));
       }
     }
   }
@@ -569,6 +573,9 @@ final class TypeGraph {
       }
       case "get-else" -> {
         addValue(result, context.database(source(call)), call.args().get(2), inRule);
+        if (!result.types.isEmpty() && result.types.getFirst() instanceof Stored stored) {
+          result.defaultsTo = stored.type() == ValueType.REF ? ValueType.LONG : stored.type();
+        }
         addDefault(result, args.getLast(), call.args().getLast(), inRule);
       }
       case "get-some" -> {
@@ -608,9 +615,8 @@ final class TypeGraph {
   private void bind(Body body, Clause call, Node value, Binding binding) {
     switch (binding) {
       case Binding.Scalar(Term term) -> {
-        Node bound = node(body, term);
-        pass(bound, value);
-        noteBinder(bound, call);
+        value.boundBy = call;
+        pass(node(body, term), value);
       }
       case Binding.Each(Binding each) -> bind(body, call, part(value, ITEM), each);
       case Binding.Tuple(List<Binding> parts) -> {
@@ -619,10 +625,6 @@ final class TypeGraph {
         }
       }
     }
-  }
-
-  private static void noteBinder(Node node, Clause clause) {
-    node.binders.add(new Binder(clause, node.edges.getLast()));
   }
 
   /** Returns a part that is taken from a whole. */
@@ -638,8 +640,8 @@ final class TypeGraph {
   private Node part(Node whole, int place, boolean taken) {
     Node part = new Node();
     places = Math.max(places, place + 1);
-    whole.edges.add(new Edge(Way.TO_PART, part, place, null, !taken));
-    part.edges.add(new Edge(Way.TO_WHOLE, whole, place, null, taken));
+    whole.edges.add(new Edge(Way.TO_PART, part, place, null, !taken, taken));
+    part.edges.add(new Edge(Way.TO_WHOLE, whole, place, null, taken, !taken));
     return part;
   }
 
@@ -652,8 +654,8 @@ final class TypeGraph {
   }
 
   private static void join(Way way, Node one, Node other, boolean takesOther) {
-    one.edges.add(new Edge(way, other, 0, null, takesOther));
-    other.edges.add(new Edge(way, one, 0, null, false));
+    one.edges.add(new Edge(way, other, 0, null, takesOther, false));
+    other.edges.add(new Edge(way, one, 0, null, false, way == Way.SAME));
   }
 
   private int valueUnder(Term key) {

@@ -36,8 +36,7 @@ final class TypedBodies {
   /** The variables of a rule's use that a data pattern beside it will spell, whichever is first. */
   private final IdentityHashMap<Clause, BitSet> spelledByPatterns = new IdentityHashMap<>();
 
-  /** The variables that a list of tuples, a call or a rule binds to given values. */
-  private final IdentityHashMap<Clause, BitSet> givenCells = new IdentityHashMap<>();
+  private final Givers givers = new Givers();
 
   /** The arguments of a comparison that are variables which only hold what the caller wrote. */
   private final IdentityHashMap<Clause, BitSet> written = new IdentityHashMap<>();
@@ -51,14 +50,9 @@ final class TypedBodies {
     spelledByPatterns.clear();
     BitSet given = arguments;
     for (Body body : graph.bodies()) {
-      BitSet bound = body == graph.bodies().getFirst() ? arguments : Term.slots(body.head());
       List<Clause> typed = new ArrayList<>(body.clauses().size());
       for (Clause clause : body.clauses()) {
-        typed.add(Syntax.at(clause.text(), () -> typed(context, graph, body, clause, bound)));
-        BitSet again = graph.givenAgain(body, clause);
-        if (!again.isEmpty()) {
-          givenCells.put(typed.getLast(), again);
-        }
+        typed.add(Syntax.at(clause.text(), () -> typed(context, graph, body, clause)));
       }
       clauses.put(body, typed);
       findWritten(context.budget(), graph, body);
@@ -76,27 +70,64 @@ final class TypedBodies {
     return varying;
   }
 
-  /** Returns the variables that a clause binds to given values. */
-  BitSet givenCells(Clause clause) {
-    return givenCells.getOrDefault(clause, new BitSet());
+  /** Notes the calls and rules that pass open values on, once every value has been typed. */
+  void findGivers(TypeGraph graph, Budget budget) {
+    for (Body body : graph.bodies()) {
+      for (int i = 0; i < body.clauses().size(); i++) {
+        Clause clause = of(body).get(i);
+        givers.add(clause, graph.gives(body.clauses().get(i)));
+        BitSet read = spellingsRead.get(clause);
+        if (clause instanceof Clause.Use use && read != null) {
+          // Patterns and rules wait for a giver, so it need not wait for them just to fix the
+          // order.
+          for (Term arg : use.args()) {
+            if (arg instanceof Term.Variable variable
+                && givers.gives(use, arg)
+                && isMatchedBeside(use, variable, body)
+                && !readsSpelling(budget, use, arg, new HashSet<>())) {
+              read.clear(variable.slot());
+            }
+          }
+        }
+      }
+      List<List<Clause>> orders = givers.orders(of(body));
+      if (!orders.isEmpty()) {
+        budget.hold(64L * orders.size() * orders.getFirst().size());
+        clauses.put(body, List.of(anyOf(orders, body)));
+      }
+    }
   }
 
-  /** Returns what a call or a rule gives for a term, as its row is to hold it. */
-  Object held(Clause clause, Term term, Object value) {
-    BitSet given = givenCells.isEmpty() ? null : givenCells.get(clause);
-    return given != null
-            && term instanceof Term.Variable variable
-            && given.get(variable.slot())
-            && !(value instanceof Given)
-        ? new Given(value, value, false, false, true)
-        : value;
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isMatchedBeside(Clause.Use use, Term.Variable variable, Body body) {
+    return of(body).stream()
+        .anyMatch(other ->
+            other != use && !(other instanceof Clause.Call) && other.binds().get(variable.slot()));
   }
 
-  /** Returns a rule's parameters to pass in. What it gives as given is joined afterwards. */
-  BitSet known(Clause.Use use, BitSet bound) {
-    BitSet without = (BitSet) bound.clone();
-    without.andNot(givenCells(use));
-    return use.known(without.equals(bound) || use.canRun(without) ? without : bound);
+  /** Returns the use of a rule that has a body for each order of a body's clauses. */
+  private Clause anyOf(List<List<Clause>> orders, Body body) {
+    BitSet all = new BitSet();
+    BitSet given = new BitSet();
+    for (Clause clause : of(body)) {
+      all.or(clause.slots());
+      given.or(givers.of(clause));
+    }
+    List<Term.Variable> head =
+        all.stream().mapToObj(slot -> new Term.Variable(body.variables().get(slot), slot)).toList();
+    Rule rule = new Rule("or", new Obstacles());
+    for (List<Clause> order : orders) {
+      rule.bodies.add(new Body(head, order, body.variables()));
+      clauses.put(rule.bodies.getLast(), order);
+    }
+    Clause use =
+        new Clause.Use("(with each rule that gives a value first)", rule, List.copyOf(head), false);
+    givers.add(use, given);
+    return use;
+  }
+
+  Givers givers() {
+    return givers;
   }
 
   /** Returns the places of those arguments of a call whose numbers are compared as given ones. */
@@ -106,57 +137,31 @@ final class TypedBodies {
 
   /**
    * Tells whether a clause has to wait for some others, since they could still give a decimal that
-   * it reads another spelling, or bind one of its variables as an argument would. Which of them ran
-   * first would otherwise show in the answer.
+   * it reads another spelling. Which of them ran first would otherwise show in the answer.
    */
   @SuppressWarnings("ReferenceEquality")
   boolean waits(Clause clause, List<Clause> left) {
-    for (Clause other : givenCells.isEmpty() ? List.<Clause>of() : left) {
-      if (other == clause && givenCells.containsKey(clause)) {
-        break;
-      }
-      if (givenCells(other).intersects(clause.slots()) && !onlyBinds(clause, other, left)) {
-        return true;
-      }
-    }
     BitSet read = spellingsRead.get(clause);
     return read != null
-        && left.stream().anyMatch(other -> other != clause && binds(other).intersects(read));
-  }
-
-  /**
-   * Tells whether a call may bind a variable before a pattern does, whose given value then takes
-   * the result's place. Nothing else sees that result.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  private boolean onlyBinds(Clause clause, Clause pattern, List<Clause> left) {
-    BitSet shared = clause.slots();
-    shared.and(givenCells(pattern));
-    return pattern instanceof Clause.Pattern
-        && clause instanceof Clause.Call call
-        && call.binding() instanceof Binding.Scalar
-        && !Term.slots(call.args()).intersects(shared)
-        && left.stream()
-            .noneMatch(
-                other -> other != clause && other != pattern && binds(other).intersects(shared));
+        && left.stream().anyMatch(other -> other != clause && other.binds().intersects(read));
   }
 
   /** Returns a rule's answer for a term, with no say in the spelling if a data pattern has that. */
   Object answer(Clause.Use use, Term term, Object value) {
     BitSet spelled = spelledByPatterns.get(use);
+    Object held = givers.held(use, term, value);
     return spelled != null
             && term instanceof Term.Variable variable
             && spelled.get(variable.slot())
-            && !givenCells(use).get(variable.slot())
-        ? Ordering.coarsest(value)
-        : held(use, term, value);
+            && !(held instanceof Given)
+        ? Ordering.coarsest(held)
+        : held;
   }
 
-  /** Takes the variables that come from outside the body, or may. */
-  private Clause typed(Context context, TypeGraph graph, Body body, Clause clause, BitSet outer) {
+  private Clause typed(Context context, TypeGraph graph, Body body, Clause clause) {
     if (clause instanceof Clause.Pattern pattern) {
       return context.source(pattern.source()) instanceof Source.Tuples tuples
-          ? ofTypedTuples(context, graph, body, pattern, tuples, outer)
+          ? ofTypedTuples(context, graph, body, pattern, tuples)
           : pattern;
     }
     return clause.renamed(term -> {
@@ -176,25 +181,10 @@ final class TypedBodies {
    * only the tuples that its constants pick, and shares those that typing leaves as they are.
    */
   private Clause ofTypedTuples(
-      Context context,
-      TypeGraph graph,
-      Body body,
-      Clause.Pattern pattern,
-      Source.Tuples source,
-      BitSet outer) {
+      Context context, TypeGraph graph, Body body, Clause.Pattern pattern, Source.Tuples source) {
     Budget budget = context.budget();
     List<Node> columns = pattern.terms().stream().map(term -> graph.node(body, term)).toList();
     BitSet given = new BitSet();
-    for (int i = 0; i < columns.size(); i++) {
-      int column = i;
-      Stream<?> cells =
-          source.tuples().stream().filter(all -> all.size() > column).map(all -> all.get(column));
-      if (pattern.at(i) instanceof Term.Variable variable
-          && !outer.get(variable.slot())
-          && Typing.hasNoOneType(graph, columns.get(i), cells, budget)) {
-        given.set(variable.slot());
-      }
-    }
     boolean picksSome =
         columns.stream().anyMatch(column -> column.ownTypes().contains(new TypeGraph.Picked()));
     Predicate<List<?>> asked = picksSome ? askedFor(graph, pattern) : _ -> false;
@@ -204,13 +194,20 @@ final class TypedBodies {
         boolean isPicked = asked.test(tuple);
         List<@Nullable Object> cells = new ArrayList<>(columns.size());
         for (int i = 0; i < columns.size(); i++) {
-          boolean staysGiven = pattern.at(i) instanceof Term.Variable at && given.get(at.slot());
-          cells.add(
-              Typing.ofCell(graph, columns.get(i), tuple.get(i), staysGiven, isPicked, budget));
+          Node column = columns.get(i);
+          Given cell = Typing.ofCell(graph, column, tuple.get(i), isPicked, budget);
+          if (cell.kind() == Given.Kind.OPEN
+              && pattern.at(i) instanceof Term.Variable variable
+              && !column.isArgument()) {
+            given.set(variable.slot());
+            cells.add(cell.as(column.hasOwnType() ? Given.Kind.PASSED : Given.Kind.CELL));
+          } else {
+            cells.add(Given.plain(cell));
+          }
         }
         if (picks(pattern, cells)) {
           boolean unchanged = cells.equals(tuple.subList(0, cells.size()));
-          budget.hold(unchanged ? 8 : 40 + 8L * cells.size() + 24L * given.cardinality());
+          budget.hold(unchanged ? 8 : 40 + 8L * cells.size() + 32L * given.cardinality());
           tuples.add(unchanged ? tuple : cells);
         }
       }
@@ -218,9 +215,7 @@ final class TypedBodies {
     Symbol name = new Symbol(pattern.source() + " " + context.named().size());
     context.named().put(name, new Source.Tuples(tuples));
     Clause typed = new Clause.Pattern(pattern.text(), name, pattern.terms());
-    if (!given.isEmpty()) {
-      givenCells.put(typed, given);
-    }
+    givers.add(typed, given);
     return typed;
   }
 
@@ -335,14 +330,5 @@ final class TypedBodies {
     return type instanceof TypeGraph.Stored stored
         ? stored.type() == ValueType.BIGDEC
         : !(type instanceof TypeGraph.AttributeName);
-  }
-
-  private static BitSet binds(Clause clause) {
-    return switch (clause) {
-      case Clause.Pattern pattern -> pattern.slots();
-      case Clause.Call call ->
-          call.binding() == null ? new BitSet() : Term.slots(call.binding().terms());
-      case Clause.Use use -> use.negated() ? new BitSet() : use.slots();
-    };
   }
 }

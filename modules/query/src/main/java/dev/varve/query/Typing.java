@@ -17,10 +17,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +30,12 @@ import org.jspecify.annotations.Nullable;
  * decimal. One that fits none of the types that it meets is an error.
  */
 final class Typing {
+  private static final List<List<Integer>> WHOLE = List.of(List.of());
+  private static final long PART_BYTES = 40;
+
   private final TypeGraph graph;
   private final Node node;
   private final Budget budget;
-
-  /** Whether the value stays given in rows, so that a data pattern still reads what was written. */
-  private final boolean staysGiven;
 
   /** Whether it is from a list of tuples, whose values {@link Checks} does not see. */
   private final boolean isCell;
@@ -45,70 +45,54 @@ final class Typing {
   /** Whether it is in a tuple that the query is known to pick. */
   private boolean isPicked;
 
-  private boolean namesNothing;
   private boolean meetsSeveralTypes;
 
-  private Typing(TypeGraph graph, Node node, Budget budget, boolean staysGiven, boolean isCell) {
+  private Typing(TypeGraph graph, Node node, Budget budget, boolean isCell) {
     this.graph = graph;
     this.node = node;
     this.budget = budget;
-    this.staysGiven = staysGiven;
     this.isCell = isCell;
   }
 
   /** Types an argument or a constant. One that varies already is of {@link RuleCopies}. */
   static Given of(TypeGraph graph, Node node, Given given, boolean isConstant, Budget budget) {
-    Typing typing = new Typing(graph, node, budget, true, false);
+    Typing typing = new Typing(graph, node, budget, false);
     typing.mustFit = !given.varies();
-    Object value = Objects.requireNonNull(typing.meaning(given.raw(), List.of()));
+    Given typed = typing.meaning(given.raw(), WHOLE);
+    Object value = typed.value();
     boolean mayVary = isConstant || value instanceof Collection || value instanceof Map;
-    return new Given(
-        given.raw(), value, typing.namesNothing, mayVary && typing.meetsSeveralTypes, false);
+    return mayVary && typing.meetsSeveralTypes
+        ? new Given(typed.raw(), value, typed.namesNothing(), true, typed.kind(), typed.parts())
+        : typed;
   }
 
   /** Types a value of a source that is a list of tuples. */
-  static @Nullable Object ofCell(
-      TypeGraph graph,
-      Node node,
-      @Nullable Object raw,
-      boolean staysGiven,
-      boolean isPicked,
-      Budget budget) {
-    Typing typing = new Typing(graph, node, budget, staysGiven, true);
+  static Given ofCell(
+      TypeGraph graph, Node node, @Nullable Object raw, boolean isPicked, Budget budget) {
+    Typing typing = new Typing(graph, node, budget, true);
     typing.isPicked = isPicked;
-    Object written = Objects.requireNonNullElse(raw, Given.Nil.NIL);
-    Object value = typing.meaning(written, List.of());
-    return staysGiven
-        ? new Given(written, Objects.requireNonNull(value), typing.namesNothing, false, true)
-        : Given.plain(value);
+    return typing.meaning(raw, WHOLE);
   }
 
-  /**
-   * Tells whether no one type serves the values of a column in a list of tuples: they are matched
-   * with attributes of several types, or are numbers that are joined with a function's result or
-   * only compared with other kinds.
-   */
-  static boolean hasNoOneType(TypeGraph graph, Node column, Stream<?> cells, Budget budget) {
-    if (column.ownTypes().stream().anyMatch(type -> type instanceof Stored || isEntity(type))) {
-      return false;
+  /** Tells whether no one type serves a value in all that it meets. */
+  private static boolean isOpen(Object raw, List<Met> met) {
+    ValueType sole = null;
+    boolean several = false;
+    boolean own = true;
+    boolean matched = false;
+    for (Met one : met) {
+      if (one.type() instanceof TypeGraph.AnyFact || one.type() instanceof TypeGraph.Computed) {
+        return true;
+      }
+      if (!TypeGraph.isWritten(one.type())) {
+        ValueType type = one.type() instanceof Stored stored ? stored.type() : ValueType.REF;
+        several |= sole != null && sole != type;
+        sole = type;
+        own &= isOfType(raw, one.type());
+        matched |= !one.compared();
+      }
     }
-    List<Met> met =
-        graph.met(column, List.of(), budget).stream()
-            .filter(one -> !TypeGraph.isWritten(one.type()))
-            .toList();
-    List<Met> matched = matched(met);
-    return hasNoOneType(met)
-        || cells.anyMatch(cell ->
-            cell instanceof Number
-                && (matched.isEmpty()
-                    ? !met.stream().allMatch(one -> isOfType(cell, one.type()))
-                    : matched.stream().anyMatch(one -> one.type() instanceof TypeGraph.Computed)));
-  }
-
-  static boolean hasNoOneType(List<Met> met) {
-    List<Met> matched = matched(met);
-    return areOfSeveralTypes(matched)
-        || matched.stream().anyMatch(one -> one.type() instanceof TypeGraph.AnyFact);
+    return !own && (several || (raw instanceof Number && !matched));
   }
 
   private static boolean isOfType(Object value, TypeGraph.Type type) {
@@ -121,18 +105,48 @@ final class Typing {
     return met.stream().filter(one -> !one.compared()).toList();
   }
 
-  private @Nullable Object meaning(@Nullable Object raw, List<Integer> path) {
+  /** Takes the paths that lead to the value. The first on which it meets a type decides. */
+  private Given meaning(@Nullable Object raw, List<List<Integer>> paths) {
     budget.tick();
     if (raw == null || raw instanceof Given.Nil) {
-      return raw;
+      return new Given(Given.Nil.NIL);
     }
+    List<Integer> nearest = null;
+    List<Met> all = List.of();
+    for (List<Integer> path : paths) {
+      List<Met> met = graph.met(node, path, budget);
+      if (met.stream().anyMatch(one -> !TypeGraph.isWritten(one.type()))) {
+        all = nearest == null ? met : Stream.concat(all.stream(), met.stream()).toList();
+        nearest = nearest == null ? path : nearest;
+      }
+    }
+    Object value = nearest == null ? null : typed(raw, nearest);
+    Given given =
+        value == null
+            ? parts(raw, paths)
+            : new Given(
+                raw,
+                value instanceof Nothing ? raw : value,
+                value instanceof Nothing,
+                false,
+                Given.Kind.CLOSED,
+                null);
+    if (!isOpen(raw, all)) {
+      return given;
+    }
+    paths.forEach(path -> graph.passOn(node, path, Given.typeOf(given.value()), budget));
+    return given.as(Given.Kind.OPEN);
+  }
+
+  /** Returns null if all of the value takes no type, though its parts may. */
+  private @Nullable Object typed(Object raw, List<Integer> path) {
     List<Met> met = graph.met(node, path, budget);
-    if (staysGiven && met.stream().allMatch(Typing::onlySelectsAttribute)) {
-      return parts(raw, path);
+    if (!isCell && met.stream().allMatch(Typing::onlySelectsAttribute)) {
+      return null;
     }
     // Numbers are compared by value, so one that is only compared keeps its type.
     List<Met> taken = raw instanceof Number && path.isEmpty() ? matched(met) : met;
-    meetsSeveralTypes |= staysGiven && areOfSeveralTypes(taken);
+    meetsSeveralTypes |= areOfSeveralTypes(taken);
     Fit fit = fit(raw, taken, false);
     if (fit.value() == null && fit.misfit() != null && isMistake(raw, path, met)) {
       // A name that was given after the basis counts only here, where it was an error till then.
@@ -141,30 +155,7 @@ final class Typing {
         throw fit.misfit();
       }
     }
-    if (fit.value() != null && !(fit.value() instanceof Nothing) && !raw.equals(fit.value())) {
-      checkNothingIsLost(raw, fit.value(), met);
-    }
-    namesNothing |= fit.value() instanceof Nothing;
-    return fit.value() == null
-        ? parts(raw, path)
-        : fit.value() instanceof Nothing ? raw : fit.value();
-  }
-
-  /** What is passed on is the typed value, so that has to match whatever the written one does. */
-  private void checkNothingIsLost(Object raw, Object typed, List<Met> met) {
-    for (Met one : met) {
-      Object meant = one.givenAgain() && !one.compared() ? meaningIn(one, raw) : null;
-      if (meant != null && Ordering.compare(meant, meaningIn(one, typed)) != 0) {
-        throw VarveException.invalid(
-            Coercion.describe(raw)
-                + " is passed on by a function or a rule to attributes that read it differently: bind it in :in, or give each attribute a value of its own");
-      }
-    }
-  }
-
-  private @Nullable Object meaningIn(Met met, Object value) {
-    Object meant = fit(value, List.of(met), false).value();
-    return meant instanceof Nothing ? null : meant;
+    return fit.value();
   }
 
   private boolean isMistake(Object raw, List<Integer> path, List<Met> met) {
@@ -271,31 +262,84 @@ final class Typing {
     return later ? Names.known(db) : Names.knownThen(db);
   }
 
-  private Object parts(Object raw, List<Integer> path) {
+  private Given parts(Object raw, List<List<Integer>> paths) {
     if (raw instanceof Map<?, ?> map) {
-      List<Integer> keys = graph.into(path, TypeGraph.KEY);
-
-      Map<@Nullable Object, @Nullable Object> typed = new TreeMap<>(Ordering::compare);
-      map.forEach((key, value) ->
-          typed.put(meaning(key, keys), meaning(value, graph.into(path, graph.placeUnder(key)))));
-      return Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(typed);
+      return entries(map, paths);
     }
-    if (raw instanceof Set<?> items) {
-      List<Integer> each = graph.into(path, TypeGraph.ITEM);
-      Set<@Nullable Object> typed = new TreeSet<>(Ordering::compare);
-      items.forEach(item -> typed.add(meaning(item, each)));
-      return Collections.<@Nullable Object>unmodifiableSet(typed);
+    if (!(raw instanceof Collection<?> items)) {
+      return new Given(raw);
     }
-    if (raw instanceof Collection<?> items) {
-      List<@Nullable Object> typed = new ArrayList<>(items.size());
-      for (Object item : items) {
-        List<Integer> place = graph.into(path, typed.size());
-        boolean asLast =
-            typed.size() == items.size() - 1 && graph.met(node, place, budget).isEmpty();
-        typed.add(meaning(item, asLast ? graph.into(path, TypeGraph.LAST) : place));
+    List<Given> typed = new ArrayList<>(items.size());
+    for (Object item : items) {
+      List<List<Integer>> places = into(paths, raw instanceof Set ? TypeGraph.ITEM : typed.size());
+      if (!(raw instanceof Set) && typed.size() == items.size() - 1) {
+        places.addAll(into(paths, TypeGraph.LAST));
       }
-      return Collections.<@Nullable Object>unmodifiableList(typed);
+      typed.add(meaning(item, places));
     }
-    return raw;
+    if (!(raw instanceof Set)) {
+      return whole(
+          raw,
+          typed.stream().<@Nullable Object>map(Given::plain).toList(),
+          typed,
+          () -> passedOn(typed));
+    }
+    typed.sort((a, b) -> Ordering.compare(Given.plain(a), Given.plain(b)));
+    Set<@Nullable Object> set = new TreeSet<>(Ordering::compare);
+    typed.forEach(item -> set.add(Given.plain(item)));
+    return whole(
+        raw, Collections.<@Nullable Object>unmodifiableSet(set), typed, () -> passedOn(typed));
+  }
+
+  /** A map is also a collection of its keys, and binds as one of pairs. */
+  private Given entries(Map<?, ?> map, List<List<Integer>> paths) {
+    List<List<Integer>> items = into(paths, TypeGraph.ITEM);
+    List<List<Integer>> keys = into(paths, TypeGraph.KEY);
+    keys.addAll(into(items, 0));
+    keys.addAll(items);
+    List<Given> typed = new ArrayList<>();
+    Map<@Nullable Object, @Nullable Object> values = new TreeMap<>(Ordering::compare);
+    map.forEach((key, value) -> {
+      List<List<Integer>> places = into(paths, graph.placeUnder(key));
+      places.addAll(into(items, 1));
+      Given typedKey = meaning(key, keys);
+      Given typedValue = meaning(value, places);
+      Collections.addAll(typed, typedKey, typedValue);
+      values.put(Given.plain(typedKey), Given.plain(typedValue));
+    });
+    return whole(
+        map,
+        Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(values),
+        typed,
+        () -> {
+          Map<@Nullable Object, Object> pairs = new TreeMap<>(Ordering::compare);
+          for (int i = 0; i < typed.size(); i += 2) {
+            pairs.put(Given.plain(typed.get(i)), passedOn(typed.subList(i, i + 2)));
+          }
+          return pairs;
+        });
+  }
+
+  private Given whole(Object raw, Object value, List<Given> typed, Supplier<Object> parts) {
+    boolean namesNothing = typed.stream().anyMatch(Given::namesNothing);
+    if (typed.stream().allMatch(part -> part.kind() == Given.Kind.CLOSED)) {
+      return new Given(raw, value, namesNothing, false, Given.Kind.CLOSED, null);
+    }
+    budget.hold(PART_BYTES * typed.size());
+    return new Given(raw, value, namesNothing, false, Given.Kind.OPEN, parts.get());
+  }
+
+  private static List<@Nullable Object> passedOn(List<Given> typed) {
+    return typed.stream().<@Nullable Object>map(Given::passedOn).toList();
+  }
+
+  private List<List<Integer>> into(List<List<Integer>> paths, int place) {
+    List<List<Integer>> longer = new ArrayList<>(paths.size() + 1);
+    for (List<Integer> path : paths) {
+      if (path.size() < TypeGraph.DEEPEST_PATH) {
+        longer.add(graph.into(path, place));
+      }
+    }
+    return longer;
   }
 }

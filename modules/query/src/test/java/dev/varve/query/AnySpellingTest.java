@@ -79,19 +79,7 @@ class AnySpellingTest {
     Desk desk = filled(random);
     Db db = desk.live.latest();
     Datalog planned = desk.datalog(Steering.NONE);
-    Datalog forced =
-        desk.datalog(
-            new Steering() {
-              @Override
-              public int next(int clauses) {
-                return random.nextInt(clauses);
-              }
-
-              @Override
-              public boolean uses(Method method, boolean planned) {
-                return random.nextBoolean();
-              }
-            });
+    Datalog forced = desk.datalog(Desk.atRandom(random));
     int found = 0;
     for (int round = 0; round < 150; round++) {
       List<String> clauses = new ArrayList<>(CLAUSES);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,21 @@ final class Desk {
 
   Datalog datalog(Steering steering) {
     return new Datalog(host, () -> live.latest().allowance(), 3, steering);
+  }
+
+  /** Chooses each step, and each method, at random. */
+  static Steering atRandom(Random random) {
+    return new Steering() {
+      @Override
+      public int next(int clauses) {
+        return random.nextInt(clauses);
+      }
+
+      @Override
+      public boolean uses(Method method, boolean planned) {
+        return random.nextBoolean();
+      }
+    };
   }
 
   static Answer ask(Datalog datalog, Db db, String query, Object... args) {

@@ -1,18 +1,21 @@
 package dev.varve.query;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.text.Edn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that the caller wrote, where no one type or entity can be known before the query runs. */
 class GivenValuesTest {
@@ -233,22 +236,100 @@ class GivenValuesTest {
   }
 
   @Test
-  void aValueThatWouldLoseAMeaningWhenPassedOnIsRefused() {
+  void aValueThatIsPassedOnNamesAnEntityAndIsAKeyword() {
+    desk.transact("[{:claim/number 3 :claim/status :stage/new}]");
     String query =
-        "?c :in $ % ?p :where [(first ?p) ?k] (or [?c :claim/status ?k] [?c :claim/stage ?k])";
+        "?n :in $ % ?p :where [(first ?p) ?k] (or [?c :claim/status ?k] [?c :claim/stage ?k]) [?c :claim/number ?n]";
 
-    assertThatThrownBy(() -> ask(desk.live.latest(), query, "[\":stage/new\"]"))
-        .hasMessageContaining("read it differently");
+    assertThat(ask(desk.live.latest(), query, "[\":stage/new\"]")).isEqualTo("[[1] [3]]");
   }
 
   @Test
-  @ExpectedToFail(
-      "W93: a rule that gives stored values too has one type for those that it passes on")
   void aValueThatIsPassedOnAmongStoredOnesServesAttributesOfTwoTypes() {
     String query =
         "?n :in $ % $t :where (or [$t ?k] [_ :claim/days ?k]) [?c :claim/number ?n]" + EITHER;
 
     assertThat(ask(desk.live.latest(), query, "[[\"hail\"]]")).isEqualTo("[[1] [2]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?p :where [(first ?p) ?k] [?c :claim/status ?k] [_ :claim/label ?k]                               | ["hail"]   | [[1]]
+          ?p :where [(first ?p) ?k] [?c :claim/days ?k] [_ :claim/reserve ?k]                               | [500]      | [[2]]
+          ?p :where [(first ?p) ?k] (or [?c :claim/reserve ?k] [?c :claim/score ?k])                        | [500]      | [[1]]
+          ?p :where [(first ?p) [?k]] [?c :claim/status ?k]                                                 | [["hail"]] | [[1]]
+          ?p :where [(identity ?p) [[?k _]]] [?c :claim/status ?k]                                          | {"hail" 1} | [[1]]
+          ?p :where [?c :claim/status ?k ?tx] [(get {} ?tx ?p) ?k] [_ :claim/label ?k]                      | "hail"     | [[1]]
+          $t :where (or [$t ?k] [_ :claim/label ?k]) [?c :claim/status ?k]                                  | [["x"]]    | []
+          ?p :where [_ :claim/label ?l] [(tuple ?l ?p) ?t] (or [?c :claim/pair ?t] [?c :claim/twin ?t])     | 5          | [[1]]
+          """)
+  void onlyWhatWasWrittenTakesEachTypeByAnyRoute(String rest, String args, String answer) {
+    desk.transact(
+        """
+        [{:db/ident :claim/pair :db/valueType "tuple" :db/tupleTypes ["string" "bigdec"] :db/cardinality "one"}
+         {:db/ident :claim/twin :db/valueType "tuple" :db/tupleTypes ["keyword" "long"] :db/cardinality "one"}]
+        """);
+    desk.transact(
+        "[{:claim/number 1 :claim/pair [\"hail\" 5M]} {:claim/number 2 :claim/twin [:hail 5]}]");
+
+    assertThat(ask(desk.live.latest(), "?n :in $ % " + rest + " [?c :claim/number ?n]", args))
+        .isEqualTo(answer);
+  }
+
+  @Test
+  void aRuleThatWouldHaveToReadAValueBeforeItIsGivenIsRefused() {
+    String query =
+        """
+        ?c :in $ % ?p :where [(get {} ?tx ?p) ?k]
+        (or-join [?c ?k ?tx] [?c :claim/days ?k ?tx] (and [?c :claim/status ?k ?tx] [_ :claim/label ?k]))
+        """;
+
+    assertThatThrownBy(() -> ask(desk.live.latest(), query, "\"hail\""))
+        .hasMessageEndingWith("bind the value in :in");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?p :where [(identity ?p) [[?k]]] [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/status ?k])
+          $t :where (or [$t ?k] [_ :claim/tags ?k]) [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/status ?k])
+          $t :where [$t ?k] [(range 400) [?n ...]] [?c :claim/number ?n] [?c :claim/days 1] [?c :claim/label ?k] [(str ?c) ?s] [(!= ?s ?k)]
+          $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/days 1] [?c :claim/label ?l] [(str ?l) ?k]
+          $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/label ?l] [(str ?l) ?k] [?c :claim/days ?d] [(pos? ?d)]
+          """)
+  void aListThatIsPassedOnIsJoinedAndNotMultiplied(String rest) {
+    desk.transact(
+        IntStream.range(10, 1010)
+            .mapToObj(n ->
+                "{:claim/number %d :claim/label \"p%d\" :claim/days %d}".formatted(n, n, n % 2))
+            .collect(joining(" ", "[", "]")));
+    List<List<String>> labels = IntStream.range(100, 400).mapToObj(n -> List.of("p" + n)).toList();
+
+    Answer answer =
+        Desk.ask(
+            desk.datalog(Steering.NONE),
+            desk.live.latest(),
+            "[:find (count ?c) :in $ " + rest + "]",
+            labels);
+
+    assertThat(Edn.print(answer.toList())).isEqualTo("[[150]]");
+    assertThat(answer.plan()).noneMatch(step -> step.matches(".*[0-9]{5} rows"));
+  }
+
+  @Test
+  void aValueThatIsPassedOnComesBackWholeFromAScratchFile() {
+    Given open = new Given("7", 7L, false, false, Given.Kind.PASSED, null);
+    Object tuple = Given.tuple(List.of("stored", open));
+    ByteWriter out = new ByteWriter();
+
+    RowCodec.writeValue(out, tuple);
+
+    assertThat(RowCodec.readValue(new ByteReader(out.toArray()))).isEqualTo(tuple);
   }
 
   /** Also asks by random plans. */
@@ -259,19 +340,7 @@ class GivenValuesTest {
     String planned =
         Edn.print(Desk.ask(desk.datalog(Steering.NONE), db, whole, arguments.toArray()).toList());
     Random random = new Random(1);
-    Datalog forced =
-        desk.datalog(
-            new Steering() {
-              @Override
-              public int next(int clauses) {
-                return random.nextInt(clauses);
-              }
-
-              @Override
-              public boolean uses(Method method, boolean planned) {
-                return random.nextBoolean();
-              }
-            });
+    Datalog forced = desk.datalog(Desk.atRandom(random));
     for (int i = 0; i < 20; i++) {
       assertThat(Edn.print(Desk.ask(forced, db, whole, arguments.toArray()).toList()))
           .isEqualTo(planned);

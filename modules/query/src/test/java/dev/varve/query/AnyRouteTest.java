@@ -1,0 +1,389 @@
+package dev.varve.query;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.db.Db;
+import dev.varve.db.DbConfig;
+import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Passes written values to a variable by random routes, and holds the answers of random plans
+ * against a naive reading of the rule: the variable holds a written value that some clause gives,
+ * which every attribute reads in its own type, or else one stored value, which keeps its type.
+ */
+class AnyRouteTest {
+  private static final int CLAIMS = 12;
+  private static final int FIRST_NUMBER = 1000;
+  private static final int ROUNDS = Integer.getInteger("rounds", 200);
+
+  /** What each written value means in each attribute that it fits. A ref is given as its ident. */
+  private static final Map<String, Map<String, String>> READINGS =
+      Map.of(
+          "\"hail\"", Map.of("status", ":hail", "label", "\"hail\""),
+          "\"7\"", Map.of("label", "\"7\"", "days", "7", "reserve", "7M"),
+          "500", Map.of("days", "500", "reserve", "500M", "score", "500.0"),
+          "\":stage/new\"",
+              Map.of("status", ":stage/new", "label", "\":stage/new\"", "stage", ":stage/new"),
+          ":stage/old", Map.of("status", ":stage/old", "stage", ":stage/old"));
+
+  private static final List<String> WRITTEN = READINGS.keySet().stream().sorted().toList();
+  private static final List<String> ATTRIBUTES =
+      List.of("status", "label", "days", "reserve", "score", "stage");
+
+  private static final String RULES =
+      """
+      [(same ?a ?b) [(identity ?a) ?b]] [(same ?a ?b) (same ?a ?m) [(identity ?m) ?b]]
+      [(is ?c ?a ?v) [?c ?a ?v]] [(is ?c ?a ?v) [?c :claim/parts ?p] (is ?p ?a ?v)]
+      """;
+
+  /** A value of the variable: a written one, or with an attribute one that is stored there. */
+  private record Candidate(String attribute, String value) {
+    boolean isWritten() {
+      return attribute.isEmpty();
+    }
+  }
+
+  /** A clause holds, and may also give the variable its value. */
+  private enum Truth {
+    FAILS,
+    HOLDS,
+    GIVES
+  }
+
+  private interface Meaning {
+    Truth of(Map<String, String> claim, Candidate k);
+  }
+
+  private record Part(String text, Meaning meaning) {}
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void noAnswerDependsOnARouteOrAPlan(long seed) {
+    Random random = new Random(seed);
+    List<Map<String, String>> claims = Stream.generate(() -> claim(random)).limit(CLAIMS).toList();
+    Desk desk = filled(claims);
+    Datalog planned = desk.datalog(Steering.NONE);
+    Datalog forced = desk.datalog(Desk.atRandom(random));
+    int found = 0;
+    for (int round = 0; round < ROUNDS; round++) {
+      Writer writer = new Writer(random);
+      Part body = writer.body();
+      String query =
+          "[:find ?n (count ?c) :in $ %% %s :where [?c :claim/number ?n] %s]"
+              .formatted(String.join(" ", writer.inputs), body.text());
+      String expected =
+          IntStream.range(0, CLAIMS)
+              .filter(n ->
+                  candidates().anyMatch(k -> body.meaning().of(claims.get(n), k) == Truth.GIVES))
+              .mapToObj(n -> "[" + (FIRST_NUMBER + n) + " 1]")
+              .collect(joining(" ", "[", "]"));
+      String answer = ask(planned, desk.live.latest(), query, writer);
+      String asked = query + " " + writer.rules + " " + writer.arguments;
+      if (!(answer.equals("a mistake") && writer.hasAMistake(query))
+          && !(answer.endsWith("bind the value in :in") && writer.hasACircle)) {
+        assertThat(answer).as(asked).isEqualTo(expected);
+        found += expected.equals("[]") ? 0 : 1;
+      }
+      for (int plan = 0; plan < 4; plan++) {
+        assertThat(ask(forced, desk.live.latest(), query, writer)).as(asked).isEqualTo(answer);
+      }
+    }
+    assertThat(found).isGreaterThan(ROUNDS / 4);
+  }
+
+  /** Writes one query. */
+  private static final class Writer {
+    final List<String> inputs = new ArrayList<>();
+    final List<String> arguments = new ArrayList<>();
+    final StringBuilder rules = new StringBuilder();
+    private final Random random;
+    private final Set<String> values = new LinkedHashSet<>();
+    private final List<String> favourites;
+    private int names;
+
+    /** Whether a rule with two clauses for the variable has to run before its giver. */
+    boolean hasACircle;
+
+    Writer(Random random) {
+      this.random = random;
+      this.favourites = List.of(any(WRITTEN, random), any(WRITTEN, random));
+    }
+
+    Part body() {
+      List<Part> parts = new ArrayList<>(List.of(random.nextInt(8) == 0 ? late() : source(2)));
+      if (random.nextInt(4) == 0) {
+        parts.add(source(1));
+      }
+      Stream.generate(() -> reader(2)).limit(random.nextInt(1, 3)).forEach(parts::add);
+      return and(parts);
+    }
+
+    /** A value that fits no attribute is refused, and so may a stored value for an entity be. */
+    boolean hasAMistake(String text) {
+      return text.contains(":claim/stage")
+          || values.stream()
+              .anyMatch(value ->
+                  readings(value).keySet().stream()
+                      .noneMatch(one -> text.contains(":claim/" + one)));
+    }
+
+    private Part source(int depth) {
+      return switch (random.nextInt(depth == 0 ? 1 : 6)) {
+        case 1 -> or(source(depth - 1), source(depth - 1));
+        case 2 -> or(source(depth - 1), binder());
+        case 3 -> or(and(List.of(source(depth - 1), reader(1))), binder());
+        case 4 -> or(source(depth - 1), and(List.of(binder(), binder())));
+        default -> giver();
+      };
+    }
+
+    private Part reader(int depth) {
+      return switch (random.nextInt(depth == 0 ? 4 : 8)) {
+        case 0 -> random.nextBoolean() ? compared() : computed();
+        case 1 -> anyAttribute();
+        case 4 -> not(reader(depth - 1));
+        case 5, 6 -> or(reader(depth - 1), reader(depth - 1));
+        case 7 -> or(and(List.of(reader(depth - 1), reader(depth - 1))), binder());
+        default -> binder();
+      };
+    }
+
+    private Part giver() {
+      String a = value();
+      String b = value();
+      String x = "?x" + names++;
+      List<Supplier<Part>> routes =
+          List.of(
+              () -> gives("[(identity " + input(a) + ") ?k]", a),
+              () -> gives("[(first " + input("[" + a + "]") + ") ?k]", a),
+              () -> gives("[(last " + input("[true " + a + "]") + ") ?k]", a),
+              () -> gives("[(first " + input("[[" + a + "]]") + ") [?k]]", a),
+              () -> gives("[(identity " + input("[" + a + " " + b + "]") + ") [?k ...]]", a, b),
+              () -> gives("[(identity " + input("#{" + a + "}") + ") [?k ...]]", a),
+              () -> gives("[(identity " + input("{" + a + " 1}") + ") [[?k " + x + "]]]", a),
+              () -> gives("[(identity " + input("{1 " + a + "}") + ") [[" + x + " ?k]]]", a),
+              () -> gives("[(get " + input("{:key " + a + "}") + " :key) ?k]", a),
+              () -> gives("[(get {} ?c " + input(a) + ") ?k]", a),
+              () -> gives("[(get-else $ ?c :claim/open " + input(a) + ") ?k]", a),
+              () -> gives("[(tuple ?c %s) %s] [(untuple %2$s) [_ ?k]]".formatted(input(a), x), a),
+              () -> gives("(same " + input(a) + " ?k)", a),
+              () -> gives("[" + list("[[" + a + "] [" + b + "]]") + " ?k]", a, b),
+              () -> gives(rule("[(ground " + a + ") ?k]", "[(ground " + b + ") ?k]"), a, b));
+      return any(routes, random).get();
+    }
+
+    /** A giver that needs a variable of a clause that reads what it gives. */
+    private Part late() {
+      String a = value();
+      String attribute = attribute();
+      Part pattern = match("[?c :claim/" + attribute + " ?k ?tx]", attribute);
+      String other = attribute();
+      Part second = match("[?c :claim/" + other + " ?k ?tx]", other);
+      Part both = and(List.of(pattern, binder()));
+      Part first =
+          random.nextBoolean()
+              ? pattern
+              : or("?c ?k ?tx", random.nextBoolean() ? both : pattern, second);
+      hasACircle = first.text().contains(both.text());
+      return and(List.of(first, gives("[(get {} ?tx " + input(a) + ") ?k]", a)));
+    }
+
+    private Part binder() {
+      String attribute = attribute();
+      return match(
+          (random.nextInt(4) == 0 ? "(is ?c :claim/%s ?k)" : "[?c :claim/%s ?k]")
+              .formatted(attribute),
+          attribute);
+    }
+
+    private Part compared() {
+      String attribute = attribute();
+      Part match =
+          match("[?c :claim/%s ?x%d] [(= ?x%2$d ?k)]".formatted(attribute, names++), attribute);
+      return new Part(
+          match.text(), (claim, k) -> atMost(Truth.HOLDS, match.meaning().of(claim, k)));
+    }
+
+    private Part computed() {
+      return match("[?c :claim/label ?x%1$d] [(str ?x%1$d) ?k]".formatted(names++), "label");
+    }
+
+    private Part anyAttribute() {
+      return new Part(
+          "[?c _ ?k]",
+          (claim, k) ->
+              Collections.max(
+                  ATTRIBUTES.stream().map(one -> match("", one).meaning().of(claim, k)).toList()));
+    }
+
+    private Part or(Part one, Part other) {
+      return or("?c ?k", one, other);
+    }
+
+    private Part or(String shared, Part one, Part other) {
+      return new Part(
+          "(or-join [%s] (and %s) (and %s))"
+              .formatted(shared + inputsOf(one.text() + other.text()), one.text(), other.text()),
+          (claim, k) ->
+              Collections.max(List.of(one.meaning().of(claim, k), other.meaning().of(claim, k))));
+    }
+
+    private static Part not(Part part) {
+      return new Part(
+          "(not-join [?c ?k] " + part.text() + ")",
+          (claim, k) -> part.meaning().of(claim, k) == Truth.FAILS ? Truth.HOLDS : Truth.FAILS);
+    }
+
+    private static Part and(List<Part> parts) {
+      return new Part(
+          parts.stream().map(Part::text).collect(joining(" ")),
+          (claim, k) -> {
+            List<Truth> all = parts.stream().map(part -> part.meaning().of(claim, k)).toList();
+            return all.contains(Truth.FAILS) ? Truth.FAILS : Collections.max(all);
+          });
+    }
+
+    private static Part match(String text, String attribute) {
+      return new Part(
+          text,
+          (claim, k) -> {
+            String wanted =
+                k.isWritten()
+                    ? readings(k.value()).get(attribute)
+                    : k.attribute().equals(attribute) ? k.value() : null;
+            return wanted == null || !wanted.equals(claim.get(attribute))
+                ? Truth.FAILS
+                : k.isWritten() ? Truth.HOLDS : Truth.GIVES;
+          });
+    }
+
+    /** Each giver names the claim too, so that it can be a branch alone. */
+    private static Part gives(String text, String... written) {
+      return new Part(
+          "[?c :claim/number] " + text,
+          (_, k) ->
+              k.isWritten() && List.of(written).contains(k.value()) ? Truth.GIVES : Truth.FAILS);
+    }
+
+    private static Truth atMost(Truth most, Truth truth) {
+      return Collections.min(List.of(most, truth));
+    }
+
+    private String inputsOf(String text) {
+      return inputs.stream()
+          .filter(name -> name.startsWith("?") && text.contains(name))
+          .map(name -> " " + name)
+          .collect(joining());
+    }
+
+    private String input(String value) {
+      return add("?in" + inputs.size() + "_", value);
+    }
+
+    private String list(String tuples) {
+      return add("$list" + inputs.size(), tuples);
+    }
+
+    private String add(String name, String value) {
+      inputs.add(name);
+      arguments.add(value);
+      return name;
+    }
+
+    private String rule(String one, String other) {
+      String use = "(rule" + names++ + " ?k)";
+      rules.append("[%s %s] [%s %s]".formatted(use, one, use, other));
+      return use;
+    }
+
+    private String value() {
+      String value = any(favourites, random);
+      values.add(value);
+      return value;
+    }
+
+    private String attribute() {
+      List<String> fitting =
+          ATTRIBUTES.stream().filter(readings(favourites.getFirst())::containsKey).toList();
+      return any(random.nextInt(6) == 0 ? ATTRIBUTES : fitting, random);
+    }
+  }
+
+  private static Map<String, String> readings(String written) {
+    return Objects.requireNonNull(READINGS.get(written));
+  }
+
+  private static Stream<Candidate> candidates() {
+    return WRITTEN.stream()
+        .flatMap(written ->
+            Stream.concat(
+                Stream.of(new Candidate("", written)),
+                readings(written).entrySet().stream()
+                    .map(stored -> new Candidate(stored.getKey(), stored.getValue()))));
+  }
+
+  /** Mostly a claim has one written value in all the attributes that it fits. */
+  private static Map<String, String> claim(Random random) {
+    Map<String, String> claim = new HashMap<>();
+    for (int i = 0; i < 3; i++) {
+      Map<String, String> readings = readings(any(WRITTEN, random));
+      ATTRIBUTES.stream()
+          .filter(attribute -> readings.containsKey(attribute) && random.nextInt(4) > 0)
+          .forEach(
+              attribute -> claim.put(attribute, Objects.requireNonNull(readings.get(attribute))));
+    }
+    return claim;
+  }
+
+  private static Desk filled(List<Map<String, String>> claims) {
+    Desk desk = new Desk(1, DbConfig.defaults());
+    desk.transact(
+        """
+        [{:db/ident :claim/stage :db/valueType "ref" :db/cardinality "one"}
+         {:db/ident :claim/label :db/valueType "string" :db/cardinality "one"}
+         {:db/ident :claim/score :db/valueType "double" :db/cardinality "one"}
+         {:db/ident :claim/open :db/valueType "boolean" :db/cardinality "one"}
+         {:db/ident :stage/new} {:db/ident :stage/old}]
+        """);
+    for (int n = 0; n < CLAIMS; n++) {
+      desk.transact(
+          claims.get(n).entrySet().stream()
+              .map(fact -> " :claim/" + fact.getKey() + " " + fact.getValue())
+              .collect(joining("", "[{:claim/number " + (FIRST_NUMBER + n), "}]")));
+    }
+    return desk;
+  }
+
+  private static String ask(Datalog datalog, Db db, String query, Writer writer) {
+    List<Object> arguments = new ArrayList<>(List.of("[" + RULES + writer.rules + "]"));
+    arguments.addAll(Edn.parseAll(String.join(" ", writer.arguments)));
+    try {
+      return Edn.print(Desk.ask(datalog, db, query, arguments.toArray()).toList());
+    } catch (VarveException e) {
+      String message = String.valueOf(e.getMessage());
+      return message.matches(".*(is not of type|is not an entity|and an entity in).*")
+          ? "a mistake"
+          : message;
+    }
+  }
+
+  private static <T> T any(List<T> items, Random random) {
+    return items.get(random.nextInt(items.size()));
+  }
+}
