@@ -27,7 +27,7 @@ final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Sources sources = new Sources()) {
       Backup.Result result =
-          Backup.run(sources.database(dir.get(), rate), sources.target(to), Console::note);
+          Backup.run(sources.oneHistory(dir.get(), rate), sources.target(to), Console::note);
       result.replaced().forEach(damage -> Console.note("Copied again, because " + damage));
       Console.print(
           "%s holds database %s up to t = %d. Copied %d of its %d segments, %,d bytes"

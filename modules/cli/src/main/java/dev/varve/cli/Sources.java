@@ -1,5 +1,6 @@
 package dev.varve.cli;
 
+import java.util.function.Supplier;
 import dev.varve.audit.Backup;
 import dev.varve.audit.BackupSource;
 import dev.varve.audit.RunningSource;
@@ -31,6 +32,16 @@ final class Sources implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
   Source database(ClusterDir dir, RateOption rate) throws IOException {
+    return database(dir, rate, dir::admin);
+  }
+
+  /** As {@link #database}, and fails from the next recovery on, which gives numbers again. */
+  Source oneHistory(ClusterDir dir, RateOption rate) throws IOException {
+    return database(dir, rate, dir::adminUntilRecovery);
+  }
+
+  private Source database(ClusterDir dir, RateOption rate, Supplier<Host> operator)
+      throws IOException {
     Map<String, Disk> disks = new TreeMap<>();
     if (dir.isEmbedded()) {
       Cluster cluster = dir.embedded();
@@ -42,7 +53,7 @@ final class Sources implements AutoCloseable {
             .anyMatch(node ->
                 !Server.isLoopback(node.address()) || dir.pidFile(node.name()).pid() != null)
         || new Client(dir).health(stores).stream().anyMatch(Client.Health::answered)) {
-      Host admin = dir.admin();
+      Host admin = operator.get();
       closers.push(admin::close);
       return RunningSource.of(admin, dir.cluster(), rate.bytesPerSecond());
     }

@@ -1,5 +1,9 @@
 package dev.varve.cli;
 
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Disk;
+import dev.varve.audit.Backup;
+import dev.varve.audit.Source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,7 +51,9 @@ class RecoverTest {
     String query = "[:find [?doc ...] :where [_ :db/doc ?doc] [(= ?doc \"lost\")]]";
     varve.ok("up", "--port", "0", "--transactors", "1", "--peers", "1");
     Process pipe = varve.builder("import", "--key", "k", "-").redirectInput(Redirect.PIPE).start();
-    try (Connection app = Varve.connect(dir.root())) {
+    try (Connection app = Varve.connect(dir.root());
+        Sources sources = new Sources()) {
+      Source begun = sources.oneHistory(dir, new RateOption());
       // More than a pipe holds, so the import has begun once it is written.
       pipe.outputWriter().append(" ".repeat(200_000)).flush();
       app.transact("[{:db/doc \"kept\"}]");
@@ -92,6 +98,9 @@ class RecoverTest {
       assertThat(pipe.waitFor()).isOne();
       assertThat(varve.ok("query", query, "--sync").at("result")).isEqualTo(List.of());
       assertThat(varve.run("query", query, "--as-of", "2").err()).contains("lost-history");
+      Disk spanning = sources.target(home.resolve("spanning"));
+      assertThatThrownBy(() -> Backup.run(begun, spanning, _ -> {}))
+          .isInstanceOf(VarveException.class);
       Files.writeString(home.resolve("kept"), varve.ok("checkpoint").out());
       varve.ok("backup", "--to", "b");
       assertThat(Main.run("verify", "--backup", home + "/b", "--checkpoint", home + "/kept"))
