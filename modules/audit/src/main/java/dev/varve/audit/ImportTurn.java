@@ -62,7 +62,11 @@ public final class ImportTurn implements AutoCloseable {
   /** Fails if another import has taken the turn, as after a long pause of this one. May block. */
   public void check() {
     while (host.nowNs() - renewedNs > SURE_FOR.toNanos()) {
-      patiently(host, () -> replaceOwn(self));
+      try {
+        patiently(host, () -> replaceOwn(self));
+      } catch (VarveException e) {
+        throw new VarveException(ErrorCode.UNKNOWN_OUTCOME, e.getMessage(), e);
+      }
     }
   }
 

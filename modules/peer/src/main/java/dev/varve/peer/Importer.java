@@ -152,6 +152,22 @@ public final class Importer {
   }
 
   private void sendAll(Supplier<ImportEncoder.@Nullable Entry> source) {
+    try {
+      exchangeAll(source);
+    } catch (VarveException e) {
+      // An interrupt or a closed host can end any wait, while calls are in flight.
+      throw isPassing(e) && e.code() != ErrorCode.UNKNOWN_OUTCOME
+          ? new VarveException(
+              ErrorCode.UNKNOWN_OUTCOME,
+              "the import was cut short, and more may be saved than it has reported. Run it again to go on: "
+                  + e.getMessage(),
+              e)
+          : e;
+    }
+    throwAnyFailure();
+  }
+
+  private void exchangeAll(Supplier<ImportEncoder.@Nullable Entry> source) {
     newSession();
     progressNs = host.nowNs();
     while (true) {
@@ -166,7 +182,6 @@ public final class Importer {
       } else if (encoder.awaitMore()) {
         progressNs = host.nowNs();
       } else {
-        throwAnyFailure();
         return;
       }
     }

@@ -1,5 +1,6 @@
 package dev.varve.transactor;
 
+import dev.varve.model.VarveException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -323,6 +324,28 @@ class ImportTest {
     other.failOver();
     assertThat(run(other, job(story(4201)).from(mark)).repeated()).isEqualTo(4200);
     assertHoldsExactly(other, 4201);
+  }
+
+  /** A deadline ends a wait as an interrupt or a closed connection does. */
+  @Test
+  void oneThatIsCutShortWhileItMakesItemsHasAnUnknownOutcome() {
+    Iterator<ImportItem> items =
+        IntStream.range(0, 400)
+            .<ImportItem>mapToObj(i ->
+                () -> {
+                  rig.peer.await(rig.peer.delay(Duration.ofMillis(i < 200 ? 0 : 60_000)));
+                  return request("{:claim/text \"%s\"}".formatted(PADDING.repeat(30)));
+                })
+            .iterator();
+    CompletableFuture<Import.Progress> done =
+        rig.peer.spawn(() ->
+            rig.peer.limited(
+                Duration.ofSeconds(30),
+                () -> new VarveException(ErrorCode.TIMEOUT, "the wait was ended"),
+                () -> Importer.run(rig.peer, rig.cluster, Import.of("f", items).inAnyOrder())));
+    assertThatThrownBy(() -> rig.world.await(done))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNKNOWN_OUTCOME);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).contains("f/1");
   }
 
   @Test
