@@ -1,6 +1,5 @@
 package dev.varve.cli;
 
-import java.util.function.Supplier;
 import dev.varve.audit.Backup;
 import dev.varve.audit.BackupSource;
 import dev.varve.audit.RunningSource;
@@ -23,6 +22,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * What a directory holds, however it can be reached: through its storage nodes if any is running,

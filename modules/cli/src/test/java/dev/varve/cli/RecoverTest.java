@@ -1,9 +1,5 @@
 package dev.varve.cli;
 
-import dev.varve.model.VarveException;
-import dev.varve.runtime.Disk;
-import dev.varve.audit.Backup;
-import dev.varve.audit.Source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,13 +7,17 @@ import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.api.Subscription;
+import dev.varve.audit.Backup;
+import dev.varve.audit.Source;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Index;
 import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
 import dev.varve.peer.Varve;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
 import dev.varve.runtime.Role;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;

@@ -1,6 +1,7 @@
 package dev.varve.peer;
 
 import dev.varve.api.Connection;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
@@ -58,6 +59,11 @@ public final class Varve {
     try {
       AccessWatch.start(host, cluster, revoked);
       Peer peer = Peer.start(host, cluster, config, host::close);
+      if (era.hasPassed()) {
+        // It opened through a relay that had not heard yet, and then heard from the log.
+        peer.close();
+        throw new VarveException(ErrorCode.UNAVAILABLE, "there has been a recovery");
+      }
       era.next().thenRunAsync(peer::close, host.newLoop("era"));
       return peer;
     } catch (RuntimeException e) {

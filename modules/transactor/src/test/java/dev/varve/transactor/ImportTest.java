@@ -1,6 +1,5 @@
 package dev.varve.transactor;
 
-import dev.varve.model.VarveException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import dev.varve.api.ImportItem;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.peer.Importer;
 import dev.varve.runtime.Host;
