@@ -26,9 +26,10 @@ A pause after that look was not stopped, so storage now judges too, by the era i
 ## Cost
 
 One more call for each trim, each deletion on a keeper, and each survey that meets a deleted job. Not measured. The file `segments/deleted` gains an end that
-earlier releases pass over. Indexers of 0.4.0 name no era, and are not stopped. A keeper that can reach only the member that was given up may still delete its own copy.
+earlier releases pass over. Indexers of 0.4.0 name no era, and are not stopped. A keeper that has not heard of the recovery and can reach no member that has may still delete its own copy.
 
 ## Tests
 
 `GarbageTest.anIndexerThatMissedARecoveryDropsNothingByTheCatalogThatWasLost`. In audit's `RecoveryTest`: `anIndexerThatSleptThroughARecoveryTrimsNothing`, `…DeletesNothing`,
-`aTrimOfWhatIsLostDoesNotTakeWhatGetsItsNumbers` and `aDeletionThatOnlyTheLostHistoryMadeDoesNotSpread`.
+`aTrimOfWhatIsLostDoesNotTakeWhatGetsItsNumbers` and `aDeletionThatOnlyTheLostHistoryMadeDoesNotSpread`. `keepersDeleteThoughNoLogMemberVotes` guards against
+the first form of this fix, in which the peek had to succeed.

@@ -9,6 +9,7 @@ import dev.varve.api.Connection;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.ParentEnd;
+import dev.varve.index.run.RunRef;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
@@ -162,12 +163,36 @@ class RecoveryTest {
     rig.world.await(
         new SegmentClient(sleeper(), rig.cluster, rig.quorum.refs()).delete(stretches()));
     rig.settle();
-    recoverOn(old);
+    rig.stop(Role.TRANSACTOR);
+    rig.host("storage-1").pause();
+    old.keySet().forEach(name -> rig.host(name).powerLoss());
+    old.forEach((name, image) -> rig.world.disk(name).restore(image));
+    rig.start(node -> old.containsKey(node.name()));
+    rig.world.runFor(Duration.ofSeconds(3));
+    rig.world.await(rig.quorum.recoverWithout("storage-1"));
     finish(ParentEnd.UNKNOWN);
-    rig.start(Role.STORAGE);
+    rig.world
+        .network()
+        .drop(call -> call.from().equals("storage-1") && call.rpc().startsWith("ref."));
+    rig.host("storage-1").resume();
     rig.world.runFor(Duration.ofMinutes(1));
+    rig.host("storage-1").kill();
 
     assertThat(rig.frames()).hasSize(11);
+  }
+
+  @Test
+  void keepersDeleteThoughNoLogMemberVotes() {
+    rig.settle();
+    List<SegmentId.Job> runs = rig.catalog().root().runs().stream().map(RunRef::job).toList();
+    rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+    rig.start(Role.STORAGE);
+    rig.host("storage-1").kill();
+    rig.world.runFor(Duration.ofSeconds(1));
+    SegmentStore store = new SegmentClient(sleeper(), rig.cluster, rig.quorum.refs());
+    rig.world.await(store.delete(runs));
+
+    assertThat(rig.world.await(store.jobs())).isNotEmpty().doesNotContainAnyElementsOf(runs);
   }
 
   private Host sleeper() {

@@ -52,6 +52,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,8 +116,12 @@ final class Rig {
   }
 
   void start(Role... roles) {
+    start(node -> List.of(roles).contains(node.role()));
+  }
+
+  void start(Predicate<Cluster.Node> chosen) {
     for (Cluster.Node node : cluster.nodes()) {
-      if (List.of(roles).contains(node.role())) {
+      if (chosen.test(node)) {
         SimHost host = world.host(node);
         hosts.put(node.name(), host);
         QuorumClient client = new QuorumClient(host, cluster, LogConfig.defaults());

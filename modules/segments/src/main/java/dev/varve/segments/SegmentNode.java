@@ -180,9 +180,13 @@ public final class SegmentNode implements AutoCloseable {
     return shelf.enter(Group.eraAfter(refs.recoveries()));
   }
 
-  /** It takes no quorum, since deleting may be what frees the log's disks. */
+  /**
+   * Any reply to the peek shows the era. It need not succeed, since no member votes while the log's
+   * disks are full, and deleting may be what frees them.
+   */
   private CompletableFuture<Unit> delete(Network.Caller caller, Jobs request) {
     return refs.peek(Keepers.REF)
+        .exceptionally(_ -> RefReader.Ref.ABSENT)
         .thenCompose(_ -> followEra())
         .thenCompose(_ -> shelf.delete(request.jobs(), caller::hasMissed));
   }
