@@ -9,6 +9,7 @@ import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.Hash;
 import dev.varve.model.merkle.Proofs;
 import dev.varve.model.merkle.SigningKey;
+import dev.varve.model.merkle.Subtree;
 import dev.varve.peer.NotaryProtocol;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
@@ -18,8 +19,12 @@ import dev.varve.storage.tail.TailClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -167,12 +172,13 @@ public final class Notary {
     try {
       signed.swap();
       Map<Long, Checkpoint> made = new HashMap<>();
-      for (Asked ask : batch) {
-        try {
-          made.computeIfAbsent(ask.t(), this::sign);
-        } catch (VarveException e) {
-          ask.reply().completeExceptionally(e);
+      try {
+        made.putAll(sign(new TreeSet<>(batch.stream().map(Asked::t).toList())));
+      } catch (VarveException e) {
+        if (batch.size() == 1) {
+          throw e;
         }
+        batch.forEach(ask -> signAlone(ask, made));
       }
       signed.swap();
       batch.forEach(ask -> ask.reply().complete(made.get(ask.t())));
@@ -183,22 +189,65 @@ public final class Notary {
     return Unit.UNIT;
   }
 
-  private Checkpoint sign(long t) {
-    Checkpoint next = key.get().sign(t, tree.root(t));
-    signed.largest().forEach((signer, earlier) -> requireAgreement(next, signer, earlier));
-    signed.add(next);
-    return next;
+  /** A size that cannot be signed must not fail the others. */
+  private void signAlone(Asked ask, Map<Long, Checkpoint> made) {
+    try {
+      if (!made.containsKey(ask.t())) {
+        made.putAll(sign(new TreeSet<>(List.of(ask.t()))));
+      }
+    } catch (VarveException e) {
+      ask.reply().completeExceptionally(e);
+    }
   }
 
-  private void requireAgreement(Checkpoint next, String signer, Checkpoint earlier) {
-    Checkpoint older = next.size() < earlier.size() ? next : earlier;
-    Checkpoint newer = next.size() < earlier.size() ? earlier : next;
-    List<Hash> proof = tree.consistency(older.size(), newer.size());
-    if (!Proofs.consistent(older.root(), older.size(), newer.root(), newer.size(), proof)) {
-      LOG.error("The log no longer agrees with this checkpoint:\n{}", earlier);
-      throw VarveException.corrupt(
-          "the log no longer agrees with the checkpoint that %s signed at t = %d: run varve verify. If this is known and accepted, varve rekey lets signing go on"
-              .formatted(signer, earlier.size()));
+  /**
+   * Reads storage once. The largest tree must agree with the others, and with all signed before.
+   */
+  private Map<Long, Checkpoint> sign(NavigableSet<Long> sizes) {
+    SigningKey signer = key.get();
+    long top = sizes.last();
+    Map<String, Checkpoint> earlier = signed.largest();
+    List<Subtree> wanted = new ArrayList<>();
+    for (long size : sizes) {
+      if (size != 0) {
+        wanted.add(new Subtree(0, size));
+      }
+      wanted.addAll(path(size, top));
     }
+    earlier.values().forEach(checkpoint -> wanted.addAll(path(checkpoint.size(), top)));
+    Map<Subtree, Hash> hashes = new HashMap<>();
+    Iterator<Hash> read = tree.hashes(wanted).iterator();
+    wanted.forEach(subtree -> hashes.put(subtree, read.next()));
+
+    Map<Long, Checkpoint> made = new HashMap<>();
+    for (long size : sizes) {
+      Hash root = size == 0 ? Hash.EMPTY : Objects.requireNonNull(hashes.get(new Subtree(0, size)));
+      made.put(size, signer.sign(size, root));
+    }
+    Checkpoint largest = Objects.requireNonNull(made.get(top));
+    earlier.forEach((name, checkpoint) -> {
+      if (!agree(checkpoint, largest, hashes)) {
+        LOG.error("The log no longer agrees with this checkpoint:\n{}", checkpoint);
+        throw VarveException.corrupt(
+            "the log no longer agrees with the checkpoint that %s signed at t = %d: run varve verify. If this is known and accepted, varve rekey lets signing go on"
+                .formatted(name, checkpoint.size()));
+      }
+    });
+    if (!made.values().stream().allMatch(checkpoint -> agree(checkpoint, largest, hashes))) {
+      throw VarveException.corrupt("the log's tree contradicts itself: run varve verify");
+    }
+    signed.add(largest);
+    return made;
+  }
+
+  private static List<Subtree> path(long size, long otherSize) {
+    return Proofs.consistencyPath(Math.min(size, otherSize), Math.max(size, otherSize));
+  }
+
+  private static boolean agree(Checkpoint one, Checkpoint other, Map<Subtree, Hash> hashes) {
+    Checkpoint older = one.size() < other.size() ? one : other;
+    Checkpoint newer = one.size() < other.size() ? other : one;
+    List<Hash> proof = path(one.size(), other.size()).stream().map(hashes::get).toList();
+    return Proofs.consistent(older.root(), older.size(), newer.root(), newer.size(), proof);
   }
 }
