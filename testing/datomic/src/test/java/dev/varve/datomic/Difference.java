@@ -30,6 +30,8 @@ enum Difference {
   MISSED_UPSERT(node -> node),
   TUPLE_OUTSIDE_A_LIST(node -> node),
   IDLE_RETRACTION(node -> node),
+  COMPOSITE_OF_AN_IDLE_RETRACTION(node -> node),
+  NAME_IN_A_REPEATED_VARIABLE(node -> node),
   TWO_IDENTITIES(node -> node),
   REF_IN_A_TUPLE(node -> node),
   CAS_ON_A_NAMED_ENTITY("Compare failed: (:kind/|\\[)"),

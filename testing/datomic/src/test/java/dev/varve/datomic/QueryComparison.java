@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -75,7 +75,7 @@ final class QueryComparison {
           whole,
           all.map(bag),
           varve.map(bag),
-          () -> whole.withoutEquals().askDatomic(translator).map(bag));
+          restate -> restate.apply(whole).askDatomic(translator).map(bag));
       finish(whole, varve, longer.features, "relation", !found.isEmpty());
       if (!found.isEmpty() || dice.percent(10)) {
         draft = longer;
@@ -160,8 +160,8 @@ final class QueryComparison {
         question,
         closest.apply(datomic, everyRow),
         ours,
-        () ->
-            closest.apply(reference.ask(question.withoutEquals(), form), everyRow.withoutEquals()));
+        restate ->
+            closest.apply(reference.ask(restate.apply(question), form), restate.apply(everyRow)));
     if (!with.isEmpty()) {
       draft.features.add(":with");
     }
@@ -186,15 +186,25 @@ final class QueryComparison {
     return found;
   }
 
-  /** Excuses Datomic's {@code =} only if Datomic gives Varve's answer to the query without it. */
+  /** Excuses rows that Datomic loses only if it gives Varve's answer to a plainer query. */
   private void judge(
-      Question question, Outcome datomic, Outcome varve, Supplier<Outcome> withoutEquals) {
+      Question question,
+      Outcome datomic,
+      Outcome varve,
+      Function<UnaryOperator<Question>, Outcome> askAgain) {
     Outcome reference = datomic;
-    if (!datomic.refused() && !varve.refused() && !same(datomic, varve)) {
-      Outcome again = withoutEquals.get();
-      if (!again.refused() && same(again, varve)) {
-        report.difference(Difference.EQUALS_LOSES_ROWS);
-        reference = again;
+    for (Map.Entry<Difference, UnaryOperator<Question>> plainer :
+        List.<Map.Entry<Difference, UnaryOperator<Question>>>of(
+            Map.entry(Difference.EQUALS_LOSES_ROWS, Question::withoutEquals),
+            Map.entry(
+                Difference.NAME_IN_A_REPEATED_VARIABLE,
+                one -> one.withRepeatsById(translator).withoutEquals()))) {
+      if (!datomic.refused() && !varve.refused() && !same(reference, varve)) {
+        Outcome again = askAgain.apply(plainer.getValue());
+        if (!again.refused() && same(again, varve)) {
+          report.difference(plainer.getKey());
+          reference = again;
+        }
       }
     }
     report.judge(origin + " " + question, reference, varve);

@@ -1,6 +1,7 @@
 package dev.varve.datomic;
 
 import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
 import dev.varve.model.text.Edn;
 import dev.varve.model.text.EdnList;
 import java.util.ArrayList;
@@ -54,6 +55,29 @@ record Question(View view, String query, List<Object> arguments) {
         Translator.each(
             arguments,
             one -> one instanceof Text(String edn) ? new Text(restate.apply(edn)) : one));
+  }
+
+  /**
+   * Gives each lookup ref that is an argument in two places of one pattern as the id that Datomic
+   * finds for it, since Datomic finds no rows otherwise.
+   */
+  Question withRepeatsById(Translator translator) {
+    List<?> parts = (List<?>) Edn.parse(query);
+    // The first input is the view, which is not among the arguments.
+    int first = parts.indexOf(Keyword.of("in")) + 2;
+    List<Object> others = new ArrayList<>(arguments);
+    for (int i = 0; i < others.size(); i++) {
+      if (others.get(i) instanceof List<?> name
+          && parts.get(first + i) instanceof Symbol(String variable)
+          && Pattern.compile("\\[(\\$\\w* )?(" + Pattern.quote(variable) + ") \\S+ \\2[ \\]]")
+              .matcher(query)
+              .find()
+          && Outcome.ofDatomic(() -> view.datomic().entid(translator.toDatomic(name))).answer()
+              instanceof Long id) {
+        others.set(i, id);
+      }
+    }
+    return new Question(view, query, others);
   }
 
   /** Returns the same question with every list of clauses, branches and rules in another order. */

@@ -5,17 +5,12 @@ import dev.varve.api.Fact;
 import dev.varve.datomic.Restater.Restated;
 import dev.varve.model.Attribute;
 import dev.varve.model.Index;
-import dev.varve.model.Keyword;
-import dev.varve.model.TxRequest;
-import dev.varve.model.ValueType;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 
 /** One seed: a schema, transactions that change data and schema, and reads at many moments. */
 final class Trial {
@@ -98,7 +93,7 @@ final class Trial {
     }
     boolean saved = !ambiguous && report.judge(request, datomic, varve) && !varve.refused();
     if (saved) {
-      Twins.Saved facts = twins.save(data, withTuplesRetracted(forDatomic, data));
+      Twins.Saved facts = twins.save(data, new Consequences(twins, report).spelledOut(forDatomic));
       Set<Object> theirs = new HashSet<>(facts.datomic());
       Set<Object> ours = new HashSet<>(facts.varve());
       inStep = facts.paired() && theirs.equals(ours);
@@ -117,38 +112,6 @@ final class Trial {
     checkUniqueValues(request);
     report.count(TRANSACTIONS, saved);
     features.forEach(feature -> report.count("transaction: " + feature, saved));
-  }
-
-  /** Datomic leaves a tuple that refers to a retracted entity, unless it is told to retract it. */
-  private Restated withTuplesRetracted(Restated restated, List<?> data) {
-    if (!Answers.text(data).contains("retractEntity")) {
-      return restated;
-    }
-    Database before = twins.varve();
-    Database after = before.with(TxRequest.of(data)).after();
-    List<Object> told = new ArrayList<>(restated.data());
-    for (Attribute attribute : before.schema().attributes()) {
-      if (attribute.tupleAttributes().isEmpty() && attribute.tupleTypes().contains(ValueType.REF)) {
-        Set<Fact> left = new HashSet<>();
-        after.datoms(Index.AEVT, attribute.ident()).forEach(left::add);
-        for (Fact fact : before.datoms(Index.AEVT, attribute.ident())) {
-          if (!left.contains(fact) && refersToNothing(attribute, (List<?>) fact.v(), after)) {
-            report.difference(Difference.REF_IN_A_TUPLE);
-            told.add(List.of(Keyword.of("db/retract"), fact.e(), fact.a(), fact.v()));
-          }
-        }
-      }
-    }
-    return new Restated(told, restated.gone());
-  }
-
-  private static boolean refersToNothing(Attribute attribute, List<?> tuple, Database db) {
-    List<ValueType> types = attribute.tupleTypes();
-    return IntStream.range(0, tuple.size())
-        .anyMatch(slot ->
-            types.get(types.size() == 1 ? 0 : slot) == ValueType.REF
-                && tuple.get(slot) instanceof Long e
-                && !db.datoms(Index.EAVT, e).iterator().hasNext());
   }
 
   /** Scans by entity, so as not to rely on the index that enforces uniqueness. */
