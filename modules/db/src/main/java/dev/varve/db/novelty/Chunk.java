@@ -55,6 +55,9 @@ public final class Chunk {
   private volatile int linkCount;
   private volatile long heapBytes;
 
+  /** Takes no more frames. Guarded as appending is. */
+  boolean closed;
+
   /** Keeps a pass that reads ahead, so that a frame's cache misses overlap. */
   @SuppressWarnings("UnusedVariable")
   private int touched;
@@ -73,7 +76,7 @@ public final class Chunk {
   }
 
   boolean hasRoom(Links links) {
-    return frameCount < frames.length && linkCount + links.size <= previous.length;
+    return !closed && frameCount < frames.length && linkCount + links.size <= previous.length;
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // There is one appender.

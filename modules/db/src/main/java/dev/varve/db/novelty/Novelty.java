@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
   private static final int MAX_GROWTH = 16;
+  private static final long MOST_LINGERING_BYTES = 1 << 20;
 
   Novelty(Chunk[] chunks, BitSet linked) {
     this(
@@ -75,8 +76,15 @@ public record Novelty(Chunk[] chunks, BitSet linked, long fullBytes) {
     return relinked;
   }
 
-  /** Drops the chunks that hold nothing after t. */
+  /**
+   * Drops the chunks that hold nothing after t. A large one that holds both sides of it is closed,
+   * or a trickle of frames would keep it for as long as it has room. Must not run beside {@link
+   * #append}.
+   */
   public Novelty after(long t) {
+    for (Chunk chunk : chunks) {
+      chunk.closed |= chunk.firstT <= t && chunk.heapBytes() > MOST_LINGERING_BYTES;
+    }
     return new Novelty(
         Arrays.stream(chunks).filter(chunk -> chunk.lastT() > t).toArray(Chunk[]::new), linked);
   }

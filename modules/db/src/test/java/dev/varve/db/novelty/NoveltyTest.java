@@ -30,4 +30,21 @@ class NoveltyTest {
     assertThat(novelty.read(key, 0, ledger.t()))
         .containsExactlyInAnyOrderElementsOf(ledger.history(key.scan(), 0, ledger.t()));
   }
+
+  @Test
+  void aTrickleKeepsNoDocumentsThatHaveBeenIndexed() {
+    Ledger ledger = new Ledger();
+    Schema schema = ledger.schema(ledger.t());
+    Novelty novelty = Novelty.empty(schema);
+    Links links = new Links();
+
+    for (String body : List.of("x".repeat(4 << 20), "a", "b", "c")) {
+      Frame frame = ledger.set(Ids.of(ledger.t(), 0), Ledger.BODY, body).commit();
+      links.read(frame, schema, novelty.linked());
+      novelty = novelty.append(frame, links, 64).after(frame.t() - 1);
+    }
+
+    assertThat(novelty.heapBytes()).isLessThan(1 << 20);
+    assertThat(novelty.holds(ledger.t())).isTrue();
+  }
 }
