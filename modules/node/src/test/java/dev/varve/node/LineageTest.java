@@ -133,4 +133,15 @@ class LineageTest {
     assertThatThrownBy(read)
         .isInstanceOfSatisfying(VarveException.class, e -> assertThat(e.code()).isEqualTo(code));
   }
+
+  @Test
+  void aSinceViewShowsNothingEarlierByAnyWay() {
+    Database recent = db.since(2);
+
+    assertThat(recent.since(1).pull("[:claim/days]", CLAIM))
+        .isEqualTo(recent.pull("[:claim/days]", CLAIM))
+        .isNotEqualTo(db.since(1).pull("[:claim/days]", CLAIM));
+    assertThat(recent.diff(CLAIM, db.asOf(1))).hasSize(2).isEqualTo(db.diff(CLAIM, db.asOf(2)));
+    assertThat(db.asOf(2).since(3).diff(CLAIM, db.asOf(1))).isEmpty();
+  }
 }

@@ -57,7 +57,8 @@ public interface Database {
 
   /**
    * Returns a view with only the facts added after a transaction. One that the peer had not reached
-   * when it gave this value is not ready: ask for it with {@link Basis#atLeast}.
+   * when it gave this value is not ready: ask for it with {@link Basis#atLeast}. A view of such a
+   * view is never wider, and its history and diffs start no earlier.
    */
   Database since(long t);
 

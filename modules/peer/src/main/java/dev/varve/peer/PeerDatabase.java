@@ -194,14 +194,16 @@ final class PeerDatabase implements Database {
     if (t < 0) {
       throw VarveException.invalid("since cannot be negative");
     }
-    return new PeerDatabase(
-        shared, time, origin, cut, reached(numbering().checked(t, shared.numbersFrom())), history);
+    return after(numbering().checked(t, shared.numbersFrom()));
   }
 
   @Override
   public Database since(Bookmark bookmark) {
-    return new PeerDatabase(
-        shared, time, origin, cut, reached(numbering().checked(bookmark)), history);
+    return after(numbering().checked(bookmark));
+  }
+
+  private Database after(long t) {
+    return new PeerDatabase(shared, time, origin, cut, Math.max(sinceT, reached(t)), history);
   }
 
   @Override
@@ -334,7 +336,7 @@ final class PeerDatabase implements Database {
         throw VarveException.invalid(
             "a diff starts in this value's own past, and a transaction that was not saved sets the two apart: compare each with the value that both came from");
       }
-      return Histories.diff(from, db(), entity);
+      return Histories.diff(sinceT > fromT ? db().asOf(Math.min(sinceT, t())) : from, db(), entity);
     });
   }
 
