@@ -6,6 +6,7 @@ import dev.varve.model.VarveException;
 import dev.varve.peer.WriterSearch.Finding;
 import dev.varve.peer.WriterSearch.Route;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
 import java.util.HashSet;
@@ -101,10 +102,10 @@ final class Exchange<R> {
     this.deadlineNs = startNs + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 4);
   }
 
-  CompletableFuture<R> start() {
+  CompletableFuture<R> start(Loop deadlines) {
     synchronized (this) {
       deadline =
-          host.schedule(
+          deadlines.schedule(
               Duration.ofNanos(Math.max(0, remainingNs())),
               () -> answer.completeExceptionally(outOfTime()));
     }

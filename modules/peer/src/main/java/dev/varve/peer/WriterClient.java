@@ -10,6 +10,7 @@ import dev.varve.model.codec.ByteWriter;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Loop;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.AdminProtocol;
@@ -37,6 +38,9 @@ public final class WriterClient implements AutoCloseable {
   private final WriterSearch search;
   private final LongConsumer onSaved;
 
+  /** Apart from the host's timers, one of which may be kept sending all that is due. */
+  private final Loop deadlines;
+
   // Guarded by this. Whichever thread finds nobody sending sends all that is due.
   private final SequencedSet<Exchange<?>> pending = new LinkedHashSet<>();
   private final SequencedSet<Exchange<?>> due = new LinkedHashSet<>();
@@ -53,6 +57,7 @@ public final class WriterClient implements AutoCloseable {
   WriterClient(Host host, Cluster cluster, LongConsumer onSaved) {
     this.host = host;
     this.onSaved = onSaved;
+    this.deadlines = host.newLoop("write-deadlines");
     this.search = new WriterSearch(host, cluster, this::sendWhatIsDue);
     this.followed = search.finding();
   }
@@ -101,6 +106,7 @@ public final class WriterClient implements AutoCloseable {
       left = List.copyOf(pending);
     }
     left.forEach(exchange -> exchange.giveUp(whyClosed()));
+    deadlines.close();
   }
 
   private String whyClosed() {
@@ -188,7 +194,7 @@ public final class WriterClient implements AutoCloseable {
       watch();
     }
     search.keepInTouch();
-    CompletableFuture<R> answer = exchange.start();
+    CompletableFuture<R> answer = exchange.start(deadlines);
     answer.whenComplete((_, _) -> forget(exchange));
     return answer;
   }

@@ -10,6 +10,8 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.LocalNetwork;
+import dev.varve.runtime.Loop;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Timer;
@@ -80,6 +82,21 @@ class WriterClientRaceTest {
     assertThat(attempts).hasSize(1);
   }
 
+  @Test
+  void aWriteEndsInTimeWhileThePeersTimersAreBusy() {
+    CompletableFuture<Boolean> free = new CompletableFuture<>();
+    try (Host host = new LocalNetwork().host("peer", Role.PEER, new Address("peer", 1), null);
+        WriterClient client = new WriterClient(host, CLUSTER)) {
+      host.schedule(Duration.ZERO, free::join);
+
+      assertThat(client.transact(TxRequest.of(List.of()), null, Duration.ofMillis(100)))
+          .failsWithin(Duration.ofSeconds(20))
+          .withThrowableThat()
+          .withCauseInstanceOf(VarveException.class);
+      free.complete(true);
+    }
+  }
+
   /** A second passes whenever its clock is read, so no rest is long enough to hide the race. */
   private Host host() {
     Network network =
@@ -100,6 +117,7 @@ class WriterClientRaceTest {
               case "await" -> throw new VarveException(ErrorCode.TIMEOUT, "interrupted");
               case "random" -> random;
               case "network" -> network;
+              case "newLoop" -> fake(Loop.class, (_, _, _) -> (Timer) () -> {});
               case "schedule" -> {
                 timer = (Runnable) arguments[1];
                 yield (Timer) () -> {};
