@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import dev.varve.api.Export;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.root.TreeReader;
 import dev.varve.index.run.RunConfig;
@@ -11,6 +12,7 @@ import dev.varve.model.merkle.Proofs;
 import dev.varve.model.merkle.SigningKey;
 import dev.varve.model.merkle.Subtree;
 import dev.varve.peer.NotaryProtocol;
+import dev.varve.peer.NotaryProtocol.Wanted;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
@@ -100,14 +102,20 @@ public final class Notary {
     host.spawn(() -> notary.keepUp(host, ledger));
     Exporter exporter = new Exporter(host, stored, ledger);
     host.network()
-        .serve(
-            NotaryProtocol.EXPORT,
-            (_, wanted) ->
-                notary
-                    .checkpoint(wanted.t())
-                    .thenCompose(checkpoint ->
-                        notary.exports.take(
-                            () -> exporter.export(wanted, checkpoint, notary.key.get()))));
+        .serve(NotaryProtocol.EXPORT, (_, wanted) -> notary.export(host, exporter, wanted));
+  }
+
+  /** Work for callers who have left would keep those behind them waiting until they left too. */
+  private CompletableFuture<Export> export(Host host, Exporter exporter, Wanted wanted) {
+    long dueNs = host.nowNs() + NotaryProtocol.EXPORT_TIMEOUT.toNanos();
+    return checkpoint(wanted.t())
+        .thenCompose(checkpoint ->
+            exports.take(() -> {
+              if (host.nowNs() - dueNs > 0) {
+                throw exports.tooMany();
+              }
+              return exporter.export(wanted, checkpoint, key.get());
+            }));
   }
 
   /** Follows the log in turn with the exports, so that they find little of it left to read. */

@@ -27,7 +27,6 @@ import java.util.concurrent.Semaphore;
 /** Gathers checkpoints and exports from the notaries. Its methods block. */
 final class Exports {
   private static final int MAX_AT_ONCE = 2;
-  private static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SIGN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration HEDGE = Duration.ofMillis(500);
 
@@ -117,7 +116,7 @@ final class Exports {
     }
     NotaryProtocol.Wanted wanted =
         new NotaryProtocol.Wanted(db.t(), entity, request.transactions());
-    Export signed = ask(NotaryProtocol.EXPORT, wanted, EXPORT_TIMEOUT, "the export");
+    Export signed = ask(NotaryProtocol.EXPORT, wanted, NotaryProtocol.EXPORT_TIMEOUT, "the export");
     return new Export(
         signed.checkpoint(),
         entity,

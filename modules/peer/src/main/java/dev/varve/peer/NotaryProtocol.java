@@ -3,6 +3,7 @@ package dev.varve.peer;
 import dev.varve.api.Export;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.runtime.Rpc;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public final class NotaryProtocol {
   /** Asks for a signed export, with no consistency proof. The notary reads its content itself. */
   public static final Rpc<Wanted, Export> EXPORT =
       Rpc.open("notary.export", Wanted.class, Export.class);
+
+  /** No caller waits longer for an export. */
+  public static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(60);
 
   /** An entity's history up to t or, with no entity, some whole transactions. */
   public record Wanted(long t, @Nullable Long entity, List<Long> transactions) {}
