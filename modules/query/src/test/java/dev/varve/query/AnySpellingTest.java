@@ -5,18 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.net.URI;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +37,10 @@ class AnySpellingTest {
   private static final List<String> URIS = List.of("a://B/%2f", "a://b/%2f", "a://b/%2F");
   private static final Instant START = Instant.parse("2024-03-01T10:00:00Z");
   private static final Pattern VARIABLE = Pattern.compile("\\?\\w+");
+
+  /** The variables that are not found, or whose arguments would show as they were written. */
+  private static final List<String> HIDDEN =
+      List.of("?c", "?o", "?y", "?attribute", "?source", "?big", "?rate");
 
   private static final String RULES =
       """
@@ -59,6 +68,18 @@ class AnySpellingTest {
           "[?c :claim/limit ?l] [(tuple \"USD\" ?amount) ?most] [(<= ?l ?most)]",
           "[?c :claim/due ?at] [(< ?at ?due)]",
           "[?c :claim/link ?link]",
+          "[?c :claim/source ?source]",
+          "[?c :claim/source ?src] (not-join [?src] [?o :claim/source ?src] [?o :claim/days 1])",
+          "[?c :claim/days ?days]",
+          "[?c :claim/big ?b] [(>= ?b ?big)]",
+          "[?c :claim/uuid ?uuid]",
+          "(not [?c :claim/bytes ?bytes])",
+          "[?c :claim/symbol ?symbol]",
+          "[?c :claim/score ?score]",
+          "[?c :claim/rate ?f] [(<= ?f ?rate)]",
+          "[?c ?attribute ?value]",
+          "[(identity ?pair) [?e ?w]] [?c :claim/adjuster ?e] [?c :claim/status ?w]",
+          "[$list ?e2 ?w2] [?c :claim/adjuster ?e2] [?c :claim/status ?w2]",
           "(linked ?u ?c)",
           "[?c :claim/link ?u] (not-join [?u] [?o :claim/link ?u] [?o :claim/days 1])",
           "[?c :claim/reserve ?r] [_ :claim/fee ?r] [(str ?r) ?text]",
@@ -81,7 +102,7 @@ class AnySpellingTest {
     Datalog planned = desk.datalog(Steering.NONE);
     Datalog forced = desk.datalog(Desk.atRandom(random));
     int found = 0;
-    for (int round = 0; round < 150; round++) {
+    for (int round = 0; round < 240; round++) {
       List<String> clauses = new ArrayList<>(CLAUSES);
       Collections.shuffle(clauses, random);
       String where = String.join(" ", clauses.subList(0, random.nextInt(1, 4)));
@@ -96,7 +117,7 @@ class AnySpellingTest {
       }
       found += expected.startsWith("[[") ? 1 : 0;
     }
-    assertThat(found).isGreaterThan(75);
+    assertThat(found).isGreaterThan(120);
   }
 
   private static List<Argument> arguments(Db db, Random random) {
@@ -106,17 +127,45 @@ class AnySpellingTest {
     long amount = random.nextInt(4);
     Instant due = START.plusSeconds(3600L * random.nextInt(8));
     String link = any(URIS, random);
+    List<Object> names =
+        List.of(
+            db.resolve(ident),
+            ident,
+            ident.toString(),
+            List.of("desk/number", desk),
+            List.of(":desk/number", "" + desk),
+            List.of("db/ident", ident.text()));
+    List<Object> statuses = List.of(new Keyword(status), status, ":" + status);
+    List<Object> pairs =
+        names.stream()
+            .<Object>flatMap(name -> statuses.stream().map(one -> List.of(name, one)))
+            .toList();
+    int n = random.nextInt(3);
+    BigDecimal tenths = BigDecimal.valueOf(n + 1, 1);
+    Keyword attribute = new Keyword("claim/tags");
     return List.of(
+        new Argument("?desk", names),
+        new Argument("?status", statuses),
+        new Argument("?pair", pairs),
+        new Argument("$list", pairs.stream().<Object>map(List::of).toList()),
         new Argument(
-            "?desk",
+            "?attribute",
+            List.of(attribute, attribute.text(), attribute.toString(), db.resolve(attribute))),
+        new Argument(
+            "?source",
             List.of(
-                db.resolve(ident),
-                ident,
-                ident.toString(),
-                List.of("desk/number", desk),
-                List.of(":desk/number", "" + desk),
-                List.of("db/ident", ident.text()))),
-        new Argument("?status", List.of(new Keyword(status), status, ":" + status)),
+                List.of(URI.create(link), BigDecimal.valueOf(amount)),
+                List.of(link, amount),
+                List.of(link, amount + ".00"))),
+        new Argument("?days", List.of(amount, "" + amount, BigDecimal.valueOf(amount).setScale(1))),
+        new Argument("?big", List.of(BigInteger.valueOf(n), n, "" + n)),
+        new Argument(
+            "?uuid",
+            List.of(uuid(n), uuid(n).toString(), uuid(n).toString().toUpperCase(Locale.ROOT))),
+        new Argument("?bytes", List.of(new byte[] {(byte) n}, base64(n))),
+        new Argument("?symbol", List.of(new Symbol("a/s" + n), "a/s" + n)),
+        new Argument("?score", List.of(tenths.doubleValue(), tenths)),
+        new Argument("?rate", List.of(tenths.floatValue(), tenths.doubleValue(), tenths)),
         new Argument("?amount", List.of(BigDecimal.valueOf(amount), amount, "" + amount)),
         new Argument(
             "?due", List.of(due, due.toString(), due.atOffset(ZoneOffset.ofHours(-5)).toString())),
@@ -131,7 +180,7 @@ class AnySpellingTest {
             .results()
             .map(match -> match.group())
             .distinct()
-            .filter(name -> !List.of("?c", "?o", "?y").contains(name))
+            .filter(name -> !HIDDEN.contains(name))
             .filter(name -> !name.equals("?amount") || where.contains("?amount]"))
             .map(name -> name.equals("?desk") ? "(pull ?desk [:db/id]) (max ?desk)" : name)
             .toList();
@@ -183,6 +232,13 @@ class AnySpellingTest {
         [{:db/ident :claim/fee :db/valueType "bigdec" :db/cardinality "one"}
          {:db/ident :claim/due :db/valueType "instant" :db/cardinality "one" :db/index true}
          {:db/ident :claim/link :db/valueType "uri" :db/cardinality "one" :db/index true}
+         {:db/ident :claim/source :db/valueType "tuple" :db/tupleTypes ["uri" "bigdec"] :db/cardinality "one" :db/index true}
+         {:db/ident :claim/big :db/valueType "bigint" :db/cardinality "one" :db/index true}
+         {:db/ident :claim/uuid :db/valueType "uuid" :db/cardinality "one"}
+         {:db/ident :claim/bytes :db/valueType "bytes" :db/cardinality "one"}
+         {:db/ident :claim/symbol :db/valueType "symbol" :db/cardinality "one"}
+         {:db/ident :claim/score :db/valueType "double" :db/cardinality "one"}
+         {:db/ident :claim/rate :db/valueType "float" :db/cardinality "one" :db/index true}
          {:db/ident :claim/limit :db/valueType "tuple" :db/tupleTypes ["string" "bigdec"] :db/cardinality "one"}
          {:db/ident :claim/key :db/valueType "tuple" :db/tupleAttrs [:claim/adjuster :claim/status] :db/cardinality "one"}]
         """);
@@ -209,11 +265,27 @@ class AnySpellingTest {
                   i % 15,
                   random.nextInt(5),
                   i % 7 == 3 ? ":claim/parts [[:claim/number " + (i - 1) + "]]" : ""));
+      int n = random.nextInt(3);
+      desk.transact(
+          """
+          [{:claim/number %d :claim/source ["%s" %s] :claim/big %d :claim/uuid "%s" :claim/bytes "%s"
+            :claim/symbol a/s%d :claim/score 0.%d :claim/rate 0.%d}]
+          """
+              .formatted(
+                  i, any(URIS, random), decimal(random), n, uuid(n), base64(n), n, n + 1, n + 1));
       if (i == 20) {
         desk.index();
       }
     }
     return desk;
+  }
+
+  private static UUID uuid(int n) {
+    return new UUID(-1, n);
+  }
+
+  private static String base64(int n) {
+    return Base64.getEncoder().encodeToString(new byte[] {(byte) n});
   }
 
   private static String decimal(Random random) {
