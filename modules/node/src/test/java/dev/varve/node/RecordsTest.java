@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -418,6 +419,57 @@ class RecordsTest {
         .containsOnly(Map.of(Keyword.of("claim/code"), 7L));
     assertThatThrownBy(() -> coded.pullMany("[*]", List.of(List.of("claim/cod", 7), CLAIM)))
         .hasMessageContaining("unknown attribute");
+  }
+
+  @Ident("claim")
+  record Noted(List<Note> notes) {}
+
+  @Ident("claim")
+  record Insured(Party party) {}
+
+  @Test
+  void aRecordOfOneComponentDoesNotTakeItsOwnPullForThatComponent() {
+    Database db = connection.db();
+    String rows = "[:find (pull ?c p) :in $ p :where [?c :claim/number \"C-2\"]]";
+
+    for (String pattern : List.of(Records.pattern(Noted.class, db.schema()), "[*]")) {
+      assertThatThrownBy(() -> db.query(Noted.class, rows, pattern))
+          .hasMessageContaining("could be the whole record");
+    }
+    assertThat(
+            db.query(Insured.class, "[:find (pull ?p [:party/name]) :where [_ :party/parent ?p]]"))
+        .containsExactly(new Insured(new Party("Group", null)));
+    assertThat(
+            db.query(
+                Insured.class, "[:find (pull ?p [*]) :keys party :where [_ :party/parent ?p]]"))
+        .containsExactly(new Insured(new Party("Group", null)));
+  }
+
+  @Test
+  void anEntityThatAPullDidNotReadIsNoRecordOfNulls() {
+    Database db = connection.db();
+
+    assertThatThrownBy(() -> Records.read(Insured.class, db.pull("[*]", CLAIM)))
+        .hasMessageContaining("Party.name belongs to entity");
+    assertThat(Records.read(Noted.class, db.pull("[*]", CLAIM)))
+        .isEqualTo(new Noted(List.of(new Note("Hail"))));
+  }
+
+  @Test
+  void aFractionThatIsADefaultIsOfItsAttributesKind() {
+    List<Object> kinds =
+        Stream.of("float", "double", "bigdec")
+            .<Object>map(type ->
+                Map.of("db/ident", "rate/" + type, "db/valueType", type, "db/cardinality", "one"))
+            .toList();
+    Database db = connection.db().with(TxRequest.of(kinds)).after();
+
+    assertThat(
+            db.pull(
+                    "[[:rate/float :default 0.5M] [:rate/double :default 0.5M] [:rate/bigdec :default 0.5M]]",
+                    CLAIM)
+                .values())
+        .containsExactly(0.5f, 0.5, new BigDecimal("0.5"));
   }
 
   @Test

@@ -25,6 +25,10 @@ record PulledNames(Schema schema, Schema newest) {
             && mayBeAttribute(new Keyword(name.text().replaceFirst("(^|/)_", "$1"))));
   }
 
+  boolean isAttribute(Keyword name) {
+    return schema.attribute(name) != null || newest.attribute(name) != null;
+  }
+
   boolean isMany(Keyword name) {
     Attribute attribute = schema.attribute(name);
     return attribute != null && attribute.many();

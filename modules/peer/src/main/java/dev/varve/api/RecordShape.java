@@ -159,6 +159,9 @@ final class RecordShape {
       for (int i = 0; i < values.length; i++) {
         values[i] = components.get(i).reader().readColumn(row.get(i), names);
       }
+      if (row.size() == 1 && row.getFirst() instanceof Map<?, ?> pulled) {
+        refuseOwnPull(pulled, names);
+      }
     } else {
       throw VarveException.invalid(
           "%s needs a pulled entity or a row of %d columns, not %s"
@@ -170,6 +173,26 @@ final class RecordShape {
       Throwable cause = e instanceof InvocationTargetException ? e.getCause() : e;
       throw new VarveException(
           ErrorCode.INVALID, type.getSimpleName() + " refused its values: " + cause, cause);
+    }
+  }
+
+  /**
+   * A row's one column is the record's one component. A pull that asks for that component's own
+   * attribute is more likely meant as the whole record, and nothing tells which.
+   */
+  private void refuseOwnPull(Map<?, ?> column, PulledNames names) {
+    Component sole = components.getFirst();
+    if (column instanceof PulledEntity pulled
+        && !sole.reader().target().isInstance(column)
+        && !sole.spellings().contains(ComponentReader.ID)
+        && Stream.concat(sole.spellings().stream(), sole.columns().stream().map(Keyword::new))
+            .anyMatch(name ->
+                pulled.selects(name)
+                    || column.containsKey(name)
+                    || (pulled.selectsAll() && names.isAttribute(name)))) {
+      throw sole.reader()
+          .refusal(
+              "is the only component, and its column is a pull that could be the whole record: find [(pull ...) ...] to read it so, or else name the column with :keys");
     }
   }
 
@@ -216,6 +239,13 @@ final class RecordShape {
         }
         return value;
       }
+    }
+    if (map instanceof PulledEntity pulled && pulled.isUnread()) {
+      throw component
+          .reader()
+          .refusal(
+              "belongs to entity %s, of which the pull gave only the id: follow that ref in the pattern, or read it as a long"
+                  .formatted(map.get(ComponentReader.ID)));
     }
     // A pull leaves out what has no value, so only a key that nothing takes shows a wrong name.
     if (isRow || (hasOnlyBareKeys(map) && !map.keySet().stream().allMatch(this::isColumn))) {

@@ -8,6 +8,7 @@ import dev.varve.model.ValueSet;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -51,7 +52,27 @@ public final class PullPattern {
    * @param recursion how often the enclosing pattern is applied again through it
    */
   record Selection(
-      String place, Keyword name, Options options, @Nullable PullPattern pattern, int recursion) {}
+      String place, Keyword name, Options options, @Nullable PullPattern pattern, int recursion) {
+    boolean isFollowed() {
+      return pattern != null || recursion > 0;
+    }
+
+    /** JSON has only one kind of fraction, so a default takes the kind that its attribute has. */
+    Selection forValuesOf(ValueType type) {
+      if (!(options.fallback() instanceof BigDecimal number)
+          || (type != ValueType.DOUBLE && type != ValueType.FLOAT)) {
+        return this;
+      }
+      Options typed =
+          new Options(
+              options.key(),
+              options.offset(),
+              options.limit(),
+              Coercion.to(type, number),
+              options.transform());
+      return new Selection(place, name, typed, pattern, recursion);
+    }
+  }
 
   record Options(
       Keyword key,
@@ -134,18 +155,30 @@ public final class PullPattern {
         joins.entrySet().stream()
             .map(join -> join(join.getKey(), join.getValue(), here, depth))
             .sorted(Comparator.comparing(selection -> selection.options().key()))
-            .forEachOrdered(selection -> byKey.put(selection.options().key(), selection));
+            .forEachOrdered(
+                selection -> byKey.merge(selection.options().key(), selection, PullPattern::later));
       } else if ("*".equals(word(spec))) {
         wildcard = true;
       } else {
         Selection selection = attribute(spec, here);
-        byKey.merge(
-            selection.options().key(),
-            selection,
-            (old, _) -> old.pattern() != null || old.recursion() > 0 ? old : selection);
+        byKey.merge(selection.options().key(), selection, PullPattern::later);
       }
     }
     return new PullPattern(wildcard, List.copyOf(byKey.values()));
+  }
+
+  /**
+   * Chooses between two selections with one key. A bare attribute gives way to one that is
+   * followed.
+   */
+  private static Selection later(Selection old, Selection next) {
+    if (!old.name().equals(next.name())) {
+      throw invalid(
+          next.place(),
+          next.options().key(),
+          "is the key of both " + old.name() + " and " + next.name());
+    }
+    return old.isFollowed() && !next.isFollowed() ? old : next;
   }
 
   private static Selection join(

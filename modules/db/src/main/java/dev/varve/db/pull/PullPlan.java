@@ -177,6 +177,11 @@ final class PullPlan {
               + attribute.type().label()
               + ", and only a ref can be followed");
     }
-    return new Step(selection, attribute, reverse, nested == null ? null : resolve(db, nested), -1);
+    return new Step(
+        attribute == null ? selection : selection.forValuesOf(attribute.type()),
+        attribute,
+        reverse,
+        nested == null ? null : resolve(db, nested),
+        -1);
   }
 }

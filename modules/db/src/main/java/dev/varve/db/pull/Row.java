@@ -46,6 +46,16 @@ final class Row extends AbstractMap<Keyword, Object> implements PulledEntity {
   }
 
   @Override
+  public boolean selectsAll() {
+    return plan != null && plan.wildcard;
+  }
+
+  @Override
+  public boolean isUnread() {
+    return plan == null;
+  }
+
+  @Override
   public int size() {
     return pairs.length / 2;
   }

@@ -250,6 +250,16 @@ class PullTest {
   }
 
   @Test
+  void twoAttributesCannotShareAKey() {
+    refuse(
+        "[[:claim/number :as :x] [:claim/status :as :x]]",
+        "pattern[1]: :x is the key of both :claim/number and :claim/status");
+    refuse(
+        "[:claim/number {[:claim/party :as :claim/number] [*]}]",
+        "pattern[1].claim/party: :claim/number is the key of both :claim/number and :claim/party");
+  }
+
+  @Test
   void aResultThatExplodesOrNeverEndsIsTooLarge() {
     for (long i = 0; i < 300; i++) {
       ledger
