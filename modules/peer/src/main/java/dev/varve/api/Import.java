@@ -33,7 +33,7 @@ public record Import(
    *
    * @param repeated how many of the saved transactions were saved before this run
    * @param facts how many facts this run is known to have added
-   * @param t the highest number among the transactions that were sent and saved, or 0
+   * @param t the highest number among its transactions that are saved, or 0
    */
   public record Progress(Mark saved, long repeated, long facts, long t) {}
 

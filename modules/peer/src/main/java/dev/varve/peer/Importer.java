@@ -110,6 +110,7 @@ public final class Importer {
     PassedKeys passed = new PassedKeys(keys -> ask(SavedKeys.DIGESTS, keys));
     passMarked(passed::add);
     long lastSavedT = passed.requireSaved();
+    progress = new Import.Progress(progress.saved(), progress.repeated(), 0, lastSavedT);
     return job.ordered()
         ? new ImportOrder(encoder, lastSavedT, this::savedAt)::next
         : encoder::next;

@@ -193,16 +193,18 @@ public final class Peer implements Connection {
   @Override
   public Import.Progress importAll(Import job) {
     requireOpen();
-    return Importer.run(
-        host,
-        cluster,
+    Import heard =
         bases
             .numbering
             .checked(job, null)
             .withListener(progress -> {
               bases.acknowledged(progress.t());
               job.listener().accept(progress);
-            }));
+            });
+    Import.Progress done = Importer.run(host, cluster, heard);
+    // The listener hears nothing if the mark covers all.
+    bases.acknowledged(done.t());
+    return done;
   }
 
   @Override

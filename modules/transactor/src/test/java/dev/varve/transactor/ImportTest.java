@@ -315,6 +315,13 @@ class ImportTest {
     assertHoldsExactly(other, 3);
   }
 
+  /** A peer's next read waits for that. */
+  @Test
+  void reportsItsLastTransactionWhenItsMarkCoversAll() {
+    Import.Progress first = run(rig, job(story(3)));
+    assertThat(run(rig, job(story(3)).from(first.saved())).t()).isEqualTo(first.t());
+  }
+
   @Test
   void aMarkFromElsewhereHoldsWhereTheSameTransactionsAreSaved() {
     Import.Mark mark = run(rig, job(story(4200))).saved();
