@@ -117,7 +117,8 @@ public final class Embedded {
       Cluster cluster = cluster(draft.resolve(CLUSTER_FILE));
       embedded.run(storage, cluster, Role.STORAGE, NodeConfig.embedded());
       restored = restore.into(admin, cluster, _ -> {});
-      markCreated(storage, draft, cluster);
+      KeyFiles.create(draft, cluster.database());
+      markCreated(storage);
     } finally {
       embedded.close();
     }
@@ -141,9 +142,7 @@ public final class Embedded {
     }
   }
 
-  private static void markCreated(Host storage, Path directory, Cluster cluster)
-      throws IOException {
-    KeyFiles.create(directory, cluster.database());
+  private static void markCreated(Host storage) throws IOException {
     storage.disk().replace(CREATED, new byte[0]);
   }
 
@@ -152,7 +151,8 @@ public final class Embedded {
       throw VarveException.invalid(
           directory + " holds a cluster: start it with varve up, and use Varve.connect");
     }
-    if (!Files.exists(directory.resolve(CLUSTER_FILE))) {
+    boolean begun = Files.exists(directory.resolve(CLUSTER_FILE));
+    if (!begun) {
       Backup.checkNotIn(directory.toString(), name -> Files.exists(directory.resolve(name)));
     }
     Host storage = host(node(Role.STORAGE), directory);
@@ -161,7 +161,10 @@ public final class Embedded {
     if (!Files.exists(directory.resolve(CREATED))) {
       Nodes.create(host(node(Role.ADMIN), null), cluster, false);
       try {
-        markCreated(storage, directory, cluster);
+        if (!begun || !Files.exists(directory.resolve(KeyFiles.SECRET))) {
+          KeyFiles.create(directory, cluster.database());
+        }
+        markCreated(storage);
       } catch (IOException e) {
         throw new VarveException(
             ErrorCode.UNAVAILABLE, "cannot write to " + directory + ": " + e, e);

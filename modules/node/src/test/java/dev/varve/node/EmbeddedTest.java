@@ -19,6 +19,8 @@ import dev.varve.model.Index;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -75,6 +77,16 @@ class EmbeddedTest {
   @AfterEach
   void close() {
     varve.close();
+  }
+
+  @Test
+  void aFolderThatHasLostItsEmptyFileKeepsItsSigningKey() throws IOException {
+    varve.close();
+    String key = Files.readString(directory.resolve(KeyFiles.SECRET));
+    Files.delete(directory.resolve("created"));
+    varve = Embedded.open(directory);
+    assertThat(varve.db().t()).isEqualTo(closed.t());
+    assertThat(directory.resolve(KeyFiles.SECRET)).hasContent(key);
   }
 
   @Test
