@@ -7,9 +7,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -65,7 +68,21 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    if (Stream.of(args).anyMatch(arg -> arg.contains("\uFFFD")) && !wereUtf8()) {
+      Console.note("varve: an argument is not UTF-8. Convert it, as with iconv");
+      System.exit(2);
+    }
     System.exit(run(args));
+  }
+
+  /** Java puts a replacement character for other bytes, which would be saved or looked for. */
+  private static boolean wereUtf8() {
+    try {
+      Files.readString(Path.of("/proc/self/cmdline"));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   static int run(String... args) {
