@@ -187,8 +187,10 @@ class FinalRefusalTest {
     rig.a.commit("undo", UNDO);
     flood(rig.a, "first");
     rig.run(TxProtocol.REFUSALS_KEPT.toMillis() + 1000);
-    refuseOthers(9000);
-    flood(rig.a, "second");
+    for (String name : List.of("second", "third", "fourth")) {
+      flood(rig.a, name);
+      rig.run(TxProtocol.REFUSALS_KEPT.toMillis() + 1000);
+    }
     rig.a.relay("held", SWAP, 0);
     assertThat(rig.logged(BuiltIns.TX_KEY)).doesNotContain("held");
   }
