@@ -21,7 +21,12 @@ A pause after that look was not stopped, so storage now judges too, by the era i
 
 - A log member refuses a trim from an earlier era. At a recovery it drops a trim that is still waiting for its transactions, which would have taken the new ones with those numbers.
 - A keeper peeks at the log group before it deletes, and refuses a caller from an earlier era.
-- A keeper forgets its deleted jobs in a new era, and asks a quorum before it calls a job deleted to another keeper. Otherwise one that was away would have spread a deletion of the lost history.
+- A keeper tells no other keeper of a deletion from an earlier era, and takes that job again if it is offered. It asks a quorum for the era before it calls a job deleted. Otherwise one that was away would have spread a deletion of the lost history.
+
+## Tried and failed
+
+Forgetting all deleted jobs in a new era. If the recovered catalog listed jobs that were long collected, and the lost node was a keeper, nobody could call them gone, and their rebuild waited for that node
+(`aCatalogWhoseJobsWereCollectedIsMadeWholeAgain`).
 
 ## Cost
 

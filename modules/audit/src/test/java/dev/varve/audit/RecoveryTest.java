@@ -12,6 +12,7 @@ import dev.varve.index.root.ParentEnd;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -31,6 +32,7 @@ import dev.varve.storage.segment.SegmentClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -81,18 +83,7 @@ class RecoveryTest {
     rig.settle();
     Catalog later = rig.catalog();
     assertThat(later.log().lastT()).isEqualTo(16);
-    old.forEach((name, image) -> {
-      image.files().keySet().removeIf(path -> !path.startsWith("log/"));
-      rig.world
-          .disk(name)
-          .copy()
-          .files()
-          .forEach((path, bytes) -> {
-            if (!path.startsWith("log/")) {
-              image.files().put(path, bytes);
-            }
-          });
-    });
+    keepSegments(old);
     recoverOn(old);
     long version = rig.world.await(rig.quorum.refs().read(Catalog.REF)).version();
     rig.world.await(rig.quorum.refs().compareAndSet(Catalog.REF, version, later.encode()));
@@ -193,6 +184,42 @@ class RecoveryTest {
     rig.world.await(store.delete(runs));
 
     assertThat(rig.world.await(store.jobs())).isNotEmpty().doesNotContainAnyElementsOf(runs);
+  }
+
+  @Test
+  void aCatalogWhoseJobsWereCollectedIsMadeWholeAgain() {
+    Map<String, SimDisk.Image> old = copyDisks();
+    Set<SegmentId.Job> listed = Source.jobs(rig.catalog());
+    List<Frame> log = rig.frames();
+    rig.write(150);
+    rig.settle();
+    SegmentStore store = new SegmentClient(rig.admin, rig.cluster, rig.quorum.refs());
+    assertThat(rig.world.await(store.jobs())).doesNotContainAnyElementsOf(listed);
+    keepSegments(old);
+    recoverOn(old);
+    rig.start(Role.INDEXER);
+    finish(ParentEnd.UNKNOWN);
+    Connection peer = restart();
+
+    assertThat(peer.transact(Rig.note(1000)).t()).isEqualTo(12);
+    rig.settle();
+    assertThat(rig.frames()).hasSize(12).startsWith(log.toArray(Frame[]::new));
+  }
+
+  /** Leaves only the log of each disk old. */
+  private void keepSegments(Map<String, SimDisk.Image> old) {
+    old.forEach((name, image) -> {
+      image.files().keySet().removeIf(path -> !path.startsWith("log/"));
+      rig.world
+          .disk(name)
+          .copy()
+          .files()
+          .forEach((path, bytes) -> {
+            if (!path.startsWith("log/")) {
+              image.files().put(path, bytes);
+            }
+          });
+    });
   }
 
   private Host sleeper() {

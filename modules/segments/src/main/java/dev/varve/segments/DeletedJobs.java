@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Forgetting one is safe: readers then ask every keeper, and the indexer deletes it again.
  *
  * <pre>
- * file = magic:i32 version:u8 database:uuid jobs [era keepers] crc32c:i32
+ * file = magic:i32 version:u8 database:uuid jobs [era doubted keepers] crc32c:i32
  * </pre>
  *
  * <p>The file also marks the directory as one database's, so that a node started on another's
@@ -42,11 +43,16 @@ final class DeletedJobs {
   private record Content(UUID database, List<SegmentId.Job> jobs) {}
 
   /** Earlier releases neither write nor read this. */
-  private record Setting(long era, long keepersVersion, byte[] keepers) {}
+  private record Setting(
+      long era, List<SegmentId.Job> doubted, long keepersVersion, byte[] keepers) {}
 
   private final Disk disk;
   private final UUID database;
   private final LinkedHashSet<SegmentId.Job> jobs = new LinkedHashSet<>();
+
+  /** Those that were deleted in an earlier era, and that the recovered catalog may list. */
+  private final Set<SegmentId.Job> doubted = new LinkedHashSet<>();
+
   private long era;
   private RefReader.Ref keepers = RefReader.Ref.ABSENT;
 
@@ -62,8 +68,11 @@ final class DeletedJobs {
   /** Returns whether any was new. */
   synchronized boolean addAll(List<SegmentId.Job> more) {
     boolean changed = jobs.addAll(more);
+    for (SegmentId.Job job : more) {
+      changed |= doubted.remove(job);
+    }
     while (jobs.size() > REMEMBERED) {
-      jobs.removeFirst();
+      doubted.remove(jobs.removeFirst());
     }
     return changed;
   }
@@ -72,14 +81,25 @@ final class DeletedJobs {
     return era;
   }
 
-  /** Forgets the jobs if an era is new, since its catalog may list them. Tells whether it was. */
+  /** Doubts every deletion so far if an era is new. Tells whether it was. */
   synchronized boolean enter(long begun) {
     if (begun <= era) {
       return false;
     }
     era = begun;
-    jobs.clear();
+    doubted.addAll(jobs);
     return true;
+  }
+
+  synchronized boolean isDoubted(SegmentId.Job job) {
+    return doubted.contains(job);
+  }
+
+  /** Forgets a deletion, if it is doubted. */
+  synchronized void withdraw(SegmentId.Job job) {
+    if (doubted.remove(job)) {
+      jobs.remove(job);
+    }
   }
 
   synchronized RefReader.Ref keepers() {
@@ -114,12 +134,16 @@ final class DeletedJobs {
     if (!content.database.equals(database)) {
       throw belongsTo(content.database);
     }
-    if (in.remaining() > 0) {
-      Setting setting = SETTING.read(in);
-      enter(setting.era);
-      remember(new RefReader.Ref(setting.keepersVersion, setting.keepers));
-    }
     addAll(content.jobs);
+    if (in.remaining() > 0) {
+      restore(SETTING.read(in));
+    }
+  }
+
+  private synchronized void restore(Setting setting) {
+    era = setting.era;
+    doubted.addAll(setting.doubted);
+    keepers = new RefReader.Ref(setting.keepersVersion, setting.keepers);
   }
 
   /** Marks the directory as this database's, unless its segments name only others. */
@@ -154,7 +178,8 @@ final class DeletedJobs {
     ByteWriter out = new ByteWriter().writeInt(MAGIC).writeByte(VERSION);
     synchronized (this) {
       CONTENT.write(out, new Content(database, List.copyOf(jobs)));
-      SETTING.write(out, new Setting(era, keepers.version(), keepers.bytes()));
+      SETTING.write(
+          out, new Setting(era, List.copyOf(doubted), keepers.version(), keepers.bytes()));
     }
     try {
       disk.replace(PATH, out.writeInt(crc(out.buffer(), out.size())).toArray());

@@ -309,9 +309,12 @@ public final class SegmentNode implements AutoCloseable {
   private Holdings holdings(Survey survey) {
     RefReader.Ref keepers = keepersFor(survey.keepersVersion());
     boolean fetch = survey.offer() && keepers.version() == survey.keepersVersion();
+    if (fetch) {
+      shelf.readmit(survey.ids());
+    }
     List<Holding> holdings = new ArrayList<>(survey.ids().size());
     for (SegmentId id : survey.ids()) {
-      holdings.add(shelf.holding(id));
+      holdings.add(shelf.doubts(id) ? Holding.LACKING : shelf.holding(id));
       if (fetch && holdings.getLast() == Holding.LACKING) {
         mender.want(id);
       }

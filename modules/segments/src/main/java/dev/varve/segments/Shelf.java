@@ -227,6 +227,23 @@ final class Shelf implements AutoCloseable {
     });
   }
 
+  /** Tells whether a segment was deleted only before a recovery, which may have brought it back. */
+  boolean doubts(SegmentId id) {
+    return deleted.isDoubted(id.job());
+  }
+
+  /** Takes these segments again, if it {@link #doubts} their deletion. Blocks. */
+  void readmit(List<SegmentId> ids) {
+    if (ids.stream().anyMatch(this::doubts)) {
+      host.await(
+          onLoop(() -> {
+            ids.forEach(id -> deleted.withdraw(id.job()));
+            deleted.save();
+            return Unit.UNIT;
+          }));
+    }
+  }
+
   boolean takesSegments() {
     Keepers known = keepers;
     return known != null && known.named(host.name()).filter(me -> !me.draining()).isPresent();
