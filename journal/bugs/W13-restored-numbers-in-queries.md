@@ -14,10 +14,18 @@ A model that tested import, backup, restore and the commands.
 
 ## Fix
 
-It reads rules. `NamedTransactions` follows calls and rules back from `t->tx`, and on from `tx->t`, to the caller's constants and arguments, and each
+It reads rules. `GivenNumbers` follows calls and rules back from `t->tx`, and on from `tx->t`, to the caller's constants and arguments, and each
 of those is checked. That does not depend on the plan or on the rows.
 
-A number that a query computes from others that are safe, such as the fork's plus one, is not seen.
+A number that a query computes from the caller's, such as the fork's plus one, is checked as it runs. `GivenNumbers` finds the calls that take only the caller's
+values, and a `Watch` sees their results. A refusal counts as the call's failure, so only for a row that the other clauses accept, by any plan. The same goes for computed ids.
+
+What is computed from a stored value too, such as the transaction before a fact's, is taken as this history's. No check can do better: `(- ?t 5)` may be a distance or
+a lost number in disguise, and the two are the same query. Refusing both would refuse every such query without `db`, for good.
+
+## Tried and failed
+
+Working the numbers out before the run was weighed and not built. It would run functions outside the query's limits, and ignore the filters that keep a number safe.
 
 ## Cost
 
@@ -25,4 +33,4 @@ A restored database parses a query again if it comes without the identity. Not m
 
 ## Tests
 
-`RestoredNumbersTest.soDoesANumberThatAQueryTakesForATransaction`; the check `restored_numbers_in_queries`.
+`RestoredNumbersTest.soDoesANumberThatAQueryTakesForATransaction` and `soDoesOneThatItComputesFromTheCallers`; the check `restored_numbers_in_queries`.

@@ -14,6 +14,7 @@ import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.query.Datalog;
 import dev.varve.query.GivenNumbers;
+import dev.varve.query.Watch;
 import dev.varve.tx.Doubt;
 import dev.varve.tx.NamedIds;
 import java.util.ArrayList;
@@ -217,11 +218,11 @@ public final class Numbering {
 
   /**
    * As {@link #checkEntities}, for a query and its rules, which may be text, and for the numbers
-   * that it takes for transactions.
+   * that it takes for transactions. Returns a watch that checks those which it computes.
    */
-  void checkQuery(Query query, @Nullable UUID from) {
+  Watch checkQuery(Query query, @Nullable UUID from) {
     if (database.forks().isEmpty() || database.id().equals(from)) {
-      return;
+      return Watch.NONE;
     }
     List<String> inputs = Datalog.readInputs(query.query());
     List<@Nullable Object> arguments = new ArrayList<>(query.args());
@@ -229,7 +230,7 @@ public final class Numbering {
       arguments.add(Math.min(inputs.indexOf("$"), arguments.size()), null);
     }
     if (arguments.size() != inputs.size()) {
-      return; // Running it says so.
+      return Watch.NONE; // Running it says so.
     }
     GivenNumbers given = GivenNumbers.in(query.query(), arguments);
     checkEntities(given.transactions(), from);
@@ -239,6 +240,10 @@ public final class Numbering {
     if (inputs.contains("%")) {
       checkEntities(read(arguments.get(inputs.indexOf("%"))), from);
     }
+    return given.watch(
+        schema.get(),
+        value -> checkEntities(value, from),
+        value -> checkNamed(from, ids -> ids.possible(value)));
   }
 
   private static @Nullable Object read(@Nullable Object textOrData) {

@@ -33,6 +33,7 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.query.Datalog;
 import dev.varve.query.Source;
+import dev.varve.query.Watch;
 import dev.varve.runtime.Host;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.KeyIsSaved;
@@ -344,8 +345,8 @@ final class PeerDatabase implements Database {
   public QueryResult query(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
         .read(() -> {
-          numbering().checkQuery(query, shared.numbersFrom());
-          return Queries.run(shared.datalog(), this, query);
+          Watch watch = numbering().checkQuery(query, shared.numbersFrom());
+          return Queries.run(shared.datalog(), this, query, watch);
         });
   }
 
@@ -353,8 +354,8 @@ final class PeerDatabase implements Database {
   public QueryResult stream(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
         .read(() -> {
-          numbering().checkQuery(query, shared.numbersFrom());
-          return Queries.stream(shared.datalog(), this, query);
+          Watch watch = numbering().checkQuery(query, shared.numbersFrom());
+          return Queries.stream(shared.datalog(), this, query, watch);
         });
   }
 

@@ -5,6 +5,7 @@ import dev.varve.api.QueryResult;
 import dev.varve.model.VarveException;
 import dev.varve.query.Answer;
 import dev.varve.query.Datalog;
+import dev.varve.query.Watch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,7 +24,7 @@ final class Queries {
 
   private Queries() {}
 
-  static QueryResult run(Datalog datalog, PeerDatabase asked, Query query) {
+  static QueryResult run(Datalog datalog, PeerDatabase asked, Query query, Watch watch) {
     Cursor cursor = query.cursor() == null ? null : Cursor.parse(query.cursor(), PLACE, "a query");
     long skip = cursor == null ? 0 : Long.parseLong(cursor.place().group());
     PeerDatabase main = cursor == null ? asked : asked.at(cursor);
@@ -32,7 +33,7 @@ final class Queries {
         datalog.run(
             query.query(),
             arguments(datalog, asked, cursor, query),
-            new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes()));
+            new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes(), watch));
     return new Result(
         main.t(),
         answer,
@@ -41,7 +42,7 @@ final class Queries {
             : null);
   }
 
-  static QueryResult stream(Datalog datalog, PeerDatabase db, Query query) {
+  static QueryResult stream(Datalog datalog, PeerDatabase db, Query query, Watch watch) {
     if (query.cursor() != null) {
       throw VarveException.invalid("a streamed answer has no pages, so it takes no cursor");
     }
@@ -49,7 +50,7 @@ final class Queries {
         datalog.stream(
             query.query(),
             arguments(datalog, db, null, query),
-            new Datalog.Limits(0, query.limit(), query.timeout(), query.maxBytes()));
+            new Datalog.Limits(0, query.limit(), query.timeout(), query.maxBytes(), watch));
     return new Result(db.t(), answer, null);
   }
 

@@ -139,6 +139,15 @@ final class CallStep implements Step {
       failures.accept(row, new VarveException(ErrorCode.INVALID, call.text() + ": " + cause, e));
       return;
     }
+    try {
+      Object value = Given.plain(result);
+      if (binding != null && value != null) {
+        context.watch().check(call.text(), value);
+      }
+    } catch (VarveException e) {
+      failures.accept(row, e);
+      return;
+    }
     pass(row, result, out);
   }
 

@@ -34,7 +34,11 @@ public final class Datalog {
    * @param skip rows to pass over, after the query's own {@code :offset}
    * @param rows the most rows, or fewer if the query has a lower {@code :limit}
    */
-  public record Limits(long skip, long rows, Duration timeout, long maxBytes) {}
+  public record Limits(long skip, long rows, Duration timeout, long maxBytes, Watch watch) {
+    public Limits(long skip, long rows, Duration timeout, long maxBytes) {
+      this(skip, rows, timeout, maxBytes, Watch.NONE);
+    }
+  }
 
   private record Text(String query, @Nullable String rules) {}
 
@@ -152,7 +156,8 @@ public final class Datalog {
 
   private Answer run(
       Program written, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
-    Context context = new Context(arguments.named(), budget, steering, new TypedBodies());
+    Context context =
+        new Context(arguments.named(), budget, steering, new TypedBodies(), limits.watch());
     Find find = written.find();
     Map<Term, List<Given>> given = arguments.values();
     Checks.run(context, written, given);

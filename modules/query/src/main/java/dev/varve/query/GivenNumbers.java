@@ -1,5 +1,7 @@
 package dev.varve.query;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.varve.model.Attribute;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
@@ -14,15 +16,17 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the constants and arguments that a query takes for transactions or entities: those that
  * calls and rules connect to such a place. Numbers that only stored facts supply are not the
- * caller's.
+ * caller's. Those that it computes from the caller's alone are, and are watched as it runs.
  */
 public final class GivenNumbers {
   private static final Symbol RULES = new Symbol("%");
@@ -31,10 +35,21 @@ public final class GivenNumbers {
   private static final Set<String> COMBINING =
       Set.of("tuple", "str", "+", "*", "/", "quot", "rem", "mod");
 
+  private static final Set<String> PASSING =
+      Set.of("ground", "tuple", "first", "second", "last", "nth", "get", "get-else");
+
   /** A variable of one body, or one call or constant. */
   private static final class Place {
     final List<Place> linked = new ArrayList<>();
     final List<@Nullable Object> values = new ArrayList<>();
+
+    /**
+     * Whether it may hold a value that the caller gave, or one that is computed from those alone.
+     */
+    boolean isCallers;
+
+    /** The texts of the calls that compute it so. */
+    final Set<String> computedBy = new HashSet<>();
 
     /** For the arguments of a combining call, its result, which is all that one of them reaches. */
     @Nullable Place result;
@@ -53,6 +68,10 @@ public final class GivenNumbers {
 
   private record Valued(Place attribute, Place value) {}
 
+  /** A call, or one way of a rule's parameter, which has no text. */
+  private record Derivation(List<Place> from, List<Place> to, @Nullable String call) {}
+
+  private final List<Derivation> derivations = new ArrayList<>();
   private final IdentityHashMap<Body, Map<Integer, Place>> variables = new IdentityHashMap<>();
   private final Map<Symbol, @Nullable Object> named = new HashMap<>();
   private final List<Place> numbers = new ArrayList<>();
@@ -85,7 +104,61 @@ public final class GivenNumbers {
         found.entities.add(found.place(program.body(), column.variable()));
       }
     }
+    found.derive();
     return found;
+  }
+
+  /**
+   * Returns a watch on the values that the query computes from the caller's alone.
+   *
+   * @param any takes each such value, and the entities of those that are taken for transactions
+   * @param entity takes those that may stand for entities, or hold some
+   */
+  public Watch watch(Schema schema, Consumer<Object> any, Consumer<Object> entity) {
+    Set<String> computing = calls(derivations.stream().flatMap(one -> one.to().stream()).toList());
+    Set<String> ofNumbers = calls(reached(numbers));
+    Set<String> ofEntities = calls(reached(entityPlaces(schema)));
+    return (call, result) -> {
+      if (computing.contains(call)) {
+        any.accept(result);
+      }
+      if (ofNumbers.contains(call)) {
+        List<Long> transactions = new ArrayList<>();
+        collect(result, transactions);
+        any.accept(transactions);
+      }
+      if (ofEntities.contains(call)) {
+        entity.accept(result);
+      }
+    };
+  }
+
+  private static Set<String> calls(Collection<Place> places) {
+    return places.stream().flatMap(place -> place.computedBy.stream()).collect(toSet());
+  }
+
+  /**
+   * Follows the caller's values forwards, through calls that take nothing else and through rules.
+   */
+  private void derive() {
+    Map<Place, List<Derivation>> takers = new HashMap<>();
+    derivations.forEach(one ->
+        one.from()
+            .forEach(place -> takers.computeIfAbsent(place, _ -> new ArrayList<>()).add(one)));
+    Deque<Derivation> left = new ArrayDeque<>(derivations);
+    for (Derivation next = left.poll(); next != null; next = left.poll()) {
+      if (next.from().stream().allMatch(place -> place.isCallers || !place.values.isEmpty())) {
+        for (Place place : next.to()) {
+          if (next.call() != null) {
+            place.computedBy.add(next.call());
+          }
+          if (!place.isCallers) {
+            place.isCallers = true;
+            left.addAll(takers.getOrDefault(place, List.of()));
+          }
+        }
+      }
+    }
   }
 
   /** Returns the entities of those that go into {@code t->tx}, or meet {@code tx->t}. */
@@ -97,6 +170,10 @@ public final class GivenNumbers {
 
   /** Returns the values that may stand for entities, or hold some. */
   public List<@Nullable Object> entities(Schema schema) {
+    return reaching(entityPlaces(schema));
+  }
+
+  private List<Place> entityPlaces(Schema schema) {
     List<Place> places = new ArrayList<>(entities);
     for (Valued pattern : valued) {
       List<@Nullable Object> names = reaching(List.of(pattern.attribute()));
@@ -104,7 +181,7 @@ public final class GivenNumbers {
         places.add(pattern.value());
       }
     }
-    return reaching(places);
+    return places;
   }
 
   private static boolean holdsRefs(Schema schema, @Nullable Object name) {
@@ -138,7 +215,11 @@ public final class GivenNumbers {
         case Clause.Use use -> {
           for (Body used : use.rule().bodies) {
             for (int i = 0; i < use.args().size(); i++) {
-              place(body, use.args().get(i)).link(place(used, used.head().get(i)));
+              Place argument = place(body, use.args().get(i));
+              Place parameter = place(used, used.head().get(i));
+              argument.link(parameter);
+              derivations.add(new Derivation(List.of(argument), List.of(parameter), null));
+              derivations.add(new Derivation(List.of(parameter), List.of(argument), null));
             }
           }
         }
@@ -181,7 +262,15 @@ public final class GivenNumbers {
       call.args().forEach(term -> in.link(place(body, term)));
     }
     if (call.binding() != null) {
-      call.binding().terms().forEach(term -> out.link(place(body, term)));
+      List<Place> bound = call.binding().terms().stream().map(term -> place(body, term)).toList();
+      bound.forEach(out::link);
+      List<Term> from = name.equals("get-else") ? List.of(call.args().getLast()) : call.args();
+      // What is only passed on has been found as it was given.
+      derivations.add(
+          new Derivation(
+              from.stream().map(term -> place(body, term)).toList(),
+              bound,
+              PASSING.contains(name) ? null : call.text()));
     }
     switch (name) {
       case "t->tx" -> numbers.add(in);
@@ -208,15 +297,18 @@ public final class GivenNumbers {
 
   private static List<@Nullable Object> reaching(List<Place> places) {
     List<@Nullable Object> values = new ArrayList<>();
+    reached(places).forEach(place -> values.addAll(place.values));
+    return values;
+  }
+
+  private static Set<Place> reached(List<Place> places) {
     Deque<Step> steps = new ArrayDeque<>();
     places.forEach(place -> steps.add(new Step(place, place)));
-    Set<Place> seen = new HashSet<>();
+    Set<Place> seen = new LinkedHashSet<>();
     Set<Step> taken = new HashSet<>();
     while (!steps.isEmpty()) {
       Step step = steps.remove();
-      if (seen.add(step.to())) {
-        values.addAll(step.to().values);
-      }
+      seen.add(step.to());
       for (Place place : step.onward()) {
         Step next = new Step(step.to(), place);
         // Turning back would lead from a combined value to its other parts.
@@ -225,7 +317,7 @@ public final class GivenNumbers {
         }
       }
     }
-    return values;
+    return seen;
   }
 
   private static void collect(@Nullable Object value, List<Long> entities) {

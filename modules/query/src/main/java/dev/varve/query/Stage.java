@@ -51,7 +51,9 @@ final class Stage implements Rows.Sink {
     }
 
     Plan forPart(Budget budget, Rows.Sink partEnd) {
-      Context own = new Context(context.named(), budget, context.steering(), context.bodies());
+      Context own =
+          new Context(
+              context.named(), budget, context.steering(), context.bodies(), context.watch());
       return new Plan(own, null, wanted, partEnd, false, null, Pulled.NOTHING, 0);
     }
 

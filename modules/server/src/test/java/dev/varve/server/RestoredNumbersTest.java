@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,42 @@ class RestoredNumbersTest {
     assertThat(http.post("query", lost + "}").outcome()).isEqualTo("410 lost-history");
     http.ok("query", lost + ", 'db': '" + varve.info().id() + "'}");
     http.ok("query", body.replace("T", "1").replace("E", "" + Ids.transaction(1)) + "}");
+  }
+
+  /** F is the first fork's own number, which is safe, and G the entity of that transaction. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ":where [(inc F) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]'",
+        ":in $ ?f :where [(+ ?f 2) ?t] [?tx :db/txAuthor ?a] [(tx->t ?tx) ?t]]', 'args': [F]",
+        ":where [(inc F) ?n] [?tx :db/txAuthor ?a] [(tx->t ?tx) ?t] [(> ?t ?n)]]'",
+        ":where [(inc G) ?tx] [?tx :db/txAuthor ?a]]'",
+        ":where [(t->tx F) ?x] [(inc ?x) ?tx] [?tx :db/txAuthor ?a]]'",
+        ":where [(range 2) [?i ...]] [(+ F ?i) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]'",
+        ":in $ ?s :where [(subs ?s 2) ?d] [(Long/parseLong ?d) ?n] [(inc ?n) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]', 'args': ['t=F']",
+        ":in $ % :where (after F ?t) [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]', 'args': ['[[(after ?n ?m) [(inc ?n) ?m]] [(after ?n ?m) [(dec ?n) ?m]]]']"
+      })
+  void soDoesOneThatItComputesFromTheCallers(String rest) {
+    String body = "{'query': '[:find ?a " + rest;
+    LongFunction<String> from =
+        number -> body.replace("F", "" + number).replace("G", "" + Ids.transaction(number));
+
+    assertThat(http.post("query", from.apply(lastSafe()) + "}").outcome())
+        .isEqualTo("410 lost-history");
+    http.ok("query", from.apply(lastSafe()) + ", 'db': '" + varve.info().id() + "'}");
+    http.ok("query", from.apply(lastSafe() - 2) + "}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[_ :is/long _ ?tx] [(tx->t ?tx) ?t] [(dec ?t) ?k] [(t->tx ?k) ?x] [?x :db/txAuthor]",
+        "[_ :is/long ?n ?tx] [(tx->t ?tx) ?k] [(inc F) ?most] [(< ?n ?most)]",
+        "[(range 2) [?i ...]] [(< ?i 1)] [(+ F ?i) ?k] [(t->tx ?k) ?x] [?x :db/txAuthor]"
+      })
+  void aQueryMayComputeFromThisHistoryAndComputeOtherNumbers(String clauses) {
+    http.ok(
+        "query", "{'query': '[:find ?k :where " + clauses.replace("F", "" + lastSafe()) + "]'}");
   }
 
   @Test
@@ -281,5 +318,9 @@ class RestoredNumbersTest {
     try (Subscription _ = varve.subscribe(after, first::complete)) {
       return first.join().bookmark();
     }
+  }
+
+  private static long lastSafe() {
+    return varve.info().forks().getFirst().t();
   }
 }
