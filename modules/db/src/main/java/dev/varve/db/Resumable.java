@@ -45,6 +45,9 @@ final class Resumable extends Datoms.Source {
   /** How many datoms have been given from there on. */
   private long given;
 
+  /** The last value given, unless that was large. */
+  private @Nullable Object lastV;
+
   private int stepsInTurn;
 
   /** Takes a scan that does not span the attributes of AEVT or AVET. */
@@ -98,11 +101,12 @@ final class Resumable extends Datoms.Source {
     if (isByEntity) {
       given = datom.e() == startE ? given : 0;
       startE = datom.e();
-    } else if (scan.index() == Index.AVET
-        && !isLarge
-        && (startV == null || Values.compare(startV, datom.v()) != 0)) {
-      given = 0;
-      startV = datom.v();
+    } else if (scan.index() == Index.AVET) {
+      if (!isLarge && lastV != null && Values.compare(lastV, datom.v()) != 0) {
+        given = 0;
+        startV = datom.v();
+      }
+      lastV = isLarge ? null : datom.v();
     }
     given++;
   }
