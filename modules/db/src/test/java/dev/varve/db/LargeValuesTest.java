@@ -24,6 +24,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import java.lang.ref.WeakReference;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -278,6 +279,12 @@ class LargeValuesTest {
             Pull.pull(
                 db, PullPattern.parse("[:party/name {[:claim/party :xform str] ...}]"), FOLDER))
         .hasMessageContaining("needs over 4 MiB");
+  }
+
+  @Test
+  void aLongDecimalIsSizedByItsDigits() {
+    BigDecimal number = new BigDecimal("7".repeat(1000));
+    assertThat(Views.heapBytes(number)).isGreaterThan(number.unscaledValue().toByteArray().length);
   }
 
   @Test

@@ -96,8 +96,12 @@ public final class Views {
     if (value instanceof Long) {
       return 16;
     }
-    if (value instanceof Instant || value instanceof BigDecimal) {
+    if (value instanceof Instant) {
       return 40;
+    }
+    if (value instanceof BigDecimal number) {
+      // Up to 18 digits fit the object itself.
+      return number.precision() <= 18 ? 40 : 96 + number.precision() / 2;
     }
     if (value instanceof Keyword keyword) {
       return 64 + keyword.text().length();
