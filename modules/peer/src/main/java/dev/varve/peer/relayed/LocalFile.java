@@ -32,7 +32,7 @@ final class LocalFile implements AutoCloseable {
   /** A relay that was left for a short stall is soon back, and its file is then used at once. */
   private static final int STEPS_KEPT_WHILE_AWAY = 3;
 
-  private record Opened(int place, FileReader reader) {}
+  record Opened(int place, FileReader reader) {}
 
   private final Host host;
   private final Relays relays;
@@ -145,7 +145,7 @@ final class LocalFile implements AutoCloseable {
     replace(null);
   }
 
-  private synchronized void replace(@Nullable Opened next) {
+  synchronized void replace(@Nullable Opened next) {
     Opened old = opened;
     opened = next;
     if (old != null) {

@@ -49,6 +49,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,7 @@ final class RelayedDb implements Backend {
   private final FifoCache<Scan, Estimate> estimates =
       new FifoCache<>(MOST_ESTIMATES, Estimate::weight, (_, _) -> {});
   private final Map<Key, CompletableFuture<Held>> underWay = new ConcurrentHashMap<>();
+  private final AtomicBoolean hearingFromFile = new AtomicBoolean();
   private final HeapBudget.Account heap;
   private volatile long heardNs;
   private volatile long schemaBytes;
@@ -141,20 +143,26 @@ final class RelayedDb implements Backend {
     progress.advance(state().view().position());
   }
 
-  /** Takes the news from the relay's file if it can, and tells whether the position has moved. */
+  /**
+   * Takes the news from the relay's file if it can, and tells whether the position has moved.
+   * Nobody waits for another who is doing so: on busy cores, a queue of cheap threads for a lock
+   * moves by one for each round of their scheduler, and would hold the follower too.
+   */
   boolean hearFromFile() {
     FileReader shared = file.reader();
-    if (shared == null) {
+    if (shared == null || !hearingFromFile.compareAndSet(false, true)) {
       return false;
     }
-    Position before = state().view().position();
-    synchronized (shared) {
+    try {
+      Position before = state().view().position();
       Heard heard = cache.heard(List.of());
       News news = shared.news(heard);
       if (news == null || !news.status().position().isAfter(before)) {
         return false;
       }
       cache.apply(heard, news);
+    } finally {
+      hearingFromFile.set(false);
     }
     progress.advance(state().view().position());
     return true;
