@@ -33,6 +33,7 @@ The first fix is gone, with its guess at variables, its refusal of values that w
 
 - Making the typed value given again (1e063e46). It could not serve rules that give stored values too, and caused C115.
 - Only waiting for the givers. The answers were right, but 3 of 147 generated queries multiplied a list with other rows, and two of those timed out.
+- The second fix at first let a page stop early on a proposed value, and failed on an argument of nil in a comparison. Both were found by reading, and have tests.
 
 ## Cost
 

@@ -195,6 +195,7 @@ record Given(
   private boolean isWrittenAs(Given other) {
     return kind != Kind.TUPLE
         && other.kind != Kind.TUPLE
+        && !(raw instanceof Nil || other.raw instanceof Nil)
         && typeOf(value) != typeOf(other.value)
         && Ordering.compare(raw, other.raw) == 0;
   }

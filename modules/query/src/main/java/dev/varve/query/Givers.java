@@ -37,7 +37,7 @@ final class Givers {
   }
 
   boolean anyIn(List<Clause> clauses) {
-    return clauses.stream().anyMatch(slots::containsKey);
+    return !slots.isEmpty() && clauses.stream().anyMatch(slots::containsKey);
   }
 
   /** Returns what a call or a rule has for a term, as the row is to hold it. */

@@ -183,13 +183,18 @@ final class Stage implements Rows.Sink {
   @Override
   public void accept(List<@Nullable Object[]> rows) {
     rowsIn += rows.size();
-    Page page = plan.page();
+    Page page = page();
     if (page != null && page.isKeyIn(bound) && page.saves(rows.size(), left)) {
       paged = true;
       page.feed(rows, this::run);
     } else {
       run(rows);
     }
+  }
+
+  /** A giver may yet put another value in the place of a page's key. */
+  private @Nullable Page page() {
+    return plan.page() == null || plan.context().givers().anyIn(left) ? null : plan.page();
   }
 
   private void run(List<@Nullable Object[]> rows) {
@@ -373,7 +378,7 @@ final class Stage implements Rows.Sink {
   /** Keeps only the steps that find a page's key for each row, if that lets the rest stop early. */
   private List<Planner.Option> forPage(
       List<Planner.Option> options, List<@Nullable Object[]> rows) {
-    Page page = plan.page();
+    Page page = page();
     if (page == null || page.isKeyIn(bound) || !page.saves(rows.size(), left)) {
       return options;
     }

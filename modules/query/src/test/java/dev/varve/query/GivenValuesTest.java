@@ -114,6 +114,9 @@ class GivenValuesTest {
           ?x :in $ % ?m :where [_ :claim/number ?n] [(+ ?n 2022) ?y] [(get ?m ?y 0) ?x] | {"2023" 2 "2024" 3 "else" 4} | [[0] [2] [3]]
           ?x :in $ % ?m :where [(get ?m "rates") ?r] [(inc 2022) ?y] [(get ?r ?y) ?x] [(contains? ?r ?y)] | {"rates" {"2023" 2}} | [[2]]
           ?x :in $ % ?m :where [(dec 0) ?y] [(get ?m ?y "other") ?x] | {1 "low" :else "high"} | [["other"]]
+          ?e :in $ % [?a ?b] :where [(= ?a ?b) ?e] | [nil "x"] | [[false]]
+          ?e :in $ % [?a ?b] :where [(= ?a ?b) ?e] | [[1] nil] | [[false]]
+          ?e :in $ % [?a ?b] :where [(= ?a ?b) ?e] | [#{1} 1] | [[false]]
           ?c :in $ % ?m :where [(dec 0) ?y] [(contains? ?m ?y) ?c] | [:else] | [[false]]
           ?n :in $ % $t :where [$t ?n ?k] [?c :claim/number ?n] [?c :claim/reserve ?r] (not [(= ?r ?k)]) | [[1 500] [2 71]] | [[2]]
           ?n (sum ?k) :in $ % $t :where [$t ?n ?k] [?c :claim/number ?n] [?c :claim/reserve ?r] [(> ?r ?k)] | [[1 5] [1 6] [2 71]] | [[1 11]]
@@ -296,17 +299,19 @@ class GivenValuesTest {
       delimiter = '|',
       textBlock =
           """
-          ?p :where [(identity ?p) [[?k]]] [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/status ?k])
+          ?p :where [(identity ?p) [[?k]]] [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/kind ?k])
           $t :where (or [$t ?k] [_ :claim/tags ?k]) [?c :claim/days 1] (or [?c :claim/label ?k] [?c :claim/status ?k])
           $t :where [$t ?k] [(range 400) [?n ...]] [?c :claim/number ?n] [?c :claim/days 1] [?c :claim/label ?k] [(str ?c) ?s] [(!= ?s ?k)]
           $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/days 1] [?c :claim/label ?l] [(str ?l) ?k]
           $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/label ?l] [(str ?l) ?k] [?c :claim/days ?d] [(pos? ?d)]
           """)
   void aListThatIsPassedOnIsJoinedAndNotMultiplied(String rest) {
+    desk.transact("[{:db/ident :claim/kind :db/valueType \"keyword\" :db/cardinality \"one\"}]");
     desk.transact(
         IntStream.range(10, 1010)
             .mapToObj(n ->
-                "{:claim/number %d :claim/label \"p%d\" :claim/days %d}".formatted(n, n, n % 2))
+                "{:claim/number %d :claim/kind :a :claim/label \"p%d\" :claim/days %d}"
+                    .formatted(n, n, n % 2))
             .collect(joining(" ", "[", "]")));
     List<List<String>> labels = IntStream.range(100, 400).mapToObj(n -> List.of("p" + n)).toList();
 
@@ -319,6 +324,21 @@ class GivenValuesTest {
 
     assertThat(Edn.print(answer.toList())).isEqualTo("[[150]]");
     assertThat(answer.plan()).noneMatch(step -> step.matches(".*[0-9]{5} rows"));
+  }
+
+  @Test
+  void aPageIsSortedByTheGivenValueAndNotByTheStoredOneThatItMatches() {
+    desk.transact(
+        IntStream.range(5, 60)
+            .mapToObj(
+                n -> "{:claim/number %d :claim/days %d :claim/label \"%d\"}".formatted(n, n, n))
+            .collect(joining(" ", "[", "]")));
+    String texts =
+        IntStream.range(5, 60).mapToObj(n -> "[\"" + n + "\"]").collect(joining(" ", "[", "]"));
+    String query = "?k :in $ % $t :where [$t ?k] [?c :claim/days ?k] [?c :claim/label ?k]";
+
+    assertThat(ask(desk.live.latest(), query + " :order-by [?k :desc] :limit 2", texts))
+        .isEqualTo("[[\"9\"] [\"8\"]]");
   }
 
   @Test
