@@ -43,6 +43,9 @@ final class Members {
   /** The start of the setting that names the node whose place a newcomer is taking. */
   private static final String REPLACES = "replaces.";
 
+  /** The start of the setting that marks a node which an unfinished addition has named. */
+  private static final String ADDING = "adding.";
+
   private static final String SPREAD =
       "Copy cluster.json to every host and application, for their next start.";
 
@@ -141,13 +144,19 @@ final class Members {
       @Mixin Newcomer newcomer,
       @Option(names = "--log", description = "Make it a member of the log group too.") boolean log)
       throws IOException, InterruptedException {
-    Cluster.Node node = ready(option.get(), newcomer, null);
-    try (Admin admin = Admin.of(option.get())) {
+    ClusterDir dir = option.get();
+    dir.nodes(Role.STORAGE).stream()
+        .filter(earlier -> dir.setting(ADDING + earlier.name()) != null && newcomer.mayBe(earlier))
+        .findFirst()
+        .ifPresent(earlier -> newcomer.name = earlier.name());
+    Cluster.Node node = ready(dir, newcomer, null);
+    try (Admin admin = Admin.of(dir)) {
       admin.keepers().add(node.name(), node.address());
       if (log) {
         admin.changeLog(null, node);
       }
     }
+    dir.set(ADDING + node.name(), null);
     Console.print(node.name() + " has joined");
     if (!Server.isLoopback(node.address())) {
       Console.note(SPREAD);
@@ -292,6 +301,9 @@ final class Members {
     try (LocalNodes local = new LocalNodes(dir)) {
       Cluster.Node node = listed(dir, newcomer, old);
       dir.set(REPLACES + node.name(), old == null ? null : old.name());
+      if (old != null || newcomer.name == null) {
+        dir.set(ADDING + node.name(), old == null ? true : null);
+      }
       if (Server.isLoopback(node.address())) {
         Start.start(dir, local, node);
       } else if (!new Client(dir).health(node).isUp()) {

@@ -1,0 +1,29 @@
+package dev.varve.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MembersTest {
+  @Test
+  void anAdditionThatWasCutShortGoesOnWithItsNode(@TempDir Path home) throws Exception {
+    Shell varve = new Shell(home);
+    try {
+      varve.ok("up", "--port", "0", "--storage", "1", "--transactors", "1", "--peers", "1");
+      // The node is listed, and cannot be started.
+      Path obstacle = Files.createDirectory(new ClusterDir(home.resolve("db")).log("storage-2"));
+      assertThat(varve.run("member add").status()).isOne();
+      Files.delete(obstacle);
+      assertThat(varve.ok("member add").out()).contains("storage-2 has joined");
+      assertThat(varve.ok("member add").out()).contains("storage-3 has joined");
+    } finally {
+      varve.run("down");
+    }
+  }
+}
