@@ -26,6 +26,9 @@ half of those cores, worklists timed out after each of four restarts.
 Tried and failed for that: 2 s of queries and pulls of the schema before the load, as a peer could make before it says that it is healthy. At 140 calls a second, 31, 331 and 60 of 700 calls then failed, against 273, 165 and 209 without. It
 cures nothing, and calls that wait for a peer to start would wait that much longer.
 
+HTTP calls on a starved peer also end late: up to 15 s after a limit of 3 s, in one record. By reading, a call's clock starts only when its network thread has read it, and that same thread answers short reads, keeps the
+call's time and writes its reply. So a timer elsewhere would not help. Nothing was tried.
+
 ## Cost
 
 On a machine where answers are late, replacing a frozen or cut-off writer takes up to 3.5 s longer. A killed one is replaced as fast as before.
