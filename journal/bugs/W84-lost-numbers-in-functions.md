@@ -21,24 +21,24 @@ that may have been lost once the function reads by it, or returns it as an entit
 The doubt stands before the encoded request and outside its digest, so a retry is recognised whichever release's peer sent it first, with `db` or without. No call of the protocol changes.
 A peer of an earlier release sends no doubt, and its calls go unchecked until it is upgraded.
 
-What a function compares or computes in its own code is found by experiment, since functions are pure. `Trial` runs the call on a `Renumbered` database, which has skipped the
-number or id, and on the real one with the fork's number, or an unused id, as the argument. An amount makes no difference to the first, and the function's own numbers make none to the second.
-If both change the outcome in the same way, or the argument moves a guard, the call is `lost-history`.
+Left: what a function compares or computes in its own code cannot be seen, as in a query (W13). So `[claim/undo claim 4]`, which retracts the notes whose `t` is 4, takes the new transaction 4 for the lost one.
 
-A text of digits alone counts as a number.
-
-Left: a number that the function takes out of other text, such as `v57`. Any text may encode any number, so there is no argument to replace, and the renumbered run alone cannot tell it from a number that the function stored itself. Also left are an id that it computes by arithmetic or compares with an attribute's, and any but the lowest 16 doubtful numbers of one call.
+No exact fix exists while arguments have no types. The writer sees only what a function reads and returns. One that keeps the notes whose `t` is its argument, and one that keeps those whose amount is, can read the same facts and return the same
+operations, and only the first must be refused. Refusing both refuses most amounts for good. Functions would have to declare which arguments are transactions or entities, and today's do not.
 
 ## Tried and failed
 
-By reading only: the peer could refuse every argument that equals such an id, but amounts do, and in Java a plain write has no `db`. The renumbered run alone would refuse a sound function
-that takes an amount, and also stores a transaction's number or puts one into text.
+By reading only: the peer could refuse every argument that equals such an id, but amounts do, and in Java a plain write has no `db`.
+
+An experiment was built, and taken out again. It ran each doubted call twice more: on a view of the database that had skipped the number, and on the real one with the fork's number as the argument. It refused the call if both changed the outcome alike, or if the argument moved a guard.
+That caught tests of order, of a version and of an id. But a model that tested it broke it both ways. `claim/undo` still went through if the fork's own transaction had touched the claim, since the two runs then differ. And a sound function that picks its guard by a claim's number was refused for good.
+The renumbered run alone would refuse any function that stores a transaction's number, or puts one into text.
 
 ## Cost
 
 Such a request is 20 bytes longer, and a transactor of an earlier release refuses it. Transactors are upgraded before peers anyway. An amount is refused too if it equals
-a doubtful id or number that the function uses of its own accord. Such a call runs twice if any of its numbers lies past the fork, and twice more for each of those if it uses transactions' numbers itself. All runs share the 30 s. Speed was not measured.
+a doubtful id or number that the function uses of its own accord. Speed was not measured.
 
 ## Tests
 
-`RestoredIdentsTest`, `DoubtTest`. `aFunctionNeedsItForANumberWithinText` is expected to fail.
+`RestoredIdentsTest`, `DoubtTest`. `aFunctionNeedsItForANumberThatItOnlyCompares` is expected to fail.

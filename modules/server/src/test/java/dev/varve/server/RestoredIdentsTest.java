@@ -48,7 +48,7 @@ public class RestoredIdentsTest {
 
     @Override
     public List<?> apply(Db before, List<?> arguments) {
-      long given = Long.parseLong(arguments.get(1).toString().replace("v", ""));
+      long given = (Long) arguments.get(1);
       long own = before.resolve(Keyword.of("code/a"));
       return switch ((String) arguments.getFirst()) {
         case "guard" -> List.of(List.of("db/unchangedSince", own, given));
@@ -57,37 +57,13 @@ public class RestoredIdentsTest {
         case "scan" ->
             List.of(Map.of("x/rate", before.scan(Scan.refsTo(given, Scan.ANY)).next().t()));
         case "call" -> List.of(List.of("x/setRate", given, 4));
-        case "order" -> unless(before.facts(own).stream().anyMatch(fact -> fact.t() > given));
-        case "version" -> unless(before.t() != given);
-        case "age" -> List.of(Map.of("x/rate", before.t() - given));
-        case "nextGuard" -> List.of(List.of("db/unchangedSince", own, given + 1));
-        case "sameId" -> unless(own != given);
-        case "ident" -> List.of(Map.of("db/doc", "is " + before.schema().ident(given)));
-        case "stamp" ->
-            List.of(
-                Map.of("x/rate", given, "x/sums", before.t(), "db/doc", "after " + before.t()),
-                Map.of("x/rate", before.asOf(before.t() - 1).facts(128).size()));
-        case "stored" -> {
-          // Its own record of a transaction's number, beside an amount.
-          long noted =
-              (Long)
-                  before
-                      .facts(
-                          before.resolve(Keyword.of("code/noted")), before.attribute("x/rate").id())
-                      .getFirst()
-                      .v();
-          unless(before.facts(own).getFirst().t() > noted);
-          yield List.of(Map.of("x/rate", given));
-        }
+        case "undo" ->
+            before.facts(own, before.attribute("db/doc").id()).stream()
+                .filter(fact -> fact.t() == given)
+                .map(fact -> List.of("db/retract", own, "db/doc", fact.v()))
+                .toList();
         default -> List.of(List.of("db/unchangedSince", own, before.t()));
       };
-    }
-
-    private static List<?> unless(boolean changed) {
-      if (changed) {
-        throw new IllegalStateException("it has changed");
-      }
-      return List.of();
     }
   }
 
@@ -162,8 +138,6 @@ public class RestoredIdentsTest {
         "transact 'data': [['x/use', 'facts', #E]]",
         "transact 'data': [['x/use', 'scan', #E]]",
         "transact 'data': [['x/use', 'call', #E]]",
-        "transact 'data': [['x/use', 'sameId', #E]]",
-        "transact 'data': [['x/use', 'ident', #E]]",
         "pull 'entity': 1, 'pattern': ['*'], 'with': [['x/setRate', #E, 6]]",
         "transact 'data': [{'x/pairs': [1, #E]}]",
         "transact 'data': [{'x/pairs': [[1, #E]]}]"
@@ -221,33 +195,12 @@ public class RestoredIdentsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"order", "version", "age", "nextGuard"})
-  void aFunctionNeedsItForANumberThatItComparesOrComputesWith(String use) {
-    long t = varve.db().t() - (use.equals("nextGuard") ? 1 : 0);
-    String call = "{'data': [['x/use', '%s', %d]]".formatted(use, t);
-    assertThat(http.post("transact", call + "}").outcome()).isEqualTo("410 lost-history");
-    http.ok("transact", call + ", 'db': '" + varve.info().id() + "'}");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"stamp", "stored", "own"})
-  void anAmountBesideNumbersOfItsOwnDoesNot(String use) {
-    varve.transact("[{:db/ident :code/noted :x/rate %d}]".formatted(varve.db().t()));
-    http.ok("transact", "{'data': [['x/use', '%s', 1000000]]}".formatted(use));
-  }
-
   @Test
-  void aFunctionNeedsItForANumberAsText() {
-    String call = "{'data': [['x/use', 'version', '%d']]}".formatted(varve.db().t());
-    assertThat(http.post("transact", call).outcome()).isEqualTo("410 lost-history");
-  }
-
-  @Test
-  @ExpectedToFail("W84: a lost number that a function takes out of other text means the new one")
-  void aFunctionNeedsItForANumberWithinText() {
-    String call = "{'data': [['x/use', 'version', 'v%d']]}".formatted(varve.db().t());
-    assertThat(http.post("transact", call).outcome()).isEqualTo("410 lost-history");
+  @ExpectedToFail("W84: a lost number that a function only compares means the new one")
+  void aFunctionNeedsItForANumberThatItOnlyCompares() {
+    long t = varve.transact("[[:db/add :code/a :db/doc \"after the fork\"]]").t();
+    assertThat(http.post("transact", "{'data': [['x/use', 'undo', " + t + "]]}").outcome())
+        .isEqualTo("410 lost-history");
   }
 
   @Test

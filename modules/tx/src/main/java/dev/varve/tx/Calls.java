@@ -43,7 +43,7 @@ final class Calls {
   }
 
   /** Checks reads and results against a caller's arguments, from now on. */
-  void doubt(@Nullable DoubtedCall call) {
+  void doubt(DoubtedCall call) {
     doubted = call;
   }
 

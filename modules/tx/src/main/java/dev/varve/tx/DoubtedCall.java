@@ -11,7 +11,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * once the function, or one that it calls, takes it for an entity or a transaction.
  */
 final class DoubtedCall {
-  /** A client that fears for long numbers sends them as text. */
-  private static final Pattern DIGITS = Pattern.compile("[1-9]\\d{0,17}");
-
   private final Doubt doubt;
   private final Set<Long> given;
   private final NamedIds ids;
@@ -47,7 +43,6 @@ final class DoubtedCall {
   static Stream<Long> numbersIn(@Nullable Object data) {
     return switch (data) {
       case Number number -> Stream.of(number.longValue());
-      case String text when DIGITS.matcher(text).matches() -> Stream.of(Long.valueOf(text));
       case Collection<?> items -> items.stream().flatMap(DoubtedCall::numbersIn);
       case Map<?, ?> map -> Stream.concat(numbersIn(map.keySet()), numbersIn(map.values()));
       case null, default -> Stream.empty();

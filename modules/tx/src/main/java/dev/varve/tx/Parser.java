@@ -11,7 +11,6 @@ import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.ValueType;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +44,6 @@ final class Parser {
   private final Plan plan;
   private final ValueReader reader;
   private @Nullable Doubt doubt;
-
-  /** What a doubted call, and the calls that it led to, have returned. */
-  private final List<Object> results = new ArrayList<>(0);
-
   private int callDepth;
   private int calls;
 
@@ -159,15 +154,8 @@ final class Parser {
     }
     List<Object> result = caller.extensions().call(caller, db, op, place);
     caller.checkResult(result);
-    if (doubt != null) {
-      results.add(result);
-    }
     operations(result, place.reading());
-    if (--callDepth == 0 && doubt != null) {
-      caller.doubt(null);
-      new Trial(doubt, caller, db, op, place, results).run();
-      results.clear();
-    }
+    callDepth--;
   }
 
   private Ref map(Map<?, ?> map, Place place) {
