@@ -16,7 +16,7 @@ Functions shared the transactor's heap, and nodes run with `-XX:+ExitOnOutOfMemo
 
 A node that the `varve` command runs, transactor or peer, starts a second JVM if it has functions or predicates, and runs them there. Their reads come back over that process's pipes, to the same watched database as before. The node keeps its flag, so it is never half alive.
 
-When that process ends, every call that it had runs again in another, one at a time. Only one that fills that heap too is refused, as `too-large`. A call that outlasts its 30 s ends the process as well, which gets rid of the loops that C10 could only leave running. So does `System.exit` in a function, which is `overloaded`.
+When that process ends, two of its calls run again, each in a process of its own, and the rest are `overloaded` (C132). Only one that fills its own heap too is `too-large`. A process whose call has outlasted its 30 s is replaced, which gets rid of the loops that C10 could only leave running. `System.exit` in a function is `overloaded`.
 
 An embedded database and a peer inside an application still run functions in the application's JVM, whose heap and flags are its own.
 

@@ -24,12 +24,12 @@ final class Extensions {
   private final Map<String, AttributePredicate> attributePredicates =
       load(AttributePredicate.class, AttributePredicate::name);
 
+  private final @Nullable Isolation apart = isolation;
   private final Consumer<String> missing;
 
   /** Takes what hears of a name that a request needs and that is not here. It may throw. */
   Extensions(Consumer<String> missing) {
     this.missing = missing;
-    Isolation apart = isolation;
     if (apart != null) {
       functions.replaceAll((name, _) -> apart.function(name));
       entityPredicates.replaceAll((name, _) -> apart.entityPredicate(name));
@@ -56,6 +56,10 @@ final class Extensions {
           List<?> result = function.apply(calls.watched(db), call.subList(1, call.size()));
           return EncodedRequest.of(TxRequest.of(result)).decode().data();
         });
+  }
+
+  boolean wereDisturbed() {
+    return apart != null && apart.wasDisturbed();
   }
 
   /** Lists them all, sorted. */

@@ -23,6 +23,12 @@ public interface Isolation {
     Extensions.isolation = isolation;
   }
 
+  /**
+   * Tells whether a call that has just run out of time may have lost some of it through no fault of
+   * its own.
+   */
+  boolean wasDisturbed();
+
   TxFunction function(String name);
 
   EntityPredicate entityPredicate(String name);

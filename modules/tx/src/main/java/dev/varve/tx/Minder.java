@@ -101,6 +101,11 @@ final class Minder {
     }
     waiter.awaitAtMost(Limits.CALL_TIME.minus(SLOW), done);
     if (!done.isDone()) {
+      if (extensions.wereDisturbed()) {
+        throw new VarveException(
+            ErrorCode.OVERLOADED,
+            "its functions or predicates ran out of time while their process was paused or replaced");
+      }
       Calls.Current last = calls.current();
       throw new VarveException(
           ErrorCode.TOO_LARGE,

@@ -3,11 +3,13 @@ package dev.varve.node.functions;
 import dev.varve.db.Allowance;
 import dev.varve.db.Db;
 import dev.varve.model.Attribute;
+import dev.varve.model.Coercion;
 import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
 import dev.varve.node.functions.Wire.DbMethod;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.EncodedRequest;
@@ -77,12 +79,19 @@ final class RemoteDb implements Db {
   }
 
   @Override
-  public long resolve(Object entity) {
+  public long resolve(@Nullable Object entity) {
+    if (entity == null) {
+      throw VarveException.invalid("null is not an entity");
+    }
     return (Long) valueIn(ask(DbMethod.RESOLVE, entity));
   }
 
   @Override
-  public @Nullable Object coerce(Attribute attribute, Object given) {
+  public @Nullable Object coerce(Attribute attribute, @Nullable Object given) {
+    if (given == null) {
+      // A request's arguments may hold it, and no type takes it.
+      return Coercion.to(attribute.type(), null);
+    }
     return ((Wire.Value) ask(new Wire.Coerce(attribute, EncodedRequest.canonical(given)))).value();
   }
 

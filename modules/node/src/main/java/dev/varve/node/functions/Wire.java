@@ -3,6 +3,7 @@ package dev.varve.node.functions;
 import dev.varve.model.Attribute;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
@@ -15,6 +16,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +50,11 @@ final class Wire {
   record Failed(Refusal refusal) implements Body {
     /** What is no error of Varve's becomes the conflict that a call's refusal would make of it. */
     static Failed of(Throwable thrown) {
-      return thrown instanceof VarveException e ? new Failed(Refusal.of(e)) : inWords(thrown);
+      return switch (thrown) {
+        case VarveException e -> new Failed(Refusal.of(e));
+        case OutOfMemoryError e -> of(new VarveException(ErrorCode.OVERLOADED, "it met " + e));
+        default -> inWords(thrown);
+      };
     }
 
     static Failed inWords(Throwable thrown) {
@@ -118,6 +124,9 @@ final class Wire {
     IDENT,
     WAS_EVER_NAMED
   }
+
+  /** A worker sends a message for call 0 this often, to show that it runs. */
+  static final Duration BEAT = Duration.ofMillis(250);
 
   static final Codec<Body> BODIES = Codec.of(Body.class);
   private static final Codec<Message> CODEC = Codec.of(Message.class);

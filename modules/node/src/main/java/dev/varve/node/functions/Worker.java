@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -81,6 +82,7 @@ public final class Worker {
     Wire wire = new Wire(System.in, new FileOutputStream(FileDescriptor.out));
     System.setIn(InputStream.nullInputStream());
     System.setOut(System.err);
+    Thread.ofPlatform().name("beat").daemon().start(() -> beat(wire));
     try {
       new Worker(wire).serve();
     } catch (IOException _) {
@@ -89,6 +91,13 @@ public final class Worker {
       System.err.println("The process for transaction functions has failed: " + e);
     } finally {
       Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private static void beat(Wire wire) {
+    while (true) {
+      wire.send(0, new Wire.Value(null));
+      LockSupport.parkNanos(Wire.BEAT.toNanos());
     }
   }
 

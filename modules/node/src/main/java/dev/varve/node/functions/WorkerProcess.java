@@ -6,13 +6,17 @@ import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,19 +29,29 @@ final class WorkerProcess {
   private static final Pattern INHERITED =
       Pattern.compile("-D(?!com\\.sun\\.management).*|--(add|enable)-.*|-[ed]a(:.*)?");
 
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
+  private static final Duration LONGEST_START = Duration.ofSeconds(20);
+
   private final Process process;
+  private final Runnable disturbed;
   private final Wire wire;
   private final Habits habits = new Habits();
   private final AtomicLong calls = new AtomicLong();
   private final Map<Long, CompletableFuture<Wire.Body>> waiting = new ConcurrentHashMap<>();
   private volatile Wire.@Nullable Ended ended;
+  private volatile boolean retired;
+  private volatile long heardNs = System.nanoTime();
+  private volatile boolean hasSpoken;
 
-  private WorkerProcess(Process process) {
+  private WorkerProcess(Process process, Runnable disturbed) {
+    this.disturbed = disturbed;
     this.process = process;
     this.wire = new Wire(process.getInputStream(), process.getOutputStream());
   }
 
-  static WorkerProcess start(long heapBytes) {
+  /** Takes what hears that the process has been silent. */
+  static WorkerProcess start(long heapBytes, Runnable disturbed) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
@@ -61,9 +75,11 @@ final class WorkerProcess {
         .environment()
         .keySet()
         .removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
+    builder.environment().putIfAbsent("VARVE_LOG", "INFO");
     try {
-      WorkerProcess worker = new WorkerProcess(builder.start());
+      WorkerProcess worker = new WorkerProcess(builder.start(), disturbed);
       Thread.ofPlatform().name("function-replies").daemon().start(worker::listen);
+      Thread.ofPlatform().name("function-watch").daemon().start(worker::watch);
       return worker;
     } catch (IOException e) {
       throw new VarveException(
@@ -71,8 +87,14 @@ final class WorkerProcess {
     }
   }
 
-  boolean hasEnded() {
-    return ended != null;
+  /** One that has a call which never returned takes no more, and ends with the last of the rest. */
+  boolean takesCalls() {
+    return ended == null && !retired;
+  }
+
+  /** Tells whether it is paused, or is collecting a heap that some call has filled. */
+  boolean isSilent() {
+    return System.nanoTime() - heardNs > SILENCE.toNanos();
   }
 
   void kill() {
@@ -80,52 +102,65 @@ final class WorkerProcess {
     process.toHandle().destroyForcibly();
   }
 
-  /**
-   * Returns a call's value, its failure, or the end of this process, which comes about if the call
-   * outlasts its deadline. Blocks.
-   */
+  /** Returns a call's value, its failure, or the end of this process. Blocks. */
   Wire.Body call(Wire.Request request, @Nullable Db db, long deadlineNs) {
     long call = calls.incrementAndGet();
-    CompletableFuture<Boolean> returned = new CompletableFuture<>();
-    returned
-        .completeOnTimeout(false, deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)
-        .thenAccept(inTime -> {
-          if (!inTime) {
-            kill();
-          }
-        });
     try {
       if (db == null) {
-        return exchange(call, new Wire.Start(request, 0, List.of()));
+        return exchange(call, new Wire.Start(request, 0, List.of()), deadlineNs);
       }
       Habits.Run run = habits.new Run(request, new Answers(db));
-      Wire.Body heard = exchange(call, new Wire.Start(request, db.t(), run.foresee()));
+      Wire.Body heard = exchange(call, new Wire.Start(request, db.t(), run.foresee()), deadlineNs);
       while (heard instanceof Wire.Read read) {
-        heard = exchange(call, run.answer(read));
+        heard = exchange(call, run.answer(read), deadlineNs);
       }
       run.end();
       return heard;
     } finally {
-      returned.complete(true);
       waiting.remove(call);
     }
   }
 
-  private Wire.Body exchange(long call, Wire.Body said) {
+  private Wire.Body exchange(long call, Wire.Body said, long deadlineNs) {
     CompletableFuture<Wire.Body> heard = new CompletableFuture<>();
     waiting.put(call, heard);
     Wire.Ended end = ended;
     if (end != null) {
       return end;
     }
-    wire.send(call, said);
-    return heard.join();
+    try {
+      if (deadlineNs - System.nanoTime() > 0) {
+        wire.send(call, said);
+      }
+      return heard.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException | ExecutionException | InterruptedException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      retired = true;
+      throw new VarveException(ErrorCode.OVERLOADED, "it has been given up");
+    }
+  }
+
+  private void watch() {
+    while (ended == null) {
+      Duration patience = hasSpoken ? LONGEST_SILENCE : LONGEST_START;
+      if (System.nanoTime() - heardNs > patience.toNanos() || (retired && waiting.isEmpty())) {
+        kill();
+      }
+      LockSupport.parkNanos(Wire.BEAT.toNanos());
+    }
   }
 
   private void listen() {
     try {
       while (true) {
         Wire.Message message = wire.receive();
+        if (isSilent()) {
+          disturbed.run();
+        }
+        heardNs = System.nanoTime();
+        hasSpoken = true;
         CompletableFuture<Wire.Body> heard = waiting.get(message.call());
         if (heard != null) {
           heard.complete(message.body());

@@ -11,7 +11,7 @@ import dev.varve.tx.Limits;
 import dev.varve.tx.TxFunction;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
  * Runs functions and predicates in one {@link Worker}, so that none can fill its node's heap, or
  * keep one of its threads for ever. Thread-safe.
  *
- * <p>When that process ends, nothing says which call was at fault. So each that it had runs again
- * in a second, one at a time, and only a call that ends that one too is refused.
+ * <p>When that process ends, nothing says which call was at fault. So a few of those that it had
+ * run again, each in a process of its own, and only one that fills that heap too is refused for
+ * good. The rest are {@code OVERLOADED}. No call ever waits for another.
  */
 public final class Workers implements Isolation, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
@@ -32,29 +33,12 @@ public final class Workers implements Isolation, AutoCloseable {
   /** Its transaction has been refused by then. */
   private static final Duration LONGEST_CALL = Limits.CALL_TIME.plusSeconds(2);
 
-  /** Starts a worker whenever it has none. */
-  private final class Place {
-    private @Nullable WorkerProcess worker;
-
-    synchronized WorkerProcess worker() {
-      if (worker == null || worker.hasEnded()) {
-        worker = WorkerProcess.start(heapBytes);
-      }
-      return worker;
-    }
-
-    synchronized void vacate() {
-      if (worker != null) {
-        worker.kill();
-        worker = null;
-      }
-    }
-  }
+  private static final int MOST_ALONE = 2;
 
   private final long heapBytes;
-  private final Place shared = new Place();
-  private final Place solitary = new Place();
-  private final ReentrantLock turn = new ReentrantLock(true);
+  private final Semaphore alone = new Semaphore(MOST_ALONE);
+  private volatile @Nullable WorkerProcess shared;
+  private volatile long disturbedNs = System.nanoTime() - Limits.CALL_TIME.toNanos();
 
   /** Starts no process until there is a function or a predicate. */
   public Workers() {
@@ -70,7 +54,7 @@ public final class Workers implements Isolation, AutoCloseable {
 
   @Override
   public TxFunction function(String name) {
-    shared.worker();
+    shared();
     return new TxFunction() {
       @Override
       public String name() {
@@ -87,7 +71,7 @@ public final class Workers implements Isolation, AutoCloseable {
 
   @Override
   public EntityPredicate entityPredicate(String name) {
-    shared.worker();
+    shared();
     return new EntityPredicate() {
       @Override
       public String name() {
@@ -103,7 +87,7 @@ public final class Workers implements Isolation, AutoCloseable {
 
   @Override
   public Batched attributePredicate(String name) {
-    shared.worker();
+    shared();
     return new Batched() {
       @Override
       public String name() {
@@ -123,17 +107,40 @@ public final class Workers implements Isolation, AutoCloseable {
   }
 
   @Override
-  public void close() {
-    shared.vacate();
-    solitary.vacate();
+  public boolean wasDisturbed() {
+    WorkerProcess worker = shared;
+    return System.nanoTime() - disturbedNs < Limits.CALL_TIME.toNanos()
+        || (worker != null && worker.takesCalls() && worker.isSilent());
+  }
+
+  @Override
+  public synchronized void close() {
+    WorkerProcess worker = shared;
+    if (worker != null) {
+      worker.kill();
+    }
+  }
+
+  private synchronized WorkerProcess shared() {
+    WorkerProcess worker = shared;
+    if (worker == null || !worker.takesCalls()) {
+      worker = WorkerProcess.start(heapBytes, this::disturbed);
+      shared = worker;
+    }
+    return worker;
+  }
+
+  private void disturbed() {
+    disturbedNs = System.nanoTime();
   }
 
   private Object call(Wire.Kind kind, String name, @Nullable Db db, Object argument) {
     Wire.Request request = new Wire.Request(kind, name, argument);
     long deadlineNs = System.nanoTime() + LONGEST_CALL.toNanos();
-    Wire.Body outcome = shared.worker().call(request, db, deadlineNs);
+    Wire.Body outcome = shared().call(request, db, deadlineNs);
     if (outcome instanceof Wire.Ended(int status)) {
       LOG.warn("The process for functions ended with status {} while {} ran", status, name);
+      disturbed();
       outcome = alone(request, db, deadlineNs);
     }
     return switch (outcome) {
@@ -147,17 +154,18 @@ public final class Workers implements Isolation, AutoCloseable {
   }
 
   private Wire.Body alone(Wire.Request request, @Nullable Db db, long deadlineNs) {
-    turn.lock();
+    if (!alone.tryAcquire()) {
+      throw new VarveException(ErrorCode.OVERLOADED, "the process that ran it has ended");
+    }
     try {
-      if (System.nanoTime() - deadlineNs >= 0) {
-        throw new VarveException(ErrorCode.OVERLOADED, "it had no time left to run again");
+      WorkerProcess own = WorkerProcess.start(heapBytes, this::disturbed);
+      try {
+        return own.call(request, db, deadlineNs);
+      } finally {
+        own.kill();
       }
-      return solitary.worker().call(request, db, deadlineNs);
     } finally {
-      if (!turn.hasQueuedThreads()) {
-        solitary.vacate();
-      }
-      turn.unlock();
+      alone.release();
     }
   }
 }

@@ -21,6 +21,8 @@ import dev.varve.tx.EntityPredicate;
 import dev.varve.tx.Isolation;
 import dev.varve.tx.TxFunction;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,6 +68,9 @@ public class WorkersTest {
                         .facts(before.resolve(":x/valid"), before.attribute("db/doc").id())
                         .getFirst()
                         .v();
+            case "loop" -> loop(Path.of((String) arguments.getLast()));
+            case "null" -> "" + before.coerce(before.attribute("x/number"), null);
+            case "memory" -> throw new OutOfMemoryError("no buffer");
             case "throw" -> throw new IllegalStateException("no");
             case "wait" -> waitOnce(Path.of((String) arguments.getLast()));
             default -> readAll(before);
@@ -95,6 +100,19 @@ public class WorkersTest {
       while (true) {
         LockSupport.park();
       }
+    }
+
+    /** Leaves a file for each run, and returns once there is one named "end". */
+    private static String loop(Path folder) {
+      try {
+        Files.createTempFile(folder, "run", "");
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      while (!Files.exists(folder.resolve("end"))) {
+        LockSupport.parkNanos(10_000_000);
+      }
+      return "ended";
     }
 
     private static String readAll(Db db) {
@@ -168,6 +186,52 @@ public class WorkersTest {
   }
 
   @Test
+  void noCallWaitsForALoopThatRunsAgain(@TempDir Path runs) throws Exception {
+    CompletableFuture<String> looping = loop(runs);
+    awaitRuns(runs, 1);
+    assertThatThrownBy(() -> call(apart, "array")).hasMessageContaining("needs more than");
+    awaitRuns(runs, 2);
+
+    assertThatThrownBy(() -> call(apart, "array")).hasMessageContaining("needs more than");
+    assertThat(looping).isNotDone();
+    assertThat(WORKERS.wasDisturbed()).isTrue();
+    Files.createFile(runs.resolve("end"));
+    assertThat(looping.join()).isEqualTo("ended");
+  }
+
+  @Test
+  void aCallThatIsGivenUpLeavesItsNeighboursRunning(@TempDir Path stuck, @TempDir Path sound)
+      throws Exception {
+    WorkerProcess worker = WorkerProcess.start(64 << 20, () -> {});
+    try {
+      Db db =
+          (Db)
+              Proxy.newProxyInstance(
+                  Db.class.getClassLoader(), new Class<?>[] {Db.class}, (_, _, _) -> 0L);
+      CompletableFuture<Wire.Body> neighbour =
+          CompletableFuture.supplyAsync(
+              () -> worker.call(looping(sound), db, System.nanoTime() + 60_000_000_000L),
+              Thread::startVirtualThread);
+      awaitRuns(sound, 1);
+      assertThatThrownBy(() -> worker.call(looping(stuck), db, System.nanoTime() + 100_000_000))
+          .hasMessageContaining("given up");
+      assertThat(worker.takesCalls()).isFalse();
+      Thread.sleep(3 * Wire.BEAT.toMillis());
+      Files.createFile(sound.resolve("end"));
+      assertThat(neighbour.join()).isInstanceOf(Wire.Value.class);
+    } finally {
+      worker.kill();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"null, INVALID", "memory, OVERLOADED"})
+  void aFailureHasTheCodeThatItWouldInTheNode(String how, ErrorCode code) {
+    assertThatThrownBy(() -> call(apart, how))
+        .isInstanceOfSatisfying(VarveException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+
+  @Test
   void aFunctionReadsWhatItWouldInTheNode() {
     Isolation.use(null);
     try (Connection within = open("within")) {
@@ -203,6 +267,22 @@ public class WorkersTest {
       transact(apart, Edn.parseAll(request.formatted("good")));
       assertThatThrownBy(() -> transact(apart, Edn.parseAll(request.formatted("bad"))))
           .hasMessageContaining("fails test/probe");
+    }
+  }
+
+  private static CompletableFuture<String> loop(Path runs) {
+    return CompletableFuture.supplyAsync(
+        () -> call(apart, "loop", runs.toString()), Thread::startVirtualThread);
+  }
+
+  private static Wire.Request looping(Path runs) {
+    return new Wire.Request(Wire.Kind.FUNCTION, "test/probe", List.of("loop", runs.toString()));
+  }
+
+  private static void awaitRuns(Path runs, int count) throws InterruptedException {
+    for (int tries = 0; runs.toFile().list().length < count; tries++) {
+      assertThat(tries).isLessThan(3000);
+      Thread.sleep(10);
     }
   }
 
