@@ -10,17 +10,32 @@ import org.jspecify.annotations.Nullable;
 final class Cut {
   private final Db later;
   private final long instantMicros;
+  private final boolean newest;
   private volatile @Nullable Db known;
 
   Cut(Db db) {
-    this(db, 0);
-    known = db;
+    this(db, 0, db, false);
   }
 
   /** Takes a value in which the date is settled. */
   Cut(Db later, long instantMicros) {
+    this(later, instantMicros, null, false);
+  }
+
+  private Cut(Db later, long instantMicros, @Nullable Db known, boolean newest) {
     this.later = later;
     this.instantMicros = instantMicros;
+    this.known = known;
+    this.newest = newest;
+  }
+
+  /** Takes a value that ends where the peer happened to be, and not where its caller said. */
+  static Cut newest(Db db) {
+    return new Cut(db, 0, db, true);
+  }
+
+  boolean isNewest() {
+    return newest;
   }
 
   boolean isKnown() {

@@ -117,7 +117,7 @@ final class PeerDatabase implements Database {
         shared,
         TimeLimit.usual(shared.host()),
         new Follower.View(db, view.position()),
-        new Cut(db),
+        Cut.newest(db),
         NOT_SINCE,
         false);
   }
@@ -406,6 +406,11 @@ final class PeerDatabase implements Database {
   PeerDatabase at(Cursor cursor) {
     long t = numbering().checked(cursor.t(), cursor.database());
     Db db = db();
+    if (t > db.t() && !cut.isNewest() && !cursor.unsaved()) {
+      throw VarveException.invalid(
+          "the cursor keeps the basis t = %d, which is later than asOf (t = %d): start again without it"
+              .formatted(t, db.t()));
+    }
     Basis reaching =
         Basis.NEWEST
             .atLeast(numbering().bookmark(t))

@@ -194,7 +194,9 @@ final class Request {
   @Nullable Object moment(String name) {
     return switch (whole(fields.get(name))) {
       case null -> null;
-      case Long t when t >= 0 -> Ids.number(t);
+      // The largest long means "no end". A date in nanoseconds must not pass for that.
+      case Long t when t >= 0 && (Ids.isPossible(Ids.number(t)) || t == Long.MAX_VALUE) ->
+          Ids.number(t);
       case Instant instant -> instant;
       // No transaction falls between two microseconds, so finer digits change no answer.
       case String text ->

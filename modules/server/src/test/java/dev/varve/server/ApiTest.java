@@ -10,6 +10,7 @@ import dev.varve.server.TestServer.Answer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -227,6 +228,23 @@ class ApiTest {
   }
 
   @Test
+  void aCursorShowsNothingThatIsLaterThanAsOf() {
+    long t = (Long) commit("{'claim/number': 'C-60', 'claim/count': 1}").at("t");
+    commit("{'claim/number': 'C-60', 'claim/count': 2}, {'claim/number': 'C-61'}");
+    Map.of(
+            "history", "'entity': ['claim/number', 'C-60']",
+            "query", "'query': '[:find ?n :where [_ :claim/number ?n]]'")
+        .forEach((call, fields) -> {
+          Object next = http.ok(call, "{%s, 'limit': 1}".formatted(fields)).at("next");
+          String rest = "{%s, 'cursor': '%s', 'asOf': %%d}".formatted(fields, next);
+          assertThat(http.ok(call, rest.formatted(t + 1)).at("t")).isEqualTo(t + 1);
+          Answer earlier = http.post(call, rest.formatted(t));
+          assertThat(earlier.outcome()).isEqualTo("400 invalid");
+          assertThat(earlier.text()).contains("later than asOf");
+        });
+  }
+
+  @Test
   void pagesTheLog() {
     commit("");
     Answer page = http.get("/v1/log?from=1&to=3&limit=2");
@@ -241,7 +259,13 @@ class ApiTest {
     assertThat(http.get("/v1/log?to=2000-01-01T00:00:00+01:00").at("t")).isEqualTo(0L);
     assertThat(http.get("/v1/log?to=999999&timeoutMs=0").outcome()).isEqualTo("503 not-ready");
     for (String query :
-        List.of("from=x", "from=-1", "form=1", "to=1&to=2", "to=99999999999999999999")) {
+        List.of(
+            "from=x",
+            "from=-1",
+            "from=1716163200000000000",
+            "form=1",
+            "to=1&to=2",
+            "to=99999999999999999999")) {
       assertThat(http.get("/v1/log?" + query).outcome()).as(query).isEqualTo("400 invalid");
     }
   }
@@ -307,6 +331,8 @@ class ApiTest {
           pull     | {'entity': 1, 'pattern': ['*'], 'minT': 999999, 'timeoutMs': 20} | 503 not-ready | 999999
           pull     | {'entity': 1, 'pattern': ['*'], 'asOf': '9000-01-01T00:00:00Z', 'timeoutMs': 0} | 503 not-ready | settled
           pull?asOf=1 | {'entity': 1, 'pattern': ['*']}              | 400 invalid | not in the URL
+          history  | {'entity': 1, 'from': 1716163200000000000}      | 400 invalid | from must be
+          datoms   | {'index': 'eavt', 'since': 1716163200000000000} | 400 invalid | since must be
           history  | {'entity': 1, 'limit': 0}                       | 400 invalid | limit must be
           history  | {'entity': 1, 'cursor': 'x'}                    | 400 invalid | cursor
           diff     | {'entity': 1, 'from': 2, 'to': 1}               | 400 invalid | later than
