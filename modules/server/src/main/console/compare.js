@@ -43,7 +43,7 @@ async function body({ story, newest, shared, known, name }, params) {
   const changed = rows.filter((row) => row.changed && (!row.part || row.moved)).length;
   // By its number, a diff leads from whichever record had that number at the earlier moment.
   const ident = attributeById(later, known && newest.attributes.get(known.ident)?.id);
-  const [was, is] = [earlier, later].map(({ t }) => known && tenureBy(known.tenures, t));
+  const [was, is] = [earlier, later].map(({ t }) => known && tenureBy(known.tenures, t, e));
   const byNumber = known && ident?.unique && is?.e === e && was?.e !== e && holds(was, earlier.t);
   const diff = {
     entity: byNumber ? [ident.ident, known.value] : e,

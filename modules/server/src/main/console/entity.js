@@ -114,7 +114,7 @@ export async function entityPage(view, params, left) {
  */
 async function recordAt({ story, newest, known }, typed) {
   const moment = known && (await resolve(typed, newest, newest.db).catch(() => undefined));
-  const then = moment && tenureBy(known.tenures, moment.t);
+  const then = moment && tenureBy(known.tenures, moment.t, story.e);
   return then && (holds(then, moment.t) || story.steps[0].first.t > moment.t) ? then.e : story.e;
 }
 

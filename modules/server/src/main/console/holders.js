@@ -42,9 +42,15 @@ export async function tenures(ident, value, { t, db }) {
   return found;
 }
 
-/** Returns the holder at t, or else the last before it. @param {Tenure[]} all @param {number} t */
-export function tenureBy(all, t) {
-  return all.findLast(({ from }) => from.t <= t);
+/**
+ * Returns the holder at t, or else the last to have let go. Tenures can overlap from before the
+ * attribute was unique: the record on screen then goes first, and next the one that kept the value.
+ * @param {Tenure[]} all @param {number} t @param {number} [shown]
+ */
+export function tenureBy(all, t, shown) {
+  const end = (/** @type {Tenure} */ { until }) => until?.t ?? Number.MAX_SAFE_INTEGER;
+  const begun = all.filter(({ from }) => from.t <= t).sort((a, b) => end(a) - end(b));
+  return begun.find((tenure) => tenure.e === shown && holds(tenure, t)) ?? begun.at(-1);
 }
 
 /** @param {Tenure | undefined} tenure @param {number} t */
@@ -121,7 +127,7 @@ export function holdersNotice({ ident, value, tenures }, shown) {
  */
 export function elsewhereNotices(values, shown, t, moment) {
   return values.map(({ value, tenures }) => {
-    const then = tenureBy(tenures, t);
+    const then = tenureBy(tenures, t, shown);
     return (
       then !== undefined &&
       then.e !== shown &&

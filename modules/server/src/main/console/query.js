@@ -8,7 +8,7 @@ import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
 import { formatExactly } from "./moments.js";
 import { go, link, zone } from "./place.js";
 import { momentInput, pin, resolve } from "./record.js";
-import { findShape, tabulate } from "./shape.js";
+import { findShape, kindOf, tabulate } from "./shape.js";
 import { asText, entityLink, names, text } from "./values.js";
 
 const SHOWN_ROWS = 5000;
@@ -212,13 +212,14 @@ function parseArguments(typed) {
  * @returns {typeof ENTITY | ((value: string) => string) | undefined}
  */
 function target(query, column, { attributes, t }) {
-  for (const [, e, a, v] of query.matchAll(/\[\s*(\S+)\s+:([^\s\]]+)\s*([^\s\]]*)/g)) {
+  const kind = kindOf(query, column, (a, place) => {
     const attribute = attributes.get(a);
-    if (attribute && (e === column || (v === column && attribute.type === "ref"))) {
+    if (attribute && (place === "e" || attribute.type === "ref")) {
       return ENTITY;
     }
-    if (v === column && attribute?.unique && attribute.type !== "instant") {
-      return (value) => link("find", { q: value, a, at: t });
-    }
-  }
+    return attribute?.unique && attribute.type !== "instant" ? attribute : undefined;
+  });
+  return kind === undefined || kind === ENTITY
+    ? kind
+    : (value) => link("find", { q: value, a: kind.ident, at: t });
 }

@@ -1,4 +1,4 @@
-// Turns a query's result into a table. Only the query's text says which form the result has.
+// Turns a query's result into a table. Only the query's text says its form, and what its columns are.
 
 /** @import { Value } from "./api.js" */
 
@@ -8,7 +8,7 @@
  *   `single`: one row, not a list of them; `bare`: a row is a value, not a list of them
  */
 
-const TOKENS = /"(?:\\.|[^"\\])*"|;.*|#_|#\{|[[\](){}]|[^\s,[\](){}]+/g;
+const TOKENS = /"(?:\\.|[^"\\])*"|;.*|#_|#\{|[[\](){}]|\\.\w*|[^\s,;"[\](){}]+/g;
 
 /** @param {string} edn @returns {Form[]} */
 function forms(edn, tokens = edn.matchAll(TOKENS), end = { index: 0 }) {
@@ -35,12 +35,60 @@ function forms(edn, tokens = edn.matchAll(TOKENS), end = { index: 0 }) {
   return items;
 }
 
+/** Returns what follows a keyword such as `:find`. @param {string} query @param {string} keyword */
+function part(query, keyword) {
+  const [{ text, items }] = forms(query);
+  const start = items.findIndex((item) => item.text === keyword);
+  if (start < 0) {
+    return [];
+  }
+  const rest = items.slice(start + 1);
+  const end = rest.findIndex((item) => item.text.startsWith(":"));
+  return text.startsWith("{") ? rest[0].items : rest.slice(0, end < 0 ? undefined : end);
+}
+
+/**
+ * Tells what a variable is in every row, by the data patterns that bind it.
+ * @template T
+ * @param {string} query one that the peer has accepted
+ * @param {string} variable
+ * @param {(attribute: string, place: "e" | "v") => T | undefined} kind what one pattern says of it
+ */
+export function kindOf(query, variable, kind) {
+  /** @param {Form[]} clauses */
+  const ofAll = (clauses) => clauses.map(ofClause).find((found) => found !== undefined);
+  /** @param {Form[]} branches */
+  const ofAny = (branches) => {
+    const kinds = new Set(branches.map(ofClause));
+    return kinds.size === 1 ? [...kinds][0] : undefined;
+  };
+  /** @param {Form} form @returns {boolean} */
+  const names = ({ text, items }) => text === variable || items.some(names);
+  /** @param {Form} clause @returns {T | undefined} */
+  function ofClause({ items }) {
+    const [head, ...rest] = items[0]?.text === "$" ? items.slice(1) : items;
+    switch (head?.text) {
+      case "and":
+        return ofAll(rest);
+      case "or":
+        return ofAny(rest);
+      case "or-join":
+        return names(rest[0]) ? ofAny(rest.slice(1)) : undefined;
+    }
+    // A rule's name is no entity, and in another source a keyword is no attribute.
+    const [a, v] = rest;
+    if (!a?.text.startsWith(":") || !/^([?:[(\d"]|_$)/.test(head.text)) {
+      return undefined;
+    }
+    const place = head.text === variable ? "e" : v?.text === variable && "v";
+    return place ? kind(a.text.slice(1), place) : undefined;
+  }
+  return ofAll(part(query, ":where"));
+}
+
 /** @param {string} query one that the peer has accepted @returns {Shape} */
 export function findShape(query) {
-  const [{ text, items }] = forms(query);
-  const rest = items.slice(items.findIndex((item) => item.text === ":find") + 1);
-  const end = rest.findIndex((item) => item.text.startsWith(":"));
-  const find = text.startsWith("{") ? rest[0].items : rest.slice(0, end < 0 ? undefined : end);
+  const find = part(query, ":find");
   const bracketed = find[0].text.startsWith("[");
   const names = (bracketed ? find[0].items : find).map((item) => item.text.replace(/\s+/g, " "));
   const bare = names.at(-1) === (bracketed ? "..." : ".");

@@ -425,6 +425,24 @@ test("a unique double finds its record, and a tuple that holds one is followed",
   }
 });
 
+test("a number is not shown as the record whose id it equals", async () => {
+  const { tempids } = await transact({
+    data: [
+      { "db/ident": "lot/size", "db/valueType": "long", "db/cardinality": "one" },
+      { "db/id": "named", "db/ident": "lot/named" },
+    ],
+  });
+  await transact({ data: [{ "lot/size": tempids.named }] });
+  await follow("Query");
+  await page
+    .getByLabel("Datalog")
+    .fill("[:find ?n :where (not-join [?l] [?n :claim/adjuster ?l]) [?l :lot/size ?n]]");
+  await press("Run");
+  await see("1 row ·");
+  assert.deepEqual(await texts("table.list td"), [String(tempids.named)]);
+  assert.equal(await page.locator("table.list td a").count(), 0);
+});
+
 test("a slow search does not override a later one", async () => {
   let release = () => {};
   const held = new Promise((resolve) => {

@@ -4,9 +4,10 @@ import { send } from "../../main/console/api.js";
 import { sample } from "../../main/console/cluster.js";
 import { csv } from "../../main/console/csv.js";
 import { Numeral, parseEdn } from "../../main/console/edn.js";
+import { tenureBy } from "../../main/console/holders.js";
 import { formatInstant, parseMoment } from "../../main/console/moments.js";
 import { align, differences } from "../../main/console/rows.js";
-import { findShape, tabulate } from "../../main/console/shape.js";
+import { findShape, kindOf, tabulate } from "../../main/console/shape.js";
 
 test("a date alone is the last microsecond of that day in the zone", () => {
   for (const [day, zone, instant] of [
@@ -222,4 +223,43 @@ test("a reply is given up for its silence, and not for its length", async (t) =>
   };
   assert.equal((await download(600)).size, 5);
   await assert.rejects(download(1100), /does not answer/);
+});
+
+test("a value's holder is the one that has it, whoever else had it before it was unique", () => {
+  const at = (/** @type {number} */ t) => ({ t, instant: "" });
+  const all = [
+    { e: 1, from: at(2), until: at(8) },
+    { e: 2, from: at(4), until: at(6) },
+    { e: 3, from: at(10) },
+  ];
+  const holders = (/** @type {number | undefined} */ shown) =>
+    [1, 2, 4, 6, 8, 10].map((t) => tenureBy(all, t, shown)?.e);
+  assert.deepEqual(holders(undefined), [undefined, 1, 1, 1, 1, 3]);
+  assert.deepEqual(holders(2), [undefined, 1, 2, 1, 1, 3]);
+});
+
+test("only the patterns that bind a column say what it is", () => {
+  for (const [where, kind] of [
+    ["[?x :a/b]", "e a/b"],
+    ["[$ ?c :a/b ?x]", "v a/b"],
+    ['[[:a/key "k"] :a/b ?x]', "v a/b"],
+    ["(not-join [?c] [?x :a/c ?c]) [?c :a/b ?x]", "v a/b"],
+    ["(not [_ :a/c ?x]) [?c :a/b ?x]", "v a/b"],
+    ["(or-join [?c] [?x :a/c ?c]) [?c :a/b ?x]", "v a/b"],
+    ["; [?x :a/c]\n [?c :a/b ?x]", "v a/b"],
+    ["[?c :a/d ?y;] [?x :a/c]\n] [?c :a/b ?x]", "v a/b"],
+    ["#_[?x :a/c] [?c :a/b ?x]", "v a/b"],
+    ['[?c :a/d "[?x :a/c ]"] [(re-find #"] [?x :a/c" ?y)] [?c :a/b ?x]', "v a/b"],
+    ["[(ground [?x :a/c])] [$list :a/c ?x] (rule :a/c ?x)", undefined],
+    ["(or [?c :a/b ?x] [?c :a/c ?x])", undefined],
+    ["(or-join [[?x]] [?x :a/b 1] (and [?c :a/d] [?x :a/b ?c]))", "e a/b"],
+  ]) {
+    for (const query of [`[:find ?x :where ${where}]`, `{:find [?x] :where [${where}]}`]) {
+      assert.equal(
+        kindOf(query, "?x", (a, place) => `${place} ${a}`),
+        kind,
+        query,
+      );
+    }
+  }
 });
