@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,9 +18,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -55,6 +59,25 @@ class CheckersTest {
     assertThat(changed).hasSizeGreaterThan(100);
     for (JsonNode file : changed) {
       assertBothRefuse(JSON.writeValueAsString(file));
+    }
+  }
+
+  /** Format 1 cannot prove a whole history, for which the script has a status of its own. */
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void theScriptChecksTheExportsOfEarlierReleases(Path fixture) throws Exception {
+    Files.copy(fixture.resolve("database/checkpoint.pub"), dir.resolve("key"), REPLACE_EXISTING);
+    Files.copy(fixture.resolve("checkpoint"), dir.resolve("kept"), REPLACE_EXISTING);
+    String file = Files.readString(fixture.resolve("export.json"));
+    PythonChecker python = PythonChecker.run(dir, file.getBytes(StandardCharsets.UTF_8));
+    assertThat(python.status())
+        .as("%s", python.lines())
+        .isEqualTo(file.contains("varve-export/1") ? 3 : 0);
+  }
+
+  static List<Path> fixtures() throws IOException {
+    try (Stream<Path> all = Files.list(Path.of("../node/src/test/fixtures"))) {
+      return all.filter(Files::isDirectory).sorted().toList();
     }
   }
 
