@@ -254,6 +254,16 @@ def _stale_conflict(**tags: int) -> Spoil:
     return spoil
 
 
+def _stale_conflict_after(status: int, code: str, attempt: int) -> Spoil:
+    """The earlier call over HTTP was surely not judged, or is in doubt but was another attempt."""
+
+    def spoil(s: Sample) -> None:
+        _stale_conflict(attempt=attempt)(s)
+        s.calls[-2] = replace(s.calls[-2], status=status, reply={"error": {"code": code}})
+
+    return spoil
+
+
 def _fail_at_last(s: Sample) -> None:
     call = s.call("pull")
     _refuse(call)
@@ -328,6 +338,8 @@ PLANTS: list[tuple[str, Spoil]] = [
     ("FALSE_CONFLICT", _conflict_once_saved),
     ("FALSE_CONFLICT", _stale_conflict()),
     ("FALSE_CONFLICT", _stale_conflict(attempt=1)),
+    ("FALSE_CONFLICT", _stale_conflict_after(503, "unavailable", attempt=0)),
+    ("FALSE_CONFLICT", _stale_conflict_after(504, "unknown-outcome", attempt=1)),
     ("NO_RECOVERY", _fail_at_last),
     ("HEALTH_WRONG", _note("health", peer="peer-1", status=200, said={"t": 4})),
     ("HEALTH_WRONG", _note("health", peer="peer-1", status=503, said={})),
