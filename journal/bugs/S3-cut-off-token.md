@@ -22,12 +22,17 @@ That was bounded in time, and not exact. Three things make it so.
 - `revoke` waits until 3 s after the change, and no node acts on a list that is older than 2 s. A writer with such a list asks the log group first.
 - A peer with such a list goes on showing the facts that it had. Before it shows a newer one it asks the log group, the transactors and the relays. That needed no change to the feed.
 
-Two windows remain, each behind two faults. A writer that is frozen between judging a call and appending it, that misses `revoke`, which names it, and that nobody replaces, commits that call when it wakes. And a peer that gets a newer fact and then reaches nobody at all shows it, since it cannot tell that from an outage, in which reads must go on.
+That left two windows, each behind two faults. A model that read the fix named them, and both are closed.
+
+- A writer that was frozen between judging a call and appending it, that missed `revoke`, and that nobody replaced, committed that call when it woke. Now `revoke` ends by asking whether a transactor that has confirmed the list is the writer. If none is, it takes the log for a moment, which ends every earlier epoch.
+- A peer that got a newer fact and then reached nobody showed it. Any answer satisfied it too, even from a node that was as cut off as itself. Now each transactor, relay and peer knows the last transaction that it held while its list was current. Past that, a peer needs the word of the log group, or of a node that has such a word, and otherwise refuses. An outage brings no new facts, so reads go on in it.
 
 ## Cost
 
 Five minutes after the log group loses its majority, HTTP reads stop. They went on before. The loss of the writer alone stops none. There is one new call between nodes, which older ones refuse with no harm. `revoke` and `token sync` take 3 s. A write over HTTP is 65 bytes longer between nodes. On a peer that is cut off from storage, a read of new facts waits for a round trip. Speed was not measured.
 
+Closing the windows added the call `access.vouch`. A peer that got facts while it was cut off from storage, and that reaches nobody who can vouch for them, refuses all reads over HTTP until it does, those of the past too. Older transactors and relays vouch for nothing. `revoke` and `token sync` raise the epoch if no writer has confirmed, and after 5 s they depose one that they cannot reach.
+
 ## Tests
 
-`AccessWatchTest.aPeerThatIsCutOffFromStorageHearsOfRevocationsWhereItHearsOfFacts`. `aPeerThatIsCutOffKnowsOfARevocationBeforeItShowsANewerFact`, which replaces a test that wanted the peer to know unasked. `RevokedTokenTest` and `LateRevocationTest`. The checks `cut_off_token` and `revoked_at_once`.
+`AccessWatchTest.aPeerThatIsCutOffFromStorageHearsOfRevocationsWhereItHearsOfFacts`. `aPeerThatIsCutOffKnowsOfARevocationBeforeItShowsANewerFact`, which replaces a test that wanted the peer to know unasked. `aPeerThatGetsANewerFactAndThenReachesNobodyShowsNothingUntilItDoes` and `aPeerThatReachesNobodyGoesOnShowingAllThatCameBefore`, which replace a test that demanded the second window. `aNodeThatIsCutOffTooVouchesOnlyForWhatItHadBefore`. `DirectoryTest.aWriterThatMissesARevocationCommitsNothingAfterIt`. `RevokedTokenTest` and `LateRevocationTest`. The checks `cut_off_token` and `revoked_at_once`.

@@ -7,11 +7,14 @@ import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.runtime.Unit;
 import dev.varve.server.Server;
+import dev.varve.storage.LogStore;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
+import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +29,7 @@ final class AccessSync {
 
   private final ClusterDir dir;
   private final Client client;
+  private long version;
   private long sentNs;
 
   AccessSync(ClusterDir dir) {
@@ -93,7 +97,6 @@ final class AccessSync {
    * @return what keeps the changes from holding everywhere, or null
    */
   @Nullable String spread(@Nullable String shutOut) {
-    long version;
     try {
       version = merge().version();
       sentNs = System.nanoTime();
@@ -101,8 +104,7 @@ final class AccessSync {
       return "the change is saved in %s, but has not reached the cluster: %s. Once storage is up, run \"varve token sync\". \"varve up\" and \"varve create\" send it too"
           .formatted(dir.root(), e.getMessage());
     }
-    return await(
-        version, dir.nodes().stream().filter(node -> !node.name().equals(shutOut)).toList());
+    return await(dir.nodes().stream().filter(node -> !node.name().equals(shutOut)).toList());
   }
 
   /** As {@link #spread}, and fails unless the changes hold everywhere. */
@@ -119,16 +121,56 @@ final class AccessSync {
     while (System.nanoTime() - sentNs < AccessWatch.TAKES_HOLD.toNanos()) {
       LockSupport.parkNanos(POLL.toNanos());
     }
+    try (Host admin = dir.admin()) {
+      shutOutSilentWriter(admin);
+    }
   }
 
-  private @Nullable String await(long version, List<Cluster.Node> nodes) {
+  /**
+   * A writer that has not confirmed may be frozen with a call that it judged before. So unless the
+   * writer is one that has, this takes the log for a moment, which ends every earlier epoch.
+   */
+  private void shutOutSilentWriter(Host admin) {
+    LogStore log = new QuorumClient(admin, dir.cluster(), LogConfig.defaults()).log();
+    long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+    while (client.health(dir.nodes(Role.TRANSACTOR)).stream()
+        .noneMatch(node -> hasConfirmed(node) && isWriter(admin, node.node()))) {
+      // Whoever has the lease may be a standby that is taking over.
+      boolean force = System.nanoTime() - deadlineNs > 0;
+      try {
+        admin.await(log.acquire(admin.name(), force)).close();
+        return;
+      } catch (VarveException e) {
+        if (force) {
+          throw new VarveException(
+              ErrorCode.UNAVAILABLE,
+              "the cluster has the change, but no writer has confirmed it, and none could be shut out: %s. Run \"varve token sync\""
+                  .formatted(e.getMessage()),
+              e);
+        }
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  /** A transactor answers this call only once the log group has confirmed its epoch. */
+  private static boolean isWriter(Host admin, Cluster.Node node) {
+    return admin.await(
+        admin
+            .network()
+            .call(node.address(), TxProtocol.SYNC, Unit.UNIT, PATIENCE)
+            .handle((_, failure) -> failure == null));
+  }
+
+  private boolean hasConfirmed(Client.Health node) {
+    return Objects.requireNonNullElse(node.number("accessVersion"), 0L) >= version;
+  }
+
+  private @Nullable String await(List<Cluster.Node> nodes) {
     long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
       List<Client.Health> lacking =
-          client.health(nodes).stream()
-              .filter(
-                  node -> Objects.requireNonNullElse(node.number("accessVersion"), 0L) < version)
-              .toList();
+          client.health(nodes).stream().filter(node -> !hasConfirmed(node)).toList();
       List<Client.Health> running = lacking.stream().filter(Client.Health::answered).toList();
       if (running.isEmpty()) {
         if (!lacking.isEmpty()) {

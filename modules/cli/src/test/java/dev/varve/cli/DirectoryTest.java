@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.cli.Shell.Result;
+import dev.varve.model.Batch;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.server.Access;
 import dev.varve.server.TokenFile.Token;
+import dev.varve.storage.LogWriter;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -146,6 +153,26 @@ class DirectoryTest {
     assertThat(unsent.status()).isOne();
     assertThat(unsent.out()).isEmpty();
     assertThat(stopped.run("token sync").status()).isOne();
+  }
+
+  /** The test holds the log and appends nothing, as a frozen writer would. */
+  @Test
+  void aWriterThatMissesARevocationCommitsNothingAfterIt() throws Exception {
+    varve.ok("token add", "judged", "--role", "write");
+    varve.ok("down", "transactor-1");
+    try (Host host = dir.admin();
+        LogWriter frozen =
+            host.await(
+                new QuorumClient(host, dir.cluster(), LogConfig.defaults())
+                    .log()
+                    .acquire("frozen", true))) {
+      assertThat(varve.ok("token revoke", "judged").out()).contains("Revoked");
+      assertThatThrownBy(() -> host.await(frozen.append(Batch.watermark(frozen.start()))))
+          .isInstanceOfSatisfying(
+              VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.FENCED));
+    } finally {
+      varve.ok("up");
+    }
   }
 
   @Test

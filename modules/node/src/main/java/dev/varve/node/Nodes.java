@@ -70,8 +70,10 @@ public final class Nodes {
       }
       case RELAY -> {
         RelayConfig relay = config.relay();
-        yield Relay.start(host, cluster, stored(host, cluster, relay.runs()), relay, config.feed())
-            ::close;
+        Relay started =
+            Relay.start(host, cluster, stored(host, cluster, relay.runs()), relay, config.feed());
+        tokens.guard(started::t);
+        yield started::close;
       }
       case PEER, ADMIN ->
           throw new IllegalArgumentException(

@@ -2,6 +2,7 @@ package dev.varve.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -30,6 +31,7 @@ class AccessWatchTest {
       new AccessList(List.of(), List.of("leaked read 00"), List.of());
 
   private final Rig rig = Rig.of(3);
+  private final List<AccessWatch> shared = new ArrayList<>();
   private final Path dir;
 
   AccessWatchTest(@TempDir Path dir) {
@@ -166,16 +168,70 @@ class AccessWatchTest {
     assertThat(peer.vouch()).isDone();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 600, 900})
+  void aPeerThatReachesNobodyGoesOnShowingAllThatCameBefore(int afterMs) {
+    AccessWatch peer = watchThrough(Role.TRANSACTOR);
+    AtomicLong t = new AtomicLong(1);
+    peer.guard(t::get);
+    rig.run(afterMs);
+    t.set(2);
+    rig.world.network().isolate("peer");
+    rig.run(9000);
+    assertThat(peer.vouch()).isCompleted();
+  }
+
   @Test
-  void aPeerThatReachesNobodyGoesOnReading() {
+  void aPeerThatGetsANewerFactAndThenReachesNobodyShowsNothingUntilItDoes() {
     AccessWatch peer = watchThrough(Role.TRANSACTOR);
     AtomicLong t = new AtomicLong(1);
     peer.guard(t::get);
     rig.world.network().isolate("peer");
-    rig.run(5000);
-    t.set(2);
+    revoke();
     rig.run(4000);
-    assertThat(peer.vouch()).isDone();
+    t.set(2);
+    assertThat(rig.failure(peer.vouch())).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    rig.world.network().heal();
+    rig.run(3000);
+    rig.await(peer.vouch());
+    assertThat(peer.isRevoked("00")).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TRANSACTOR", "RELAY"})
+  void aNodeThatIsCutOffTooVouchesOnlyForWhatItHadBefore(Role role) {
+    AccessWatch peer = watchThrough(role);
+    AtomicLong t = new AtomicLong(1);
+    peer.guard(t::get);
+    shared.getFirst().guard(() -> 2);
+    rig.world.network().partition(List.of("peer", "between"), List.of("s1", "s2", "s3"));
+    revoke();
+    rig.run(4000);
+    t.set(2);
+    rig.await(peer.vouch());
+    t.set(3);
+    assertThat(rig.failure(peer.vouch())).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aRelayThatIsCutOffAsksTheTransactorsForItsPeer() {
+    Cluster cluster = clusterWith(node("writer", Role.TRANSACTOR), node("relay", Role.RELAY));
+    AtomicLong t = new AtomicLong(1);
+    watch(rig.world.host(cluster.node("writer")), cluster).share();
+    AccessWatch relay = watch(rig.world.host(cluster.node("relay")), cluster);
+    AccessWatch peer = watch(rig.world.host("peer", Role.PEER), cluster);
+    relay.share();
+    relay.guard(t::get);
+    peer.guard(t::get);
+    rig.await(peer.answered());
+    rig.world.network().partition(List.of("peer", "relay"), List.of("s1", "s2", "s3"));
+    rig.world.network().partition(List.of("peer"), List.of("writer"));
+    revoke();
+    rig.run(2000);
+    t.set(2);
+    rig.await(peer.vouch());
+    assertThat(peer.isRevoked("00")).isTrue();
   }
 
   @Test
@@ -225,18 +281,27 @@ class AccessWatchTest {
 
   /** Returns the watch of a peer whose cluster has one more node, which shares what it knows. */
   private AccessWatch watchThrough(Role role) {
-    Address address = new Address("between", 1);
-    Cluster.Node between = new Cluster.Node("between", role, address, address, false, false);
-    watch(rig.world.host(between)).share();
-    List<Cluster.Node> nodes = new ArrayList<>(rig.cluster.nodes());
-    nodes.add(between);
+    Cluster cluster = clusterWith(node("between", role));
+    shared.add(watch(rig.world.host(cluster.node("between"))));
+    shared.getFirst().share();
     AccessWatch peer =
         AccessWatch.start(
             rig.world.host("peer", Role.PEER),
-            new Cluster(rig.cluster.database(), nodes),
+            cluster,
             Revocations.beside(dir.resolve("cluster.json")));
     rig.await(peer.answered());
     return peer;
+  }
+
+  private static Cluster.Node node(String name, Role role) {
+    Address address = new Address(name, 1);
+    return new Cluster.Node(name, role, address, address, false, false);
+  }
+
+  private Cluster clusterWith(Cluster.Node... more) {
+    List<Cluster.Node> nodes = new ArrayList<>(rig.cluster.nodes());
+    nodes.addAll(List.of(more));
+    return new Cluster(rig.cluster.database(), nodes);
   }
 
   private void revoke() {
@@ -245,7 +310,11 @@ class AccessWatchTest {
   }
 
   private AccessWatch watch(Host host) {
+    return watch(host, rig.cluster);
+  }
+
+  private AccessWatch watch(Host host, Cluster cluster) {
     return AccessWatch.start(
-        host, rig.cluster, Revocations.awaitingCluster(dir.resolve("cluster.json")));
+        host, cluster, Revocations.awaitingCluster(dir.resolve("cluster.json")));
   }
 }

@@ -73,10 +73,14 @@ public final class Relay implements AutoCloseable {
       Host host, Cluster cluster, StoredDatabase stored, RelayConfig config, FeedConfig feed) {
     Relay relay = new Relay(host, cluster, stored, config, feed);
     host.metrics()
-        .gauge(
-            "t", "The last transaction that this node holds", () -> (double) relay.t.getAsLong());
+        .gauge("t", "The last transaction that this node holds", () -> (double) relay.t());
     relay.open();
     return relay;
+  }
+
+  /** Returns the last transaction that it holds. */
+  public long t() {
+    return t.getAsLong();
   }
 
   @Override

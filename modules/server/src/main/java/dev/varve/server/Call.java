@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** One admitted request: its body as it arrives, and then its fields. */
@@ -34,7 +36,7 @@ final class Call {
   private int bodyBytes;
   private int values;
   private int charged;
-  private boolean vouched;
+  private @Nullable CompletableFuture<?> vouched;
   private volatile @Nullable Request request;
 
   Call(
@@ -89,19 +91,22 @@ final class Call {
 
   /**
    * Waits until {@link #checkToken} knows of any revocation that is older than the facts which a
-   * read has found. All parts of a reply have one basis, so once is enough.
+   * read has found, and throws if that cannot be learnt. All parts of a reply have one basis, so
+   * once is enough.
    */
   void awaitRevocations() {
-    if (client != null && route.kind() == Route.Kind.READ && !vouched) {
-      client.vouch().get().join();
-      vouched = true;
+    if (client != null && route.kind() == Route.Kind.READ) {
+      if (vouched == null) {
+        vouched = client.vouch().get();
+      }
+      vouched.join();
     }
   }
 
   /** Tells, without waiting, that the token may see all the facts that this node has. */
   boolean isVouchedFor() {
     try {
-      boolean known = client == null || client.vouch().get().isDone();
+      boolean known = client == null || client.vouch().get().state() == Future.State.SUCCESS;
       checkToken();
       return known;
     } catch (VarveException _) {

@@ -9,6 +9,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
@@ -91,7 +92,11 @@ final class Calls {
         share.slots().release();
       }
       share.timer().accept(System.nanoTime() - startNs);
-      call.awaitRevocations();
+      try {
+        response = vouched(call, response);
+      } catch (CompletionException e) {
+        response = Response.error(call.replyFormat, VarveException.from(e));
+      }
       outlet.last(response);
     });
   }
@@ -163,8 +168,18 @@ final class Calls {
   }
 
   private static void send(Call call, Response part, Outlet outlet) {
-    call.awaitRevocations();
-    outlet.part(part);
+    outlet.part(vouched(call, part));
+  }
+
+  /** Returns a response once its token may see it, or else closes it and throws. */
+  private static Response vouched(Call call, Response response) {
+    try {
+      call.awaitRevocations();
+      return response;
+    } catch (CompletionException e) {
+      response.body().close();
+      throw e;
+    }
   }
 
   private VarveException tooManyStreams() {

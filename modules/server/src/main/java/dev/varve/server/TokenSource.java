@@ -9,7 +9,10 @@ public interface TokenSource {
   /** Returns those that are accepted now, as the same list until they may have changed. */
   List<TokenFile.Token> get();
 
-  /** Completes once they are as new as the facts that the node has now. It never fails. */
+  /**
+   * Completes once they are as new as the facts that the node has now. It fails within seconds if
+   * they cannot be.
+   */
   default CompletableFuture<Unit> vouch() {
     return Unit.done();
   }

@@ -144,6 +144,7 @@ public final class Transactor implements AutoCloseable {
       TransactorConfig config) {
     Transactor transactor = new Transactor(host, cluster, log, refs, stored, tokens, config);
     tokens.confirmAfter(transactor::settled);
+    tokens.guard(() -> transactor.committed.get().t());
     transactor.serve();
     transactor.exportGauges();
     host.spawn(transactor::followVerdicts);

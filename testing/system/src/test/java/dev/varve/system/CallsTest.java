@@ -39,6 +39,7 @@ class CallsTest {
     assertThat(CALLS.stream().filter(rpc -> rpc.callers().contains(Role.PEER)).map(Rpc::name))
         .containsExactlyInAnyOrder(
             "access.revoked",
+            "access.vouch",
             "feed.poll",
             "log.glance",
             "log.group",

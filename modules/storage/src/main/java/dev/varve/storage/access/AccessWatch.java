@@ -1,5 +1,6 @@
 package dev.varve.storage.access;
 
+import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
@@ -17,10 +18,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Nobody can wait for every node, so a revocation is announced only after {@link #TAKES_HOLD}. A
  * copy that is younger than that lacks none that has been. A node with an older one asks again
- * before it lets a token save anything, or see anything new.
+ * before it lets a token save anything, or see anything new, and refuses if nobody can tell it.
  */
 public final class AccessWatch implements RevokedTokens {
   /** How often a node asks the log group. */
@@ -45,9 +46,18 @@ public final class AccessWatch implements RevokedTokens {
   /** How long after a change no node acts on a copy from before. A member may hear of it late. */
   public static final Duration TAKES_HOLD = SILENCE.plus(PACE);
 
+  /** Often enough that an outage finds the last facts before it vouched for. */
+  private static final Duration VOUCH_PACE = PACE.dividedBy(4);
+
   private static final int RELAYS_PER_ROUND = 2;
   private static final Rpc<Unit, AccessList> REVOKED =
       Rpc.open("access.revoked", Unit.class, AccessList.class);
+
+  /** The same, from a node that lacks no revocation that is older than a given transaction. */
+  private static final Rpc<Long, AccessList> VOUCH =
+      Rpc.open("access.vouch", Long.class, AccessList.class);
+
+  private record Waiter(long t, CompletableFuture<Unit> reached) {}
 
   private final Host host;
   private final Cluster cluster;
@@ -66,7 +76,13 @@ public final class AccessWatch implements RevokedTokens {
   private volatile LongSupplier newestT = () -> 0;
 
   /** The facts up to here are older than any announced revocation that this node lacks. */
-  private volatile long vouchedT;
+  private final AtomicLong vouchedT = new AtomicLong();
+
+  /** Those who wait for that to reach a transaction. */
+  private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
+
+  /** The roles from which this node gets facts, besides the log group. */
+  private volatile List<Role> upstream = List.of(Role.TRANSACTOR, Role.RELAY);
 
   private final Rounds refreshes = new Rounds(this::glanceBriefly);
   private final Rounds inquiries = new Rounds(this::inquire);
@@ -96,6 +112,8 @@ public final class AccessWatch implements RevokedTokens {
   /** Tells what is revoked to any node that reaches this one, and perhaps not the log group. */
   public void share() {
     host.network().serve(REVOKED, (_, _) -> CompletableFuture.completedFuture(revocations()));
+    host.network().serve(VOUCH, (_, t) -> vouchFor(t).thenApply(_ -> revocations()));
+    upstream = List.of(Role.TRANSACTOR);
   }
 
   /** Returns all that this node has heard to be revoked, from anybody. It holds no tokens. */
@@ -138,42 +156,79 @@ public final class AccessWatch implements RevokedTokens {
     settled = hasSettled;
   }
 
-  /** Takes the last transaction that this node can show to a token. */
+  @Override
   public void guard(LongSupplier t) {
     newestT = t;
+    keepVouching();
+  }
+
+  private void keepVouching() {
+    host.schedule(VOUCH_PACE, this::keepVouching);
+    long t = newestT.getAsLong();
+    if (isCurrent()) {
+      advance(t);
+    }
   }
 
   /**
-   * Completes once this node has looked for every revocation that was announced before its newest
-   * facts were saved. That takes seconds at most, and it never fails.
+   * Completes once this node has every revocation that was announced before its newest facts were
+   * saved. It fails within seconds if nobody can tell it.
    */
   public CompletableFuture<Unit> vouch() {
-    return isCurrent() || newestT.getAsLong() <= vouchedT ? Unit.done() : inquiries.next();
+    return isCurrent() ? Unit.done() : vouchFor(newestT.getAsLong());
+  }
+
+  private CompletableFuture<Unit> vouchFor(long t) {
+    if (isCurrent() || t <= vouchedT.get()) {
+      return Unit.done();
+    }
+    inquiries.next();
+    // A round that began too early may have to end first.
+    return vouched(t, SILENCE.multipliedBy(2));
+  }
+
+  private CompletableFuture<Unit> vouched(long t, Duration limit) {
+    CompletableFuture<Unit> reached = new CompletableFuture<>();
+    Waiter waiter = new Waiter(t, reached);
+    waiting.add(waiter);
+    if (t <= vouchedT.get()) {
+      reached.complete(Unit.UNIT);
+    }
+    return host.within(
+            limit,
+            reached,
+            () ->
+                new VarveException(
+                    ErrorCode.UNAVAILABLE,
+                    "this node has facts that are newer than its tokens, and reaches nobody who can tell it which have been revoked"))
+        .whenComplete((_, _) -> waiting.remove(waiter));
+  }
+
+  private void advance(long t) {
+    vouchedT.accumulateAndGet(t, Math::max);
+    for (Waiter waiter : waiting) {
+      if (waiter.t() <= t) {
+        waiter.reached().complete(Unit.UNIT);
+      }
+    }
   }
 
   private boolean isCurrent() {
     return answered.isDone() && host.nowNs() - currentNs <= SILENCE.toNanos();
   }
 
-  /**
-   * Facts come from the log group, a transactor or a relay. If none of them answers, reads go on as
-   * they would in any outage.
-   */
+  /** Asks all who may have brought the newest facts. One answer is enough. */
   private CompletableFuture<Unit> inquire() {
     long t = newestT.getAsLong();
-    CompletableFuture<Unit> group = glanceBriefly();
-    List<CompletableFuture<Boolean>> others =
-        Stream.concat(cluster.nodes(Role.TRANSACTOR).stream(), cluster.nodes(Role.RELAY).stream())
-            .map(this::ask)
-            .toList();
-    CompletableFuture<Unit> all = Unit.all(others);
-    return CompletableFuture.anyOf(
-            group.thenCompose(_ -> isCurrent() ? Unit.done() : all),
-            all.thenCompose(_ -> others.stream().anyMatch(CompletableFuture::join) ? all : group))
-        .thenApply(_ -> {
-          vouchedT = t;
-          return Unit.UNIT;
-        });
+    if (t <= vouchedT.get()) {
+      return Unit.done();
+    }
+    glance();
+    upstream.stream()
+        .flatMap(role -> cluster.nodes(role).stream())
+        .filter(node -> !node.name().equals(host.name()))
+        .forEach(node -> ask(node, VOUCH, t).thenRun(() -> advance(t)));
+    return vouched(t, SILENCE);
   }
 
   private CompletableFuture<Unit> glanceBriefly() {
@@ -181,17 +236,15 @@ public final class AccessWatch implements RevokedTokens {
   }
 
   private CompletableFuture<?> glance() {
+    long t = newestT.getAsLong();
     long askedNs = host.nowNs();
     long known = version;
-    return tail.glance(AccessList.REF, known).thenAccept(answers -> hear(answers, known, askedNs));
+    return tail.glance(AccessList.REF, known)
+        .thenAccept(answers -> hear(answers, known, askedNs, t));
   }
 
-  /** Tells whether a node has answered. */
-  private CompletableFuture<Boolean> ask(Cluster.Node node) {
-    return host.network()
-        .call(node.address(), REVOKED, Unit.UNIT, SILENCE)
-        .thenAccept(this::revoke)
-        .handle((_, failure) -> failure == null);
+  private <Q> CompletableFuture<?> ask(Cluster.Node node, Rpc<Q, AccessList> rpc, Q request) {
+    return host.network().call(node.address(), rpc, request, SILENCE).thenAccept(this::revoke);
   }
 
   private void ask() {
@@ -212,16 +265,10 @@ public final class AccessWatch implements RevokedTokens {
       for (int i = 0; i < Math.min(RELAYS_PER_ROUND, relays.size()); i++) {
         asked.add(relays.get(Math.floorMod(round * RELAYS_PER_ROUND + i, relays.size())));
       }
-      asked.forEach(this::ask);
+      asked.forEach(node -> ask(node, REVOKED, Unit.UNIT));
+      inquiries.next();
     }
     host.schedule(PACE, () -> askOthers(round + 1));
-    // So that an outage finds the facts that are here vouched for.
-    long t = newestT.getAsLong();
-    if (isCurrent()) {
-      vouchedT = t;
-    } else {
-      vouch();
-    }
   }
 
   /** Takes in what is revoked, for as long as this runs. */
@@ -233,7 +280,7 @@ public final class AccessWatch implements RevokedTokens {
         AccessList::merge);
   }
 
-  private synchronized void hear(List<Glanced> answers, long known, long askedNs) {
+  private synchronized void hear(List<Glanced> answers, long known, long askedNs, long heldT) {
     long now = answers.stream().mapToLong(answer -> answer.group().recoveries()).max().orElse(0);
     if (now > recoveries) {
       // The ref may have gone back, and its versions will be given again.
@@ -262,6 +309,7 @@ public final class AccessWatch implements RevokedTokens {
       currentNs = askedNs - currentNs > 0 ? askedNs : currentNs;
       revoked.complete();
       answered.complete(Unit.UNIT);
+      advance(heldT);
     }
     long held = version;
     if (held != confirmedVersion) {

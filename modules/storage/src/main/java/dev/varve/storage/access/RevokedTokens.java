@@ -2,9 +2,10 @@ package dev.varve.storage.access;
 
 import dev.varve.runtime.Unit;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** What a writer asks about the tokens of the calls that it commits. Thread-safe. */
+/** What a transactor or a relay has to do with peers' tokens. Thread-safe. */
 public interface RevokedTokens {
   /** Those of a cluster that has no tokens. */
   RevokedTokens NONE = _ -> false;
@@ -28,4 +29,7 @@ public interface RevokedTokens {
    * @param settled completes when that is so of all until it was called
    */
   default void confirmAfter(Supplier<CompletableFuture<?>> settled) {}
+
+  /** Takes the last transaction that this node can show to a token, or pass on to a peer. */
+  default void guard(LongSupplier t) {}
 }
