@@ -6,7 +6,7 @@ import zlib
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Any
 
 import beside
@@ -204,12 +204,22 @@ def _export(change: Callable[[Json], Any]) -> Spoil:
 
 
 def _lines_of(calls: list[Call]) -> list[str]:
-    """A right log of these calls' reads."""
+    """A right log of these calls' reads, by a clock that is the record's own."""
     return [
-        json.dumps({"peer": c.peer, "call": f"/v1/{c.call}", "request": c.body, "t": c.reply["t"]})
+        json.dumps(
+            {"at": datetime.fromtimestamp(c.done, UTC).isoformat(), "peer": c.peer}
+            | {"call": f"/v1/{c.call}", "request": c.body, "t": c.reply["t"]}
+        )
         for c in calls
         if c.status == 200 and c.call != "transact" and not is_embedded(c.peer)
     ]
+
+
+def _unlogged_after_excused(s: Sample) -> None:
+    """A read just before a kill has its line, and the same read a minute later has none."""
+    call = s.call("pull", lambda c: not is_embedded(c.peer))
+    s.events.append({"event": "kill", "node": call.peer, "at": call.done, "wall": call.done})
+    s.calls.append(replace(call, sent=call.sent + 60, done=call.done + 60))
 
 
 def _slow_part(part: str, ms: int) -> Spoil:
@@ -353,6 +363,7 @@ PLANTS: list[tuple[str, Spoil]] = [
     ("UNEXPECTED_ERROR", _export(lambda export: export.update(status=500))),
     ("READ_NOT_LOGGED", lambda s: s.logged.pop()),
     ("READ_NOT_LOGGED", lambda s: s.logged.append(s.logged[0][:20])),
+    ("READ_NOT_LOGGED", _unlogged_after_excused),
 ]
 
 
