@@ -47,11 +47,13 @@ public final class Notary {
   /** Keeps a ledger that is far behind to 40 MiB of log a second, to spare live reads. */
   private static final Duration LEDGER_PACE = Duration.ofMillis(50);
 
-  private record Asked(long t, CompletableFuture<Checkpoint> reply) {}
+  /** Its caller has left by {@code dueNs}. */
+  private record Asked(long t, long dueNs, CompletableFuture<Checkpoint> reply) {}
 
   /** Those who wait for the next turn, which the first of them has taken. */
   private final List<Asked> asked = new ArrayList<>();
 
+  private final Host host;
   private final Supplier<SigningKey> key;
   private final TreeReader tree;
   private final SignedSoFar signed;
@@ -59,6 +61,7 @@ public final class Notary {
   private final Turns exports;
 
   private Notary(Host host, Supplier<SigningKey> key, TreeReader tree, SignedSoFar signed) {
+    this.host = host;
     this.key = key;
     this.tree = tree;
     this.signed = signed;
@@ -97,18 +100,20 @@ public final class Notary {
             () -> checked(key.get(), cluster),
             new TreeReader(host, stored),
             SignedSoFar.start(host, cluster, disk, () -> key.get().publicKey()));
-    host.network().serve(NotaryProtocol.SIGN, (_, t) -> notary.checkpoint(t));
-    Ledger ledger = new Ledger(host, stored, ledgerFiles, pieceEntries);
-    host.spawn(() -> notary.keepUp(host, ledger));
-    Exporter exporter = new Exporter(host, stored, ledger);
     host.network()
-        .serve(NotaryProtocol.EXPORT, (_, wanted) -> notary.export(host, exporter, wanted));
+        .serve(
+            NotaryProtocol.SIGN,
+            (_, t) -> notary.checkpoint(t, host.nowNs() + NotaryProtocol.SIGN_TIMEOUT.toNanos()));
+    Ledger ledger = new Ledger(host, stored, ledgerFiles, pieceEntries);
+    host.spawn(() -> notary.keepUp(ledger));
+    Exporter exporter = new Exporter(host, stored, ledger);
+    host.network().serve(NotaryProtocol.EXPORT, (_, wanted) -> notary.export(exporter, wanted));
   }
 
   /** Work for callers who have left would keep those behind them waiting until they left too. */
-  private CompletableFuture<Export> export(Host host, Exporter exporter, Wanted wanted) {
+  private CompletableFuture<Export> export(Exporter exporter, Wanted wanted) {
     long dueNs = host.nowNs() + NotaryProtocol.EXPORT_TIMEOUT.toNanos();
-    return checkpoint(wanted.t())
+    return checkpoint(wanted.t(), dueNs)
         .thenCompose(checkpoint ->
             exports.take(() -> {
               if (host.nowNs() - dueNs > 0) {
@@ -119,7 +124,7 @@ public final class Notary {
   }
 
   /** Follows the log in turn with the exports, so that they find little of it left to read. */
-  private Unit keepUp(Host host, Ledger ledger) {
+  private Unit keepUp(Ledger ledger) {
     AtomicLong readT = new AtomicLong();
     host.metrics()
         .gauge("notary_ledger_t", "The last transaction in the signer's ledger", readT::get);
@@ -156,11 +161,11 @@ public final class Notary {
     return key;
   }
 
-  private synchronized CompletableFuture<Checkpoint> checkpoint(long t) {
+  private synchronized CompletableFuture<Checkpoint> checkpoint(long t, long dueNs) {
     if (asked.size() >= Turns.MAX_WAITING) {
       throw checkpoints.tooMany();
     }
-    Asked ask = new Asked(t, new CompletableFuture<>());
+    Asked ask = new Asked(t, dueNs, new CompletableFuture<>());
     asked.add(ask);
     if (asked.size() == 1) {
       checkpoints.take(this::signAsked);
@@ -180,14 +185,7 @@ public final class Notary {
     try {
       signed.swap();
       Map<Long, Checkpoint> made = new HashMap<>();
-      try {
-        made.putAll(sign(new TreeSet<>(batch.stream().map(Asked::t).toList())));
-      } catch (VarveException e) {
-        if (batch.size() == 1) {
-          throw e;
-        }
-        batch.forEach(ask -> signAlone(ask, made));
-      }
+      signAwaited(batch, made);
       signed.swap();
       batch.forEach(ask -> ask.reply().complete(made.get(ask.t())));
     } catch (RuntimeException | Error e) {
@@ -197,14 +195,31 @@ public final class Notary {
     return Unit.UNIT;
   }
 
-  /** A size that cannot be signed must not fail the others. */
-  private void signAlone(Asked ask, Map<Long, Checkpoint> made) {
-    try {
-      if (!made.containsKey(ask.t())) {
-        made.putAll(sign(new TreeSet<>(List.of(ask.t()))));
+  /**
+   * A size that cannot be signed must not fail the others, so after a failure each half is tried
+   * apart. Failures are slow, and nothing is tried for callers who have left.
+   */
+  private void signAwaited(List<Asked> some, Map<Long, Checkpoint> made) {
+    List<Asked> awaited = new ArrayList<>();
+    for (Asked ask : some) {
+      if (host.nowNs() - ask.dueNs() > 0) {
+        ask.reply().completeExceptionally(checkpoints.tooMany());
+      } else {
+        awaited.add(ask);
       }
+    }
+    if (awaited.isEmpty()) {
+      return;
+    }
+    try {
+      made.putAll(sign(new TreeSet<>(awaited.stream().map(Asked::t).toList())));
     } catch (VarveException e) {
-      ask.reply().completeExceptionally(e);
+      if (awaited.size() == 1) {
+        awaited.getFirst().reply().completeExceptionally(e);
+      } else {
+        signAwaited(awaited.subList(0, awaited.size() / 2), made);
+        signAwaited(awaited.subList(awaited.size() / 2, awaited.size()), made);
+      }
     }
   }
 

@@ -27,7 +27,7 @@ import java.util.concurrent.Semaphore;
 /** Gathers checkpoints and exports from the notaries. Its methods block. */
 final class Exports {
   private static final int MAX_AT_ONCE = 2;
-  private static final Duration SIGN_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration HEDGE = Duration.ofMillis(500);
 
   /** Refusals that no other notary may overrule. */
@@ -45,7 +45,7 @@ final class Exports {
   }
 
   Checkpoint checkpoint(long t) {
-    return ask(NotaryProtocol.SIGN, t, SIGN_TIMEOUT, "a checkpoint");
+    return ask(NotaryProtocol.SIGN, t, NotaryProtocol.SIGN_TIMEOUT, "a checkpoint");
   }
 
   /** Asks the next notary as soon as the one before has refused, or has been slow. */

@@ -17,6 +17,9 @@ public final class NotaryProtocol {
   public static final Rpc<Wanted, Export> EXPORT =
       Rpc.open("notary.export", Wanted.class, Export.class);
 
+  /** No caller waits longer for a checkpoint. */
+  public static final Duration SIGN_TIMEOUT = Duration.ofSeconds(10);
+
   /** No caller waits longer for an export. */
   public static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(60);
 
