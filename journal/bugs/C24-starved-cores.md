@@ -17,22 +17,26 @@ Attempts of one key go one after another, and each resend of a saved one waited 
 
 A resend that waited behind a saved attempt gets its reply at once. And a standby that has twice lately had a late answer from storage gives a silent writer longer: four times that delay, up to 4 s.
 
-Left: a writer that alone is starved, while its standby and storage are prompt, is still replaced after 1.15 s. It looks like one that is cut off from storage, which must be replaced within 2 s. Reads at a known basis still time out on starved peers. Before the longer wait, `bin/faults failover --trials 1 --writes 1000 --reads 1000` on two cores did not finish in four minutes. It had one needless takeover, of a writer that had been silent for 2.1 s. The other terms ended because no member answered for 4 s, through links that run in the starved clients' process.
+A writer that alone is starved counts too: its late answers to the standby do, and so does each lapse of its lease that it makes good. One that still answers gets 900 ms in place of 450. It may be cut off from storage alone, which nobody can tell from a late renewal, so that is as much as the target of 2 s allows. A writer that freezes without warning is replaced as fast as before.
 
-The worklists that timed out just after a rolling restart, in two records, are of this kind. A new peer waits for nothing once it is healthy, but its JVM is still compiling: in its first 8 s a call took 42 to 74 ms of
-processor time, and later ones 8 to 18 ms. With a whole cluster of 12,000 claims on two cores, no read failed at 14 calls a second followed by 70, and the slowest took 1.8 s of its 3. At 70 from the first moment, while the host took
-half of those cores, worklists timed out after each of four restarts.
+Left: `bin/faults failover --trials 3 --writes 1000 --reads 1000` still fails on two cores. There a writer that answered was still replaced once in each run that got far, while the load was starting, and reads at a known basis time out.
 
-Tried and failed for that: 2 s of queries and pulls of the schema before the load, as a peer could make before it says that it is healthy. At 140 calls a second, 31, 331 and 60 of 700 calls then failed, against 273, 165 and 209 without. It
-cures nothing, and calls that wait for a peer to start would wait that much longer.
+## Tried and failed
 
-HTTP calls on a starved peer also end late: up to 15 s after a limit of 3 s, in one record. By reading, a call's clock starts only when its network thread has read it, and that same thread answers short reads, keeps the
-call's time and writes its reply. So a timer elsewhere would not help. Nothing was tried.
+These ran on two cores of a busy machine.
+
+| Run | Outcome |
+| --- | --- |
+| The test as it stands, at `5672bfd0` | **Failed** in its first trial, after 6.5 minutes. About 310 transactions were saved. The lease of the killed writer was free for 57 s before its successor wrote |
+| For diagnosis, with the harness's links on platform threads | A standby took over from each killed writer. It **failed** in the third trial, since a peer had stopped following (C131) |
+| The same, with C131 fixed | A standby had taken over in each of the first eight trials when the run was stopped, to free its cores. So its record was not judged. Six calls had hung for a minute, which fails a run |
+
+Eleven JVMs and 1,000 writes and reads a second need several times these cores, and a third of the time went to compilers. The transactors' connections pass through virtual threads of the clients' process, where thousands were runnable, so as the test stands both transactors are in effect cut off from storage. The harness was left as it is.
 
 ## Cost
 
-On a machine where answers are late, replacing a frozen or cut-off writer takes up to 3.5 s longer. A killed one is replaced as fast as before.
+Where answers or renewals have lately been late, replacing a frozen or cut-off writer takes up to 3.5 s longer. In the last run above, paused writers were replaced after 2.5 to 4.2 s, and those that were cut off after 1.4 s. One that is cut off from storage alone takes 450 ms longer: writes resume after 1.66 s in the simulation. A killed one is replaced as fast as before.
 
 ## Tests
 
-`RetryTest.resendsThatQueuedBehindAKeyDoNotEachWaitForTheLog`. `TakeOverTest.whereEveryAnswerIsLateASilentWriterIsGivenLonger`. `TakeOverTest.aWriterThatAnswersButRenewsLateStays` shows what is left, and is expected to fail.
+`RetryTest.resendsThatQueuedBehindAKeyDoNotEachWaitForTheLog`. In `TakeOverTest`: `whereEveryAnswerIsLateASilentWriterIsGivenLonger`, `aWriterThatAnswersButRenewsLateStays`, `aWriterThatAloneKeepsStallingIsGivenLonger` and `aWriterThatAnswersButIsCutOffFromStorageIsReplacedInTime`. The check `failover_on_two_cores` is expected to fail.

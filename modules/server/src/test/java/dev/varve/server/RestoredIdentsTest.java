@@ -57,6 +57,10 @@ public class RestoredIdentsTest {
         case "scan" ->
             List.of(Map.of("x/rate", before.scan(Scan.refsTo(given, Scan.ANY)).next().t()));
         case "call" -> List.of(List.of("x/setRate", given, 4));
+        case "pick" -> {
+          long picked = before.resolve(List.of("x/key", given));
+          yield List.of(List.of("db/unchangedSince", picked, before.facts(picked).getFirst().t()));
+        }
         case "undo" ->
             before.facts(own, before.attribute("db/doc").id()).stream()
                 .filter(fact -> fact.t() == given)
@@ -201,6 +205,13 @@ public class RestoredIdentsTest {
     long t = varve.transact("[[:db/add :code/a :db/doc \"after the fork\"]]").t();
     assertThat(http.post("transact", "{'data': [['x/use', 'undo', " + t + "]]}").outcome())
         .isEqualTo("410 lost-history");
+  }
+
+  @Test
+  void aFunctionMayPickItsGuardByANumericKey() {
+    varve.transact(List.of(Map.of("x/key", varve.info().forks().getFirst().t())));
+    varve.transact("[{:x/key 77777}]");
+    http.ok("transact", "{'data': [['x/use', 'pick', 77777]]}");
   }
 
   @Test
