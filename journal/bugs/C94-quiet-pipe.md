@@ -35,6 +35,9 @@ and whatever was saved under another name. Java's iterator cannot be watched for
 ## Cost
 
 A thread and 4 MiB for a pipe, and up to 18 look-ups of keys at its first pause. The narrower limit above.
+A model that tested this fix showed how wide that is. Waits add up, so any sender that is slower than the import counts as pausing: of 2,000 keyless transactions that came one a millisecond before a saved key,
+over 1,900 were saved before the import failed, where `5672bfd0` saved none. The fix is kept, since a trickle cannot both be saved as it arrives and be refused whole.
+A Java import still fills its batches before it sends them.
 
 ## Tests
 

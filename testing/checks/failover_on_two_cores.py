@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""The fault harness's failover trials pass with the whole cluster and its clients on two cores."""
+
+import os
+import subprocess
+
+from host_support import scratch
+from http_support import Findings, run
+
+TRIALS = ("--trials", "3", "--writes", "1000", "--reads", "1000")
+
+
+def check() -> None:
+    found = Findings()
+    subprocess.run(["bin/faults", "--help"], check=True, capture_output=True)  # Builds, on every core.
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
+    with scratch() as folder:
+        command = ["bin/faults", "failover", "--dir", folder / "cluster", *TRIALS]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as harness:
+            try:
+                printed = harness.communicate()[0]
+            finally:
+                harness.terminate()
+    said = [line for line in printed.splitlines() if not line.startswith("\t") and " INFO " not in line]
+    found.expect(harness.returncode == 0, "every trial passes", said[-3:])
+    found.finish(f"the harness exited with {harness.returncode}")
+
+
+if __name__ == "__main__":
+    run(check)
