@@ -293,7 +293,7 @@ paths:
       security: []
       responses:
         "200":
-          description: The node is running, its disk takes writes and, if it is a peer, it can read and is current.
+          description: The node is running. A storage node's disk takes writes, a transactor or an indexer reaches the log group, and a peer can read and is current.
           content:
             application/json: { schema: { $ref: "#/components/schemas/Health" } }
             application/edn: { schema: { $ref: "#/components/schemas/Health" } }
@@ -338,7 +338,7 @@ components:
     T: { type: integer, format: int64, minimum: 0, description: A transaction number. }
     Instant: { type: string, format: date-time }
     Moment: { type: [integer, string], description: "A transaction's number or entity id, or an instant with an offset." }
-    Db: { type: string, format: uuid, description: The identity of the database. A restored one needs it with a number past its fork. }
+    Db: { type: string, format: uuid, description: The identity of the database. A restored or recovered one needs it with a number past its fork. }
     Entity: { type: [integer, string, array], description: "An id, an ident with its colon or a lookup ref." }
     Value: { description: Written as its attribute's type decides. }
     With: { type: array, description: Operations to apply first without saving them. }
@@ -653,6 +653,8 @@ components:
         unindexedFacts: { type: integer, format: int64 }
         active: { type: boolean }
         indexing: { type: boolean }
+        basisAgeSeconds: { type: integer, format: int64 }
+        accessVersion: { type: integer, format: int64 }
         peerLag: { type: integer, format: int64 }
         member: { type: boolean }
         voting: { type: boolean }
