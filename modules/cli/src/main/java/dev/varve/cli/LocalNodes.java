@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -170,7 +171,9 @@ final class LocalNodes implements AutoCloseable {
     new Copies(dir).claimNodes();
     Path log = dir.log(node.name());
     Files.createDirectories(log.resolveSibling("."));
-    Files.createDirectories(dir.data(node.name()));
+    Files.createDirectories(
+        dir.data(node.name()),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     List<String> command = new ArrayList<>(List.of("setsid"));
     command.addAll(java(node.role()));
     command.addAll(

@@ -85,6 +85,11 @@ class CommandsTest {
     assertThat(nodes(after)).filteredOn(node -> node.get("active").equals(true)).hasSize(1);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.adminToken())))
         .isEqualTo("rw-------");
+    for (Map<?, ?> node : nodes(after)) {
+      Path folder = dir.data((String) node.get("name"));
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+          .isEqualTo("rwx------");
+    }
   }
 
   @Test
