@@ -52,6 +52,9 @@ final class Ledger {
   private LedgerPiece.Draft draft = new LedgerPiece.Draft(Frontier.EMPTY);
   private boolean loaded;
 
+  /** Why the draft, which is full, could not be kept. */
+  private volatile @Nullable String trouble;
+
   Ledger(Host host, StoredReader stored, LedgerFiles files, int pieceEntries) {
     this.host = host;
     this.stored = stored;
@@ -70,9 +73,17 @@ final class Ledger {
     return draft.after().size();
   }
 
+  /** Says what holds it up on this node, or null if nothing does. For any thread. */
+  @Nullable String trouble() {
+    return trouble;
+  }
+
   /** Reads a little more of the sealed log, and tells whether there was any. */
   boolean follow() {
     load();
+    if (trouble != null) {
+      keepDraft();
+    }
     long sealedT = sealedT();
     if (t() >= sealedT) {
       return false;
@@ -164,13 +175,7 @@ final class Ledger {
 
   private void add(Frame frame) {
     if (draft.entries() >= pieceEntries || draft.logBytes() >= PIECE_LOG_BYTES) {
-      try {
-        pieces.add(new LedgerPiece(files.keep(pieces.size(), draft.encode())));
-      } catch (IOException e) {
-        throw new VarveException(
-            ErrorCode.UNAVAILABLE, host.name() + " cannot keep its ledger: " + e.getMessage(), e);
-      }
-      keepOnly(pieces.size());
+      keepDraft();
     }
     try {
       draft.add(frame);
@@ -178,6 +183,20 @@ final class Ledger {
       keepOnly(pieces.size());
       throw halfAdded;
     }
+  }
+
+  private void keepDraft() {
+    try {
+      pieces.add(new LedgerPiece(files.keep(pieces.size(), draft.encode())));
+    } catch (IOException e) {
+      String why = "cannot keep its ledger, which exports need: " + e.getMessage();
+      if (trouble == null) {
+        LOG.warn("{} {}", host.name(), why);
+      }
+      trouble = "it " + why;
+      throw new VarveException(ErrorCode.UNAVAILABLE, host.name() + " " + why, e);
+    }
+    keepOnly(pieces.size());
   }
 
   /** Takes the pieces of an earlier process, as far as each continues the one before. */
@@ -219,6 +238,7 @@ final class Ledger {
   private void keepOnly(int count) {
     pieces.subList(count, pieces.size()).clear();
     draft = new LedgerPiece.Draft(count == 0 ? Frontier.EMPTY : pieces.getLast().after());
+    trouble = null;
   }
 
   private long sealedT() {

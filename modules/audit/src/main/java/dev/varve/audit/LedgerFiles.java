@@ -34,6 +34,10 @@ sealed interface LedgerFiles {
 
     @Override
     public Contents keep(int number, byte[] piece) throws IOException {
+      Disk.Room room = disk.room();
+      if (room.totalBytes() > 0 && piece.length > room.spareBytes()) {
+        throw new IOException("No space left on device, but for what is kept for other files");
+      }
       disk.replace(path(number), piece);
       return disk.contents(path(number));
     }

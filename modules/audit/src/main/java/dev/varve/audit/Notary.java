@@ -105,6 +105,7 @@ public final class Notary {
             NotaryProtocol.SIGN,
             (_, t) -> notary.checkpoint(t, host.nowNs() + NotaryProtocol.SIGN_TIMEOUT.toNanos()));
     Ledger ledger = new Ledger(host, stored, ledgerFiles, pieceEntries);
+    host.metrics().watch(ledger::trouble);
     host.spawn(() -> notary.keepUp(ledger));
     Exporter exporter = new Exporter(host, stored, ledger);
     host.network().serve(NotaryProtocol.EXPORT, (_, wanted) -> notary.export(exporter, wanted));

@@ -17,6 +17,7 @@ import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.storage.tail.TailClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,49 @@ class LedgerTest {
     disk.failSyncs(1);
     assertThatThrownBy(() -> assertKnows(ledger, 31)).hasMessageContaining("cannot keep");
     assertKnows(ledger, 31);
+  }
+
+  @Test
+  void aFileThatCannotBeReplacedLeavesNothingBehind() throws IOException {
+    host.disk().replace("file", new byte[10]);
+    disk.capacity(100);
+    assertThatThrownBy(() -> host.disk().replace("file", new byte[200]))
+        .hasMessageContaining("No space");
+    assertThat(disk.files()).isEqualTo(Map.of("file", 10));
+  }
+
+  @Test
+  void itLeavesTheLastOfADiskToOtherFiles() throws IOException {
+    rig.settle();
+    disk.capacity(100_000);
+    host.disk().replace("other", new byte[90_000]);
+    Ledger ledger = ledger(files);
+    assertThatThrownBy(() -> assertKnows(ledger, 31)).hasMessageContaining("No space");
+    assertThat(disk.files()).containsOnlyKeys("other");
+    host.disk().delete("other");
+    assertKnows(ledger, 31);
+  }
+
+  @Test
+  void anIndexerWithNoRoomForItSaysSoAndGoesOnIndexing() {
+    List<String> indexers = List.of("indexer-1", "indexer-2");
+    indexers.forEach(name -> rig.world.disk(name).capacity(1));
+    rig.write(30);
+    rig.settle();
+    rig.world.runFor(Duration.ofSeconds(10));
+    for (String name : indexers) {
+      assertThat(rig.host(name).metrics().troubles())
+          .singleElement()
+          .asString()
+          .contains("cannot keep its ledger", "No space");
+    }
+    long lastT = rig.write(30).t();
+    rig.settle();
+    assertThat(host.await(stored().catalog()).log().lastT()).isEqualTo(lastT);
+
+    indexers.forEach(name -> rig.world.disk(name).capacity(Long.MAX_VALUE));
+    rig.world.runFor(Duration.ofSeconds(10));
+    indexers.forEach(name -> assertThat(rig.host(name).metrics().troubles()).isEmpty());
   }
 
   @Test

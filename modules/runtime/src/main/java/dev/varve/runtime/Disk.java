@@ -71,7 +71,14 @@ public interface Disk {
   void delete(String path) throws IOException;
 
   /** The size of a file system, and how much of it can still be written. */
-  record Room(long totalBytes, long freeBytes) {}
+  record Room(long totalBytes, long freeBytes) {
+    private static final long SPARED_BYTES = 1L << 30;
+
+    /** Returns what a file that can be done without may take. A storage node may need the rest. */
+    public long spareBytes() {
+      return freeBytes - Math.min(SPARED_BYTES, totalBytes / 10);
+    }
+  }
 
   Room room() throws IOException;
 
@@ -95,13 +102,24 @@ public interface Disk {
 
   /**
    * Writes a whole file durably, through a {@code .tmp} file, so a crash leaves the old or the new.
+   * A failure gives back the room that it took.
    */
   default void replace(String path, byte[] content) throws IOException {
-    try (OpenFile file = create(path + ".tmp")) {
-      file.write(0, content, 0, content.length);
-      file.sync();
+    String draft = path + ".tmp";
+    try {
+      try (OpenFile file = create(draft)) {
+        file.write(0, content, 0, content.length);
+        file.sync();
+      }
+      rename(draft, path);
+    } catch (IOException e) {
+      try {
+        delete(draft);
+      } catch (IOException stays) {
+        e.addSuppressed(stays);
+      }
+      throw e;
     }
-    rename(path + ".tmp", path);
     syncDirectory(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
   }
 }

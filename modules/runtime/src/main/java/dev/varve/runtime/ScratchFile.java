@@ -18,9 +18,6 @@ import java.nio.file.StandardOpenOption;
  * ends.
  */
 public final class ScratchFile implements AutoCloseable {
-  /** A runaway query must not fill a disk that a storage node may share. */
-  private static final long SPARED_BYTES = 1L << 30;
-
   private static final long CHECKED_EVERY_BYTES = 8 << 20;
   private static final int FILES_AT_ONCE = 32;
 
@@ -95,7 +92,7 @@ public final class ScratchFile implements AutoCloseable {
   }
 
   private static long roomOnDisk(FileStore disk) throws IOException {
-    return disk.getUsableSpace() - Math.min(SPARED_BYTES, disk.getTotalSpace() / 10);
+    return new Disk.Room(disk.getTotalSpace(), disk.getUsableSpace()).spareBytes();
   }
 
   /** Checks more often as the room runs out, since other files take from it too. */
