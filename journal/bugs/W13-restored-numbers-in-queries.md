@@ -17,8 +17,8 @@ A model that tested import, backup, restore and the commands.
 It reads rules. `GivenNumbers` follows calls and rules back from `t->tx`, and on from `tx->t`, to the caller's constants and arguments, and each
 of those is checked. That does not depend on the plan or on the rows.
 
-A number that a query computes from the caller's, such as the fork's plus one, is checked as it runs. `GivenNumbers` finds the calls that take only the caller's
-values, and a `Watch` sees their results. A refusal counts as the call's failure, so only for a row that the other clauses accept, by any plan. The same goes for computed ids.
+A number that a query computes from the caller's, such as the fork's plus one, is checked as it runs. A `Watch` sees the result of each call that takes only the caller's
+values in its row (W119). A refusal counts as the call's failure, so only for a row that the other clauses accept, by any plan. The same goes for computed ids.
 
 What is computed from a stored value too, such as the transaction before a fact's, is taken as this history's. No check can do better: `(- ?t 5)` may be a distance or
 a lost number in disguise, and the two are the same query. Refusing both would refuse every such query without `db`, for good.

@@ -141,8 +141,13 @@ final class CallStep implements Step {
     }
     try {
       Object value = Given.plain(result);
-      if (binding != null && value != null) {
-        context.watch().check(call.text(), value);
+      if (binding != null && value != null && !context.watch().equals(Watch.NONE)) {
+        context
+            .watch()
+            .check(
+                call.text(),
+                call.args().stream().<@Nullable Object>map(term -> term.in(row)).toList(),
+                value);
       }
     } catch (VarveException e) {
       failures.accept(row, e);

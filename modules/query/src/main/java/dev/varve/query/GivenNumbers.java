@@ -1,7 +1,5 @@
 package dev.varve.query;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.varve.model.Attribute;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
@@ -20,7 +18,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,21 +35,16 @@ public final class GivenNumbers {
   private static final Set<String> COMBINING =
       Set.of("tuple", "str", "+", "*", "/", "quot", "rem", "mod");
 
-  private static final Set<String> PASSING =
-      Set.of("ground", "tuple", "first", "second", "last", "nth", "get", "get-else");
+  /** The most of the caller's values that one run tells apart from stored ones. */
+  private static final int MOST_KEPT = 100_000;
 
   /** A variable of one body, or one call or constant. */
   private static final class Place {
     final List<Place> linked = new ArrayList<>();
     final List<@Nullable Object> values = new ArrayList<>();
 
-    /**
-     * Whether it may hold a value that the caller gave, or one that is computed from those alone.
-     */
-    boolean isCallers;
-
-    /** The texts of the calls that compute it so. */
-    final Set<String> computedBy = new HashSet<>();
+    /** The places whose values it may take as they are. */
+    final List<Place> takesFrom = new ArrayList<>();
 
     /** For the arguments of a combining call, its result, which is all that one of them reaches. */
     @Nullable Place result;
@@ -68,10 +63,23 @@ public final class GivenNumbers {
 
   private record Valued(Place attribute, Place value) {}
 
-  /** A call, or one way of a rule's parameter, which has no text. */
-  private record Derivation(List<Place> from, List<Place> to, @Nullable String call) {}
+  private record Call(String text, List<Place> arguments, Place result) {}
 
-  private final List<Derivation> derivations = new ArrayList<>();
+  /** A call with all the caller's values that may come to each argument, and those it has made. */
+  private record Watched(Place result, List<List<CallersValues>> arguments, CallersValues made) {
+    boolean takesOnlyCallers(List<@Nullable Object> held) {
+      for (int i = 0; i < held.size(); i++) {
+        Object value = Given.plain(held.get(i));
+        if (!(held.get(i) instanceof Given given && given.kind() != Given.Kind.TUPLE)
+            && arguments.get(i).stream().noneMatch(values -> values.contains(value))) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  private final List<Call> calls = new ArrayList<>();
   private final IdentityHashMap<Body, Map<Integer, Place>> variables = new IdentityHashMap<>();
   private final Map<Symbol, @Nullable Object> named = new HashMap<>();
   private final List<Place> numbers = new ArrayList<>();
@@ -104,7 +112,6 @@ public final class GivenNumbers {
         found.entities.add(found.place(program.body(), column.variable()));
       }
     }
-    found.derive();
     return found;
   }
 
@@ -115,50 +122,60 @@ public final class GivenNumbers {
    * @param entity takes those that may stand for entities, or hold some
    */
   public Watch watch(Schema schema, Consumer<Object> any, Consumer<Object> entity) {
-    Set<String> computing = calls(derivations.stream().flatMap(one -> one.to().stream()).toList());
-    Set<String> ofNumbers = calls(reached(numbers));
-    Set<String> ofEntities = calls(reached(entityPlaces(schema)));
-    return (call, result) -> {
-      if (computing.contains(call)) {
-        any.accept(result);
-      }
-      if (ofNumbers.contains(call)) {
-        List<Long> transactions = new ArrayList<>();
-        collect(result, transactions);
-        any.accept(transactions);
-      }
-      if (ofEntities.contains(call)) {
-        entity.accept(result);
+    Set<Place> ofNumbers = reached(numbers);
+    Set<Place> ofEntities = reached(entityPlaces(schema));
+    Map<String, List<Watched>> watched = watched();
+    return (String text, List<@Nullable Object> arguments, Object result) -> {
+      for (Watched call : watched.getOrDefault(text, List.of())) {
+        if (call.takesOnlyCallers(arguments)) {
+          any.accept(result);
+          if (ofNumbers.contains(call.result())) {
+            List<Long> transactions = new ArrayList<>();
+            collect(result, transactions);
+            any.accept(transactions);
+          }
+          if (ofEntities.contains(call.result())) {
+            entity.accept(result);
+          }
+          call.made().add(result);
+        }
       }
     };
   }
 
-  private static Set<String> calls(Collection<Place> places) {
-    return places.stream().flatMap(place -> place.computedBy.stream()).collect(toSet());
+  /** A variable may hold the caller's value in one row and a stored one in the next. */
+  private Map<String, List<Watched>> watched() {
+    AtomicInteger room = new AtomicInteger(MOST_KEPT);
+    Map<Place, CallersValues> known = new HashMap<>();
+    Function<Place, CallersValues> valuesOf =
+        place ->
+            known.computeIfAbsent(
+                place,
+                _ -> {
+                  CallersValues values = new CallersValues(room);
+                  place.values.forEach(values::add);
+                  return values;
+                });
+    Map<String, List<Watched>> watched = new HashMap<>();
+    for (Call call : calls) {
+      List<List<CallersValues>> arguments =
+          call.arguments().stream()
+              .map(place -> origins(place).stream().map(valuesOf).toList())
+              .toList();
+      watched
+          .computeIfAbsent(call.text(), _ -> new ArrayList<>())
+          .add(new Watched(call.result(), arguments, valuesOf.apply(call.result())));
+    }
+    return watched;
   }
 
-  /**
-   * Follows the caller's values forwards, through calls that take nothing else and through rules.
-   */
-  private void derive() {
-    Map<Place, List<Derivation>> takers = new HashMap<>();
-    derivations.forEach(one ->
-        one.from()
-            .forEach(place -> takers.computeIfAbsent(place, _ -> new ArrayList<>()).add(one)));
-    Deque<Derivation> left = new ArrayDeque<>(derivations);
-    for (Derivation next = left.poll(); next != null; next = left.poll()) {
-      if (next.from().stream().allMatch(place -> place.isCallers || !place.values.isEmpty())) {
-        for (Place place : next.to()) {
-          if (next.call() != null) {
-            place.computedBy.add(next.call());
-          }
-          if (!place.isCallers) {
-            place.isCallers = true;
-            left.addAll(takers.getOrDefault(place, List.of()));
-          }
-        }
-      }
+  private static List<Place> origins(Place place) {
+    List<Place> origins = new ArrayList<>(List.of(place));
+    Set<Place> seen = new HashSet<>(origins);
+    for (int i = 0; i < origins.size(); i++) {
+      origins.get(i).takesFrom.stream().filter(seen::add).forEach(origins::add);
     }
+    return origins;
   }
 
   /** Returns the entities of those that go into {@code t->tx}, or meet {@code tx->t}. */
@@ -218,8 +235,8 @@ public final class GivenNumbers {
               Place argument = place(body, use.args().get(i));
               Place parameter = place(used, used.head().get(i));
               argument.link(parameter);
-              derivations.add(new Derivation(List.of(argument), List.of(parameter), null));
-              derivations.add(new Derivation(List.of(parameter), List.of(argument), null));
+              argument.takesFrom.add(parameter);
+              parameter.takesFrom.add(argument);
             }
           }
         }
@@ -264,13 +281,14 @@ public final class GivenNumbers {
     if (call.binding() != null) {
       List<Place> bound = call.binding().terms().stream().map(term -> place(body, term)).toList();
       bound.forEach(out::link);
-      List<Term> from = name.equals("get-else") ? List.of(call.args().getLast()) : call.args();
-      // What is only passed on has been found as it was given.
-      derivations.add(
-          new Derivation(
-              from.stream().map(term -> place(body, term)).toList(),
-              bound,
-              PASSING.contains(name) ? null : call.text()));
+      bound.forEach(place -> place.takesFrom.add(out));
+      if (name.equals("get-else")) {
+        out.takesFrom.add(place(body, call.args().getLast()));
+      } else if (!call.function().readsDatabase()) {
+        calls.add(
+            new Call(
+                call.text(), call.args().stream().map(term -> place(body, term)).toList(), out));
+      }
     }
     switch (name) {
       case "t->tx" -> numbers.add(in);
@@ -334,7 +352,7 @@ public final class GivenNumbers {
   }
 
   /** A map is a collection of pairs. */
-  private static List<?> parts(@Nullable Object value) {
+  static List<?> parts(@Nullable Object value) {
     return switch (value) {
       case Object[] items -> Arrays.asList(items);
       case Collection<?> items -> new ArrayList<>(items);

@@ -151,6 +151,10 @@ class RestoredNumbersTest {
         ":where [(t->tx F) ?x] [(inc ?x) ?tx] [?tx :db/txAuthor ?a]]'",
         ":where [(range 2) [?i ...]] [(+ F ?i) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]'",
         ":in $ ?s :where [(subs ?s 2) ?d] [(Long/parseLong ?d) ?n] [(inc ?n) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]', 'args': ['t=F']",
+        ":where [(get-else $ :db/doc :is/long F) ?n] [(inc ?n) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]'",
+        ":where (or-join [?n] [_ :is/long ?n] [(dec F) ?n]) [(+ ?n 2) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]'",
+        ":where [(tuple F 0) ?p] [(first ?p) ?n] [(inc ?n) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]'",
+        ":in $ $l :where [$l ?n] [(inc ?n) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]', 'args': [[[F]]]",
         ":in $ % :where (after F ?t) [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]', 'args': ['[[(after ?n ?m) [(inc ?n) ?m]] [(after ?n ?m) [(dec ?n) ?m]]]']"
       })
   void soDoesOneThatItComputesFromTheCallers(String rest) {
@@ -174,6 +178,25 @@ class RestoredNumbersTest {
   void aQueryMayComputeFromThisHistoryAndComputeOtherNumbers(String clauses) {
     http.ok(
         "query", "{'query': '[:find ?k :where " + clauses.replace("F", "" + lastSafe()) + "]'}");
+  }
+
+  /** Each has a variable that may hold the caller's 0, and holds a stored number past the fork. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[?e :is/long 2] [(get-else $ ?e :is/long 0) ?n] [(+ ?n F) ?k] [(t->tx ?k) ?x]",
+        "(entity 0 ?first) [_ :is/long 2 ?y] [(tx->t ?y) ?n] [(dec ?n) ?k] (entity ?k ?x)",
+        "(or-join [?n] (and [_ :is/long 2 ?y] [(tx->t ?y) ?n]) [(ground 0) ?n]) [(> ?n 0)] [(dec ?n) ?k] [(t->tx ?k) ?x]"
+      })
+  void aStoredNumberMayShareItsVariableWithTheCallers(String clauses) {
+    String body =
+        "{'args': ['[[(entity ?t ?tx) [(t->tx ?t) ?tx]]]'], 'query': '[:find ?k . :in $ % :where "
+            + clauses.replace("F", "" + lastSafe())
+            + "]'";
+    Object known = http.ok("query", body + ", 'db': '" + varve.info().id() + "'}").at("result");
+
+    assertThat((Long) known).isGreaterThan(lastSafe());
+    assertThat(http.ok("query", body + "}").at("result")).isEqualTo(known);
   }
 
   @Test
