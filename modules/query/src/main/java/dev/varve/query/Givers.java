@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,20 +209,59 @@ final class Givers {
   }
 
   /**
-   * Tells whether a call may bind a variable before its one giver does, whose value then takes the
-   * result's place. Nothing else sees that result, and a list of tuples is joined by hash.
+   * Tells whether a clause may compute a variable before its one giver binds it, whose value then
+   * takes the result's place. Nothing else sees that result, since the others that compute it wait
+   * once it is bound, and a list of tuples is joined by hash.
    */
   @SuppressWarnings("ReferenceEquality")
   private boolean onlyBinds(Clause clause, Clause giver, BitSet shared, List<Clause> left) {
     BitSet others = giver.slots();
     others.andNot(shared);
-    return clause instanceof Clause.Call call
-        && giver.canRun(others)
-        && call.binding() instanceof Binding.Scalar
-        && !slots.containsKey(call)
-        && !Term.slots(call.args()).intersects(shared)
+    return giver.canRun(others)
         && left.stream()
-            .noneMatch(
-                other -> other != clause && other != giver && other.binds().intersects(shared));
+            .filter(
+                other -> other == clause || (other != giver && other.binds().intersects(shared)))
+            .allMatch(other ->
+                !slots.containsKey(other)
+                    && shared.stream()
+                        .filter(other.slots()::get)
+                        .allMatch(slot -> computes(other, slot, new HashSet<>())));
+  }
+
+  /**
+   * Tells whether a clause has a variable only in one place of a call's binding, or is a rule of
+   * which each body has.
+   */
+  private static boolean computes(Clause clause, int slot, Set<List<Object>> seen) {
+    Predicate<Term> isIt = term -> term instanceof Term.Variable one && one.slot() == slot;
+    return switch (clause) {
+      case Clause.Pattern _ -> false;
+      case Clause.Call call ->
+          call.binding() != null
+              && call.args().stream().noneMatch(isIt)
+              && call.binding().terms().stream().filter(isIt).count() == 1;
+      case Clause.Use use -> {
+        List<Term> args = use.args().stream().filter(isIt).toList();
+        yield !use.negated()
+            && args.size() == 1
+            && computes(use.rule(), use.args().indexOf(args.getFirst()), seen);
+      }
+    };
+  }
+
+  private static boolean computes(Rule rule, int place, Set<List<Object>> seen) {
+    return !rule.isRecursive()
+        && (!seen.add(List.of(rule, place))
+            || rule.bodies.stream()
+                .allMatch(body -> {
+                  Term.Variable parameter = body.head().get(place);
+                  List<Clause> readers =
+                      body.clauses().stream()
+                          .filter(inner -> inner.slots().get(parameter.slot()))
+                          .toList();
+                  return Collections.frequency(body.head(), parameter) == 1
+                      && readers.size() == 1
+                      && computes(readers.getFirst(), parameter.slot(), seen);
+                }));
   }
 }

@@ -221,7 +221,16 @@ class AnyRouteTest {
     }
 
     private Part computed() {
-      return match("[?c :claim/label ?x%1$d] [(str ?x%1$d) ?k]".formatted(names++), "label");
+      List<String> calls =
+          List.of(
+              "[(str ?x%1$d) ?k]",
+              "[(clojure.string/split ?x%1$d \"-\") [?k]]",
+              "[(clojure.string/split ?x%1$d \"-\") [?k ...]]",
+              "[(str ?x%1$d) ?k] [(subs ?x%1$d 0) ?k]",
+              "(or [(str ?x%1$d) ?k] [(subs ?x%1$d 0) ?k])");
+      // Drawing the form would change the queries of every seed.
+      String call = calls.get(names % calls.size());
+      return match(("[?c :claim/label ?x%1$d] " + call).formatted(names++), "label");
     }
 
     private Part anyAttribute() {

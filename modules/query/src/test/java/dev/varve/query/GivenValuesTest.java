@@ -304,6 +304,11 @@ class GivenValuesTest {
           $t :where [$t ?k] [(range 400) [?n ...]] [?c :claim/number ?n] [?c :claim/days 1] [?c :claim/label ?k] [(str ?c) ?s] [(!= ?s ?k)]
           $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/days 1] [?c :claim/label ?l] [(str ?l) ?k]
           $t :where (or [$t ?k] [$t _ ?k]) [?c :claim/label ?l] [(str ?l) ?k] [?c :claim/days ?d] [(pos? ?d)]
+          $t :where [?c :claim/days 1] [?c :claim/label ?l] [(clojure.string/split ?l "-") [?k]] [$t ?k]
+          $t :where [?c :claim/days 1] [?c :claim/label ?l] [(clojure.string/split ?l "-") [?k ...]] [$t ?k]
+          $t :where [?c :claim/days 1] [?c :claim/label ?l] [(re-find "(p[0-9]+)" ?l) [_ ?k]] (or [$t ?k] [$t _ ?k])
+          $t :where [?c :claim/days 1] [?c :claim/label ?l] (or [(str ?l) ?k] [(clojure.string/upper-case ?l) ?k]) [$t ?k]
+          $t :where [?c :claim/days 1] [?c :claim/label ?l] [(str ?l) ?k] [(clojure.string/lower-case ?l) ?k] [$t ?k]
           """)
   void aListThatIsPassedOnIsJoinedAndNotMultiplied(String rest) {
     desk.transact("[{:db/ident :claim/kind :db/valueType \"keyword\" :db/cardinality \"one\"}]");
