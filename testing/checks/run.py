@@ -25,7 +25,13 @@ UNSOUND = re.compile(r"FAILED control|could not finish|^varve \S+ failed|does no
 # Scripts of fixed bugs that only real processes can show. These must pass.
 MUST_HOLD: tuple[str, ...] = ("crl_refresh",)
 # So must these, but they are slow and their bugs have quick tests, so they run only when they are named.
-ON_REQUEST = ("member_change_in_outage", "remove_in_outage", "two_member_commands", "revoked_at_once")
+ON_REQUEST = (
+    "member_change_in_outage",
+    "remove_in_outage",
+    "two_member_commands",
+    "revoked_at_once",
+    "slow_standby_indexer",
+)
 
 
 @dataclass(frozen=True)
