@@ -16,10 +16,13 @@ Each check read its spec and then its entity, so the one remembered join of a fa
 
 Specs are read once, and checks go a family at a time. A speculative value remembers four joins, and finds one entity in its frames by binary search. A rehearsal keeps the two facts that clash, and the serial stage looks only at those. What it found outlasts a change of the rules.
 
+The check `refused_constraint` still failed after that, twice in three runs, with waits of 0.3 to 0.9 s. To see whether the two facts still held, the serial stage read their entities' whole lists, of 200,000 values.
+It now asks the index for the one value. Without an index, or for a change of cardinality, it still reads those lists.
+
 ## Cost
 
 Of several checks that fail, the one reported is now the first by family. Speed was not measured beyond the checks.
 
 ## Tests
 
-`EffortTest.aConstraintThatTheDataBreaksIsNotReadAgainInItsTurn` and `aSpecIsReadOnceForAllItsEntities`. The checks `many_ensures` and `refused_constraint`.
+`EffortTest.aConstraintThatTheDataBreaksIsNotReadAgainInItsTurn`, `norAreTheListsOfTheTwoEntitiesThatClash` and `aSpecIsReadOnceForAllItsEntities`. The checks `many_ensures` and `refused_constraint`.

@@ -50,17 +50,21 @@ record Constraint(Attribute attribute, Kind kind, Place place) {
   void check(Reads before, Db after, Surveys surveys) {
     Surveys.Finding found = surveys.findings.get(subject());
     Clash known = found == null ? null : found.clash();
+    boolean indexed = attribute.indexed() && !before.isBeingIndexed(attribute.id());
     if (found != null && known == null) {
-      if (kind == Kind.UNIQUE && (!attribute.indexed() || before.isBeingIndexed(attribute.id()))) {
+      if (kind == Kind.UNIQUE && !indexed) {
         sweepSince(after, found.t());
       } else {
         checkSince(after, found.t());
       }
+      return;
+    }
+    if (known != null && kind == Kind.UNIQUE && indexed) {
+      check(after, Scan.value(attribute.id(), known.one().v()));
     } else if (known != null && holds(after, known.one()) && holds(after, known.other())) {
       throw conflict(known);
-    } else {
-      check(after, everything());
     }
+    check(after, everything());
   }
 
   private Surveys.Subject subject() {

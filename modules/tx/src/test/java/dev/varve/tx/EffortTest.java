@@ -59,6 +59,15 @@ class EffortTest {
   }
 
   @Test
+  void norAreTheListsOfTheTwoEntitiesThatClash() {
+    ledger.tx("{:db/ident :claim/codes :db/valueType :long :db/cardinality :many :db/index true}");
+    ledger.tx("{:claim/codes [" + many(1000, i -> i + " ") + "]} {:claim/codes [999]}");
+    Plan plan = rehearsed("[:db/add :claim/codes :db/unique :value]");
+    assertThatThrownBy(() -> apply(plan)).hasMessageContaining("cannot become unique");
+    assertThat(serial.facts).isLessThan(20);
+  }
+
+  @Test
   void aSpecIsReadOnceForAllItsEntities() {
     ledger.tx("{:db/ident :note/valid :db.entity/attrs [:note/body :claim/status]}");
     String note = "{:note/body \"a\" :claim/status :open :db/ensure :note/valid}";
