@@ -14,7 +14,7 @@ Each ran once, on a 32-core machine whose other cores were busy.
 ## The checks that first showed the bugs
 
 These are the 155 scripts that were written against `27db993`. All ran at `5672bfd0`, three at a time on six cores, where each is meant to have six. 145 held.
-An earlier start was given up after four of them, when the host took half of the machine: two had held, and two had not finished.
+An earlier start was given up after six of them, when the host took half of the machine: three had held, and three had failed a control.
 
 The other ten ran again at `66feb909`, with six cores each:
 
