@@ -24,12 +24,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster in this process, on real threads, disks and TLS. For one thread at a time. */
 final class TlsCluster implements AutoCloseable {
   static final List<String> RELAYS = List.of("relay-1", "relay-2");
+
+  private static final Set<Integer> GIVEN_PORTS = ConcurrentHashMap.newKeySet();
 
   private record Started(Host host, Runnable stop) {}
 
@@ -104,9 +108,11 @@ final class TlsCluster implements AutoCloseable {
     return new Cluster.Node(name, role, freeAddress(), freeAddress(), stores, stores);
   }
 
+  /** The system may give a port again once it is closed, so those that were given are kept. */
   private static Address freeAddress() {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address("127.0.0.1", free.getLocalPort());
+      int port = free.getLocalPort();
+      return GIVEN_PORTS.add(port) ? new Address("127.0.0.1", port) : freeAddress();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
