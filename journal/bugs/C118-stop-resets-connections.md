@@ -17,6 +17,8 @@ the system reset what had connected meanwhile. A reply that was being sent had p
 
 The port leaves the selector, its last connections are accepted, and it is closed at once. A peer then keeps each connection until it has been quiet for a second, and answers one more request on it with `Connection: close`.
 
+At first the connections were told only after the port had closed, so a reply in between did not say that it was the last, and the test failed now and then. One flag is now set before the port closes.
+
 No server can close the rest of the gap: a handshake that is half done when the port closes, or a request that crosses the closing of a long idle connection. Neither has been read, and the manual says to send them to another peer.
 
 ## Cost

@@ -40,6 +40,9 @@ final class Calls {
   private final LongAdder refused;
   private final LongAdder failed;
 
+  /** Set before the port closes. Each reply from then on is the last of its connection. */
+  volatile boolean stopping;
+
   Calls(ServerConfig config, Metrics metrics) {
     this.config = config;
     this.bodyBudget = new BodyBudget(config.bodyBudgetBytes());

@@ -108,7 +108,6 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private Format replyFormat = Format.JSON;
   private HttpVersion version = HttpVersion.HTTP_1_1;
   private boolean keepAlive;
-  private boolean stopping;
   private boolean moreToCome;
   private boolean inputEnded;
 
@@ -197,7 +196,6 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == Stop.WHEN_QUIET) {
-      stopping = true;
       closeWhenQuiet(context);
     } else if (event instanceof Stop when) {
       keepAlive = false;
@@ -596,7 +594,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   }
 
   private HttpHeaders headers(Response response, @Nullable String allow) {
-    keepAlive &= !stopping;
+    keepAlive &= !calls.stopping;
     HttpHeaders headers = OWN_HEADERS.newHeaders();
     headers.set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
     if (!keepAlive || !version.isKeepAliveDefault()) {

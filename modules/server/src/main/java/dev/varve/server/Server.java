@@ -214,6 +214,7 @@ public final class Server implements AutoCloseable {
     if (threads.isShuttingDown()) {
       return;
     }
+    calls.stopping = true;
     stopListening();
     stop(firstStop, patience);
     stop(Exchange.Stop.NOW, LAST_WORD);
