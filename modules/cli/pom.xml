@@ -36,6 +36,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- These tests run clusters of processes, so one class at a time for each 16 cores. -->
+          <forkCount>0.0625C</forkCount>
           <systemPropertyVariables>
             <varve.conf>${project.basedir}/../../conf</varve.conf>
           </systemPropertyVariables>
