@@ -353,7 +353,8 @@ final class PatternJoin implements Step {
     for (int i = 0; i < scans.size(); i++) {
       Probe probe = probes.get(i);
       Scan scan = scans.get(i);
-      if (probe.e() != Ids.NONE && !history) {
+      // A whole entity may be more than a read can hold, so it is streamed.
+      if (probe.e() != Ids.NONE && probe.attribute() != null && !history) {
         for (Datom datom : near.facts(probe.e(), scan.a())) {
           match(probe, datom, out);
         }

@@ -8,6 +8,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
@@ -61,6 +62,37 @@ class LimitsTest {
             "[:find ?i (pull ?c [*]) :where [?c :claim/number 1] [(range 2000) [?i ...]]]");
     assertThatThrownBy(answer::toList).hasMessageContaining("bytes of memory");
     assertThat(StreamSupport.stream(answer.spliterator(), false).count()).isEqualTo(2000);
+  }
+
+  @Test
+  void aPatternStreamsAnEntityThatNoReadCanHold() {
+    Desk small = new Desk(1, new DbConfig(1 << 20, 1 << 20, 16, 1 << 15, 1 << 14, 2 << 20));
+    small.transact("[{:claim/number 1 :claim/tags [1 2 3]}]");
+    for (int i = 0; i < 40; i++) {
+      small.transact(
+          "[{:db/ident :page/p%d :db/valueType :db.type/string :db/cardinality :db.cardinality/one}]"
+              .formatted(i));
+      small.transact("[{:claim/number 1 :page/p%d \"%s\"}]".formatted(i, "x".repeat(100_000)));
+    }
+    small.index();
+    Map<String, Long> answers =
+        Map.of(
+            "(count ?a) :where [?c ?a]", 42L,
+            "(count ?a) :with ?tx :where [?c ?a _ ?tx]", 42L,
+            "(sum ?v) :where [?c ?a ?v] [?a :db/ident :claim/tags]", 6L,
+            "(max ?n) :where [?c _ ?v] [(str ?v) ?s] [(count ?s) ?n]", 100_000L);
+
+    answers.forEach((rest, answer) ->
+        assertThat(
+                Desk.ask(
+                        small.datalog(Steering.NONE),
+                        small.live.latest(),
+                        2 << 20,
+                        false,
+                        "[:find " + rest + " [?c :claim/number 1]]")
+                    .toList())
+            .as(rest)
+            .containsExactly(List.of(answer)));
   }
 
   @Test
