@@ -41,6 +41,7 @@ final class Scans {
       }
       given.put(index.name().charAt(i), components[i]);
     }
+    Long t = given.containsKey('T') ? t(given.get('T')) : null;
     Names names = Names.known(db);
     Object name = given.get('A');
     Attribute attribute = name == null ? null : db.attribute(name);
@@ -72,7 +73,7 @@ final class Scans {
             entity == null ? Ids.LIMIT : e,
             bound,
             bound);
-    return new Narrowed(scan, v, given.containsKey('T') ? t(given.get('T')) : null);
+    return new Narrowed(scan, v, t);
   }
 
   /** Returns null if the attribute was created later. */
@@ -105,6 +106,10 @@ final class Scans {
 
   /** Takes a transaction's number or its entity. */
   private static long t(@Nullable Object given) {
-    return Ids.number((Long) Coercion.to(ValueType.LONG, given));
+    long t = Ids.number((Long) Coercion.to(ValueType.LONG, given));
+    if (t < 0 || !Ids.isPossible(t)) {
+      throw VarveException.invalid("no transaction can have the number " + t);
+    }
+    return t;
   }
 }

@@ -333,6 +333,8 @@ class ApiTest {
           pull?asOf=1 | {'entity': 1, 'pattern': ['*']}              | 400 invalid | not in the URL
           history  | {'entity': 1, 'from': 1716163200000000000}      | 400 invalid | from must be
           datoms   | {'index': 'eavt', 'since': 1716163200000000000} | 400 invalid | since must be
+          datoms   | {'index': 'eavt', 'components': [1, 'db/ident', 'db/ident', 1716163200000000000]} | 400 invalid | no transaction
+          datoms   | {'index': 'eavt', 'components': [1, 'db/ident', 'db/ident', -1]} | 400 invalid | no transaction
           history  | {'entity': 1, 'limit': 0}                       | 400 invalid | limit must be
           history  | {'entity': 1, 'cursor': 'x'}                    | 400 invalid | cursor
           diff     | {'entity': 1, 'from': 2, 'to': 1}               | 400 invalid | later than
