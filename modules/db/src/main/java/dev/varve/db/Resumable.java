@@ -2,7 +2,6 @@ package dev.varve.db;
 
 import dev.varve.db.novelty.Views;
 import dev.varve.model.Datom;
-import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.runtime.Room;
@@ -101,7 +100,7 @@ final class Resumable extends Datoms.Source {
     if (isByEntity) {
       given = datom.e() == startE ? given : 0;
       startE = datom.e();
-    } else if (scan.index() == Index.AVET) {
+    } else {
       if (!isLarge && lastV != null && Values.compare(lastV, datom.v()) != 0) {
         given = 0;
         startV = datom.v();

@@ -309,11 +309,8 @@ public final class Scanner {
   }
 
   /** Narrows a scan as far as it can be without losing a datom or anything after it. */
-  private static Scan startingAt(Datom datom, Scan scan) {
-    if (isByEntity(scan)) {
-      return scan.entities(datom.e(), scan.lastE());
-    }
-    return scan.index() == Index.AVET ? fromValue(datom.v(), scan) : scan;
+  static Scan startingAt(Datom datom, Scan scan) {
+    return isByEntity(scan) ? scan.entities(datom.e(), scan.lastE()) : fromValue(datom.v(), scan);
   }
 
   /** Tells whether the entities of a scan's datoms only rise. */

@@ -22,6 +22,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -118,6 +119,39 @@ class ResumableTest {
       untilFailure = 0;
       assertThat(read).isGreaterThan(1);
     }
+  }
+
+  @Test
+  void aScanOfAllRefsDoesNotStartAgainWhenItsBuffersAreTaken() {
+    Scan all = Scan.all(Index.VAET);
+    TieredDb tiered = storage.open(STREAMING);
+    Db db = ledger.feed(tiered);
+    List<Scan> parts = new ArrayList<>();
+    Resumable datoms =
+        new Resumable(
+            tiered,
+            all,
+            part -> {
+              parts.add(part);
+              return db.scan(part);
+            });
+    List<Datom> whole = whole(all, false);
+    whole.forEach(_ -> datoms.next());
+    datoms.opened.clear();
+
+    assertThat(datoms.hasNext()).isFalse();
+    assertThat(whole.stream().filter(parts.getLast()::contains).map(Datom::v))
+        .containsOnly(whole.getLast().v());
+  }
+
+  @Test
+  void aScanOfAllRefsDoesNotStartAgainAfterAFailedRead() {
+    Scan all = Scan.all(Index.VAET);
+    List<Datom> whole = whole(all, true);
+    Datom last = whole.getLast();
+
+    assertThat(whole.stream().filter(Scanner.startingAt(last, all)::contains).map(Datom::v))
+        .containsOnly(last.v());
   }
 
   private static Function<Scan, Iterator<Datom>> opener(Db db, boolean history) {

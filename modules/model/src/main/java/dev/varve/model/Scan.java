@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
  * One contiguous stretch of an index.
  *
  * <p>EAVT takes a range of entities, and an attribute if the range is one entity. AEVT takes an
- * attribute and a range of entities. AVET takes an attribute and a range of values. VAET takes one
- * value and, if wanted, an attribute. A scan of one value may also start at an entity.
+ * attribute and a range of entities. AVET takes an attribute and a range of values. VAET takes a
+ * range of values and, with one value, an attribute. A scan of one value may also start at an
+ * entity.
  *
  * @param a the attribute, or {@link #ANY}
  * @param firstE the first entity, included
