@@ -11,6 +11,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
+import dev.varve.runtime.Polling;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
@@ -134,8 +135,8 @@ public final class Follower implements Following {
       FeedConfig config,
       Route route) {
     Follower follower = new Follower(host, route, stored, root.root().indexed(), live, config);
-    follower.loop.execute(follower::step);
-    follower.lookForRootLater();
+    follower.loop.repeat(follower::step);
+    Polling.start(host, follower::rootPause, () -> !follower.stopping, follower::lookForRoot);
     return follower;
   }
 
@@ -247,8 +248,6 @@ public final class Follower implements Following {
         LOG.error("Cannot follow past {}", position(), e);
         host.await(host.delay(config.rootPace()));
       }
-    } finally {
-      loop.execute(this::step);
     }
   }
 
@@ -299,15 +298,9 @@ public final class Follower implements Following {
   }
 
   /** The jitter keeps many peers from opening a new run at the same moment. */
-  private void lookForRootLater() {
+  private Duration rootPause() {
     long paceNs = config.rootPace().toNanos();
-    host.schedule(
-        Duration.ofNanos(paceNs / 2 + host.random().nextLong(paceNs)),
-        () -> {
-          if (!stopping) {
-            lookForRoot().thenRun(this::lookForRootLater);
-          }
-        });
+    return Duration.ofNanos(paceNs / 2 + host.random().nextLong(paceNs));
   }
 
   /** Only a root can make room in full novelty, and one may have come since the last look. */

@@ -4,6 +4,7 @@ import dev.varve.api.PeerStatus;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Polling;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol.Glanced;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,7 @@ final class Freshness implements AutoCloseable {
             "basis_age_seconds",
             "How long ago this peer was last known to hold everything committed",
             () -> freshness.age().toMillis() / 1e3);
-    host.schedule(PACE, freshness::ask);
+    Polling.start(host, () -> PACE, () -> !freshness.closed, freshness::ask);
     return freshness;
   }
 
@@ -74,15 +76,10 @@ final class Freshness implements AutoCloseable {
     closed = true;
   }
 
-  private void ask() {
-    if (!closed) {
-      long askedNs = host.nowNs();
-      tail.glance(AccessList.REF, Long.MAX_VALUE)
-          .whenComplete((answers, failure) -> {
-            hear(askedNs, answers, failure);
-            host.schedule(PACE, this::ask);
-          });
-    }
+  private CompletableFuture<?> ask() {
+    long askedNs = host.nowNs();
+    return tail.glance(AccessList.REF, Long.MAX_VALUE)
+        .whenComplete((answers, failure) -> hear(askedNs, answers, failure));
   }
 
   private synchronized void hear(long askedNs, List<Glanced> answers, @Nullable Throwable failure) {

@@ -202,8 +202,8 @@ public final class WriterClient implements AutoCloseable {
   /** One timer looks after all that are pending, so that an outage costs little for each. */
   private synchronized void watch() {
     if (!watching && !pending.isEmpty()) {
+      host.scheduleSurely(WriterSearch.PACE, this::check);
       watching = true;
-      host.schedule(WriterSearch.PACE, this::check);
     }
   }
 
@@ -239,6 +239,17 @@ public final class WriterClient implements AutoCloseable {
       }
       sending = true;
     }
+    try {
+      sendInTurn();
+    } catch (RuntimeException | Error e) {
+      synchronized (this) {
+        sending = false;
+      }
+      throw e;
+    }
+  }
+
+  private void sendInTurn() {
     while (true) {
       Exchange<?> next;
       WriterSearch.Finding finding;

@@ -40,6 +40,7 @@ class WriterClientRaceTest {
   private final AtomicLong nowNs = new AtomicLong();
   private final Random random = new Random(1);
   private volatile Runnable timer = () -> {};
+  private volatile boolean heapIsFull;
 
   @Test
   void aTimerThatRacesWithARefusalDoesNotSendTheRequestAgain() throws InterruptedException {
@@ -97,12 +98,28 @@ class WriterClientRaceTest {
     }
   }
 
+  @Test
+  void writesAreSentAfterOneRanOutOfMemory() {
+    WriterClient client = new WriterClient(host(), CLUSTER);
+    Duration patient = Duration.ofDays(10_000);
+    TxRequest request = TxRequest.of(List.of());
+    heapIsFull = true;
+    assertThatThrownBy(() -> client.transact(request.withKey("a"), null, patient))
+        .isInstanceOf(OutOfMemoryError.class);
+    heapIsFull = false;
+    client.transact(request.withKey("b"), null, patient);
+    assertThat(attempts).hasSize(1);
+  }
+
   /** A second passes whenever its clock is read, so no rest is long enough to hide the race. */
   private Host host() {
     Network network =
         fake(
             Network.class,
             (_, _, arguments) -> {
+              if (heapIsFull) {
+                throw new OutOfMemoryError("as if");
+              }
               CompletableFuture<?> reply = new CompletableFuture<>();
               if (arguments[1].equals(TxProtocol.OFFER)) {
                 attempts.add(reply);
@@ -118,7 +135,7 @@ class WriterClientRaceTest {
               case "random" -> random;
               case "network" -> network;
               case "newLoop" -> fake(Loop.class, (_, _, _) -> (Timer) () -> {});
-              case "schedule" -> {
+              case "schedule", "scheduleSurely" -> {
                 timer = (Runnable) arguments[1];
                 yield (Timer) () -> {};
               }

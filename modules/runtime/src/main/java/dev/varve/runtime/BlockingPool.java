@@ -122,10 +122,11 @@ final class BlockingPool implements AutoCloseable {
 
   private synchronized void watch() {
     all.forEach(BlockingConnection::abortIfUnwanted);
-    watching = !closed && !all.isEmpty();
-    if (watching) {
-      host.schedule(WATCH, this::watch);
+    boolean needed = !closed && !all.isEmpty();
+    if (needed) {
+      host.scheduleSurely(WATCH, this::watch);
     }
+    watching = needed;
   }
 
   private synchronized void opened(BlockingConnection connection, @Nullable Throwable failure) {

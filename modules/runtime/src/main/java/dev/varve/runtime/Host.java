@@ -74,6 +74,14 @@ public interface Host extends AutoCloseable {
   Timer schedule(Duration delay, Runnable action);
 
   /**
+   * As {@link #schedule}, but an action that runs out of memory is run again. It is for a chain of
+   * timers, each of which sets the next as its last step.
+   */
+  default void scheduleSurely(Duration delay, Runnable action) {
+    schedule(delay, action);
+  }
+
+  /**
    * Waits for a future.
    *
    * @throws dev.varve.model.VarveException if the future failed, or the {@link #deadline} passed

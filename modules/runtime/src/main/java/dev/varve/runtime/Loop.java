@@ -26,4 +26,15 @@ public interface Loop extends Executor, AutoCloseable {
           }
         });
   }
+
+  /** As {@link #every}, with no pause, for a task that does its own waiting. */
+  default void repeat(Runnable task) {
+    execute(() -> {
+      try {
+        task.run();
+      } finally {
+        repeat(task);
+      }
+    });
+  }
 }

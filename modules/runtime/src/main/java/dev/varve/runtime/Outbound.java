@@ -32,6 +32,9 @@ final class Outbound extends Wire {
    */
   private static final long SILENCE_NS = Duration.ofSeconds(2).toNanos();
 
+  /** So is one that is not ready after this, which is longer than a handshake may take. */
+  private static final long OPENING_NS = Duration.ofSeconds(30).toNanos();
+
   /** The seconds for which a call may outlast its time, behind a large reply that is moving. */
   private static final int MOST_EXTENSIONS = 120;
 
@@ -49,8 +52,8 @@ final class Outbound extends Wire {
     }
 
     void complete(ByteReader outcome) {
-      timeout.cancel(false);
       Dispatcher.complete(reply, rpc, outcome);
+      timeout.cancel(false);
     }
 
     void fail(String reason) {
@@ -62,6 +65,7 @@ final class Outbound extends Wire {
 
   private final Address address;
   private final EventLoop loop;
+  private final long openedNs;
   private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
   private @Nullable Channel ready;
   private @Nullable String endedBecause;
@@ -73,10 +77,16 @@ final class Outbound extends Wire {
   private long expectingSinceNs;
 
   Outbound(
-      Greeting greeting, Revocations revoked, Metrics metrics, Address address, EventLoop loop) {
+      Greeting greeting,
+      Revocations revoked,
+      Metrics metrics,
+      Address address,
+      EventLoop loop,
+      long openedNs) {
     super(greeting, revoked, metrics);
     this.address = address;
     this.loop = loop;
+    this.openedNs = openedNs;
   }
 
   /** Tells whether this connection has ended, and long enough ago for another attempt. */
@@ -143,6 +153,10 @@ final class Outbound extends Wire {
   @Override
   void greeted(Channel channel, Network.Caller who) {
     Credentials.checkServer(address, who);
+    if (hasEnded()) {
+      channel.close();
+      return;
+    }
     ready = channel;
     new LinkedHashMap<>(calls).forEach((id, call) -> transmit(channel, id, call));
   }
@@ -150,9 +164,11 @@ final class Outbound extends Wire {
   @Override
   void received(Channel channel, Network.Caller from, long id, ByteReader body) {
     expecting = false;
-    Call<?> call = calls.remove(id);
+    Call<?> call = calls.get(id);
     if (call != null) {
+      // If the reply does not fit in the heap, the call is still here to fail with the connection.
       call.complete(body);
+      calls.remove(id);
       closeIfDrained();
     }
   }
@@ -207,8 +223,13 @@ final class Outbound extends Wire {
   }
 
   private void dropIfSilent() {
-    if (ready != null
-        && expecting
+    if (ready == null) {
+      if (System.nanoTime() - openedNs > OPENING_NS) {
+        end("the connection was never made", false);
+      }
+    } else if (!ready.isOpen()) {
+      end("the connection closed", true);
+    } else if (expecting
         && !isReceivingLargeMessage()
         && System.nanoTime() - expectingSinceNs > SILENCE_NS) {
       end("the connection went silent", false);

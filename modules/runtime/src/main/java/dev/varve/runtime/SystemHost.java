@@ -51,6 +51,30 @@ public final class SystemHost implements Host {
     }
   }
 
+  /** A timer's action that is set again whenever it runs out of memory. */
+  private final class SureAction implements Runnable {
+    private static final long RETRY_MS = 100;
+
+    private final Runnable action;
+
+    SureAction(Runnable action) {
+      this.action = action;
+    }
+
+    @Override
+    public void run() {
+      boolean settled = runLogged(action);
+      while (!settled && !closed) {
+        try {
+          timers.schedule(this, RETRY_MS, TimeUnit.MILLISECONDS);
+          settled = true;
+        } catch (OutOfMemoryError _) {
+          // Each try waits for a collection.
+        }
+      }
+    }
+  }
+
   private final String name;
   private final InstantSource clock;
   private final Metrics metrics = new Metrics();
@@ -180,14 +204,37 @@ public final class SystemHost implements Host {
 
       @Override
       public Timer schedule(Duration delay, Runnable task) {
-        return after(
-            thread,
-            delay,
+        return after(thread, delay, unlessStopped(task));
+      }
+
+      // The executor repeats a task without allocating, so a full heap does not end this.
+      @Override
+      public void every(Duration pause, Runnable task) {
+        long pauseNs = Math.max(1, TimeUnit.NANOSECONDS.convert(pause));
+        Runnable step = unlessStopped(task);
+        thread.scheduleWithFixedDelay(
             () -> {
-              if (!stopped) {
-                task.run();
+              runLogged(step);
+              if (closed) {
+                thread.shutdown();
               }
-            });
+            },
+            pauseNs,
+            pauseNs,
+            TimeUnit.NANOSECONDS);
+      }
+
+      @Override
+      public void repeat(Runnable task) {
+        every(Duration.ZERO, task);
+      }
+
+      private Runnable unlessStopped(Runnable task) {
+        return () -> {
+          if (!stopped) {
+            task.run();
+          }
+        };
       }
 
       @Override
@@ -222,6 +269,12 @@ public final class SystemHost implements Host {
   @Override
   public Timer schedule(Duration delay, Runnable action) {
     return after(timers, delay, action);
+  }
+
+  @Override
+  public void scheduleSurely(Duration delay, Runnable action) {
+    timers.schedule(
+        new SureAction(action), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -380,19 +433,30 @@ public final class SystemHost implements Host {
     ScheduledFuture<?> scheduled =
         executor.schedule(
             () -> {
-              try {
-                if (!closed) {
-                  ScopedValue.where(OWNER, this).run(task);
-                }
-              } catch (RuntimeException | Error e) {
-                if (!closed) {
-                  LOG.error("A task on {} failed", Thread.currentThread().getName(), e);
-                }
-              }
+              runLogged(task);
             },
             TimeUnit.NANOSECONDS.convert(delay),
             TimeUnit.NANOSECONDS);
     return () -> scheduled.cancel(false);
+  }
+
+  /** Runs a task and logs its failure. Returns false if it ran out of memory. Never throws. */
+  private boolean runLogged(Runnable task) {
+    try {
+      if (!closed) {
+        ScopedValue.where(OWNER, this).run(task);
+      }
+      return true;
+    } catch (RuntimeException | Error e) {
+      try {
+        if (!closed) {
+          LOG.error("A task on {} failed", Thread.currentThread().getName(), e);
+        }
+      } catch (RuntimeException | Error _) {
+        // A full heap has no room for the message either.
+      }
+      return !(e instanceof OutOfMemoryError);
+    }
   }
 
   private <T> CompletableFuture<T> submit(Executor executor, Callable<T> task) {

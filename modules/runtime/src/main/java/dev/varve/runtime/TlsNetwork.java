@@ -11,9 +11,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
@@ -109,9 +107,7 @@ final class TlsNetwork implements SystemHost.Link {
                 .endpointIdentificationAlgorithm(null),
             credentials);
     int threads = credentials.holder().role() == Role.PEER ? 2 : Math.clamp(host.cores() / 2, 2, 4);
-    this.loops =
-        new MultiThreadIoEventLoopGroup(
-            threads, host.threads("network"), NioIoHandler.newFactory());
+    this.loops = new NetworkLoops(threads, host.threads("network"));
     if (listen != null) {
       listen(
           listen,
@@ -329,7 +325,8 @@ final class TlsNetwork implements SystemHost.Link {
     }
 
     private Outbound open() {
-      Outbound fresh = new Outbound(greeting, revoked, host.metrics(), address, loop);
+      Outbound fresh =
+          new Outbound(greeting, revoked, host.metrics(), address, loop, System.nanoTime());
       resolver
           .resolve(address.host())
           .whenCompleteAsync(

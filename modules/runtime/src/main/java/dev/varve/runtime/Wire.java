@@ -124,11 +124,12 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
             .directBuffer(4 + (gathered ? length : header.size()))
             .writeInt(length)
             .writeBytes(header.buffer(), 0, header.size());
+    // Made first, so that a full heap leaves no header without its body.
+    ByteBuf last = gathered ? message.writeBytes(body) : Unpooled.wrappedBuffer(body);
     if (!gathered) {
       channel.write(message, channel.voidPromise());
     }
-    channel.writeAndFlush(
-        gathered ? message.writeBytes(body) : Unpooled.wrappedBuffer(body), channel.voidPromise());
+    channel.writeAndFlush(last, channel.voidPromise());
   }
 
   @Override

@@ -59,6 +59,7 @@ final class LocalFile implements AutoCloseable {
     host.metrics()
         .gauge("peer_shared", "1 while it reads its relay's file", () -> reader() == null ? 0 : 1);
     loop.execute(this::step);
+    loop.every(PACE, this::step);
   }
 
   /** Returns the current relay's file, or null. */
@@ -103,8 +104,6 @@ final class LocalFile implements AutoCloseable {
       }
     } catch (VarveException e) {
       LOG.debug("The relay names no file: {}", e.getMessage());
-    } finally {
-      loop.schedule(PACE, this::step);
     }
   }
 

@@ -100,7 +100,7 @@ public final class RelayFollower implements Following {
       Host host, Cluster cluster, StoredDatabase stored, DbConfig dbConfig, FeedConfig config) {
     RelayFollower follower = new RelayFollower(host, cluster, stored, dbConfig, config);
     follower.relays.watchdog().start();
-    follower.loop.execute(follower::step);
+    follower.loop.repeat(follower::step);
     return follower;
   }
 
@@ -217,8 +217,6 @@ public final class RelayFollower implements Following {
     } catch (RuntimeException e) {
       LOG.debug("Cannot follow past {}", position(), e);
       host.await(host.delay(config.hold()));
-    } finally {
-      loop.execute(this::step);
     }
   }
 

@@ -88,7 +88,7 @@ final class Watchdog {
 
   private void checkAfter(Duration delay) {
     long dueNs = host.nowNs() + delay.toNanos();
-    host.schedule(
+    host.scheduleSurely(
         delay,
         () -> {
           raisePatience(PATIENCE_PER_LATENESS * (host.nowNs() - dueNs));

@@ -268,7 +268,7 @@ public final class AccessWatch implements RevokedTokens {
       asked.forEach(node -> ask(node, REVOKED, Unit.UNIT));
       inquiries.next();
     }
-    host.schedule(PACE, () -> askOthers(round + 1));
+    host.scheduleSurely(PACE, () -> askOthers(round + 1));
   }
 
   /** Takes in what is revoked, for as long as this runs. */

@@ -1,0 +1,154 @@
+package dev.varve.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.node.CertificateAuthority;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.nio.NioIoOps;
+import io.netty.channel.nio.NioSelectableChannelIoHandle;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.internal.ThreadExecutorMap;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.Pipe;
+import java.nio.channels.SelectionKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** An application may outlast its full heap, and so must the threads of the peer inside it. */
+@Timeout(120)
+class FullHeapTest {
+  private static final Rpc<Unit, String> ASK = Rpc.open("ask", Unit.class, String.class);
+  private static final Duration PATIENT = Duration.ofSeconds(30);
+  private static final Address NOWHERE = new Address("peer", 1);
+
+  private final Cluster cluster = new Cluster(UUID.randomUUID(), List.of());
+
+  @Test
+  void callsGoOnAfterTheirNetworkThreadRanOutOfMemory() throws IOException {
+    CertificateAuthority authority = CertificateAuthority.create();
+    Address address;
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", free.getLocalPort(), "server");
+    }
+    Credentials serving = authority.issue("server", Role.STORAGE, List.of());
+    Credentials calling = authority.issue("client", Role.PEER, List.of());
+    try (Host server = SystemHost.start("server", cluster, address, null, serving);
+        Host client = SystemHost.start("client", cluster, null, null, calling)) {
+      CompletableFuture<String> answer = new CompletableFuture<>();
+      server.network().serve(ASK, (_, _) -> answer);
+      CompletableFuture<EventExecutor> loop = new CompletableFuture<>();
+      client
+          .network()
+          .call(address, ASK, Unit.UNIT, PATIENT)
+          .thenRun(() -> loop.complete(ThreadExecutorMap.currentExecutor()));
+      answer.complete("here");
+
+      failOnce((IoEventLoop) client.await(loop));
+
+      for (int i = 0; i < 3; i++) {
+        assertThat(client.network().call(address, ASK, Unit.UNIT, PATIENT))
+            .succeedsWithin(PATIENT)
+            .isEqualTo("here");
+      }
+    }
+  }
+
+  @Test
+  void aConnectionWhoseOpeningWasLostIsGivenUp() {
+    DefaultEventLoop loop = new DefaultEventLoop();
+    try {
+      Outbound lost =
+          new Outbound(
+              new Greeting(cluster.database(), Era.ANY),
+              Revocations.NONE,
+              new Metrics(),
+              NOWHERE,
+              loop,
+              System.nanoTime() - Duration.ofMinutes(1).toNanos());
+      CompletableFuture<String> reply = new CompletableFuture<>();
+      loop.execute(() -> lost.call(ASK, new byte[0], Duration.ZERO, reply));
+
+      assertThat(reply).failsWithin(PATIENT);
+      assertThat(CompletableFuture.supplyAsync(lost::hasEnded, loop).join()).isTrue();
+    } finally {
+      loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  @Test
+  void pollingGoesOnAfterAQuestionRanOutOfMemory() {
+    try (Host host = new LocalNetwork().host("peer", Role.PEER, NOWHERE, null)) {
+      AtomicInteger asked = new AtomicInteger();
+      CompletableFuture<Unit> third = new CompletableFuture<>();
+      Polling.start(
+          host,
+          () -> Duration.ofMillis(1),
+          () -> !third.isDone(),
+          () -> {
+            switch (asked.incrementAndGet()) {
+              case 1 -> throw new OutOfMemoryError("as if");
+              case 3 -> third.complete(Unit.UNIT);
+              default -> {}
+            }
+            return Unit.done();
+          });
+
+      assertThat(third).succeedsWithin(PATIENT);
+    }
+  }
+
+  @Test
+  void aRepeatedTaskGoesOnThoughItsErrorCannotEvenBeLogged() throws InterruptedException {
+    try (Host host = new LocalNetwork().host("peer", Role.PEER, NOWHERE, null);
+        Loop loop = host.newLoop("steps")) {
+      CountDownLatch steps = new CountDownLatch(3);
+      loop.repeat(() -> {
+        steps.countDown();
+        if (steps.getCount() > 0) {
+          throw new OutOfMemoryError() {
+            @Override
+            public String getMessage() {
+              throw new OutOfMemoryError("as if");
+            }
+          };
+        }
+      });
+
+      assertThat(steps.await(PATIENT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    }
+  }
+
+  /** Has the error thrown where the loop handles its sockets, outside of any task. */
+  private static void failOnce(IoEventLoop loop) throws IOException {
+    CompletableFuture<Unit> thrown = new CompletableFuture<>();
+    Pipe pipe = Pipe.open();
+    try (Pipe.SourceChannel _ = pipe.source();
+        Pipe.SinkChannel writable = pipe.sink()) {
+      writable.configureBlocking(false);
+      loop.register(
+              new NioSelectableChannelIoHandle<>(writable) {
+                @Override
+                protected void handle(Pipe.SinkChannel channel, SelectionKey key) {
+                  key.cancel();
+                  thrown.complete(Unit.UNIT);
+                  throw new OutOfMemoryError("as if");
+                }
+              })
+          .syncUninterruptibly()
+          .getNow()
+          .submit(NioIoOps.WRITE);
+      loop.execute(() -> {});
+      thrown.join();
+    }
+  }
+}
