@@ -21,7 +21,7 @@ A number that a query computes from the caller's, such as the fork's plus one, i
 values in its row (W119). A refusal counts as the call's failure, so only for a row that the other clauses accept, by any plan. The same goes for computed ids.
 
 What is computed from a stored value too, such as the transaction before a fact's, is taken as this history's. No check can do better: `(- ?t 5)` may be a distance or
-a lost number in disguise, and the two are the same query. Refusing both would refuse every such query without `db`, for good.
+a lost number in disguise, and the two are the same query. Refusing both would refuse every such query without `db`, for good. That is W127.
 
 ## Tried and failed
 

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Past a restore's fork, a number may be the parent's, so it is taken only with an identity. */
 class RestoredNumbersTest {
@@ -197,6 +198,19 @@ class RestoredNumbersTest {
 
     assertThat((Long) known).isGreaterThan(lastSafe());
     assertThat(http.ok("query", body + "}").at("result")).isEqualTo(known);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W127: a lost number that is given as a distance from a stored one means the new one",
+      withExceptions = AssertionError.class)
+  void aQueryNeedsItForADistanceThatEndsPastTheFork() {
+    String query =
+        """
+        [:find ?a :in $ ?later :where [:claim/number :db/ident _ ?from] [(tx->t ?from) ?start]
+         [(+ ?start ?later) ?t] [(t->tx ?t) ?tx] [?tx :db/txAuthor ?a]]
+        """;
+    assertThatThrownBy(() -> varve.db().query(query, lastSafe())).hasMessageContaining("lost");
   }
 
   @Test
