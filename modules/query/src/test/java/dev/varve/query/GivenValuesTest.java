@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
+import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteReader;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.text.Edn;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that the caller wrote, where no one type or entity can be known before the query runs. */
 class GivenValuesTest {
@@ -280,6 +282,19 @@ class GivenValuesTest {
 
     assertThat(ask(desk.live.latest(), "?n :in $ % " + rest + " [?c :claim/number ?n]", args))
         .isEqualTo(answer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C141: a value that is passed on is refused if it is both a keyword and an entity",
+      withExceptions = VarveException.class)
+  void aValueThatIsPassedOnMayBeBothAKeywordAndAnEntity() {
+    desk.transact("[{:claim/number 1 :claim/status :stage/new}]");
+    String clauses = " [?c :claim/status ?k] [?c :claim/stage ?k] [?c :claim/number ?n]";
+    Db db = desk.live.latest();
+
+    assertThat(ask(db, "?n :in $ % $t :where [$t ?k]" + clauses, "[[:stage/new]]"))
+        .isEqualTo("[[1]]");
   }
 
   @Test
