@@ -26,4 +26,4 @@ Such a pattern takes a round trip for each attribute of a giant entity. Over an 
 
 ## Tests
 
-`LimitsTest.aPatternStreamsAnEntityThatNoReadCanHold`.
+`LimitsTest.aPatternStreamsAnEntityThatNoReadCanHold`. On a cluster, with C123's entity of 133 texts of 3 MB, the count took about 5 s on shared cores, and twelve at once were all answered.
