@@ -1,26 +1,43 @@
-# C136: A function that fills its heap bit by bit is never refused
-Status: open
+# C136: A function that fills its heap bit by bit was never refused
 
 ## Found by
 A model that tested transaction functions. It is a remainder of C93 and C132.
 
 ## How it showed
-A function that adds small maps to a list without end should be `too-large`. In four runs it ended as 504
-`unknown-outcome`, and in a fifth as 503 `overloaded`. Beside it, sound calls waited up to 28 s, and plain writes up to
-13 s. One huge array is refused as it should be. The runs had two cores of a heavily loaded machine; an idle one may
-give a verdict.
+A function that adds small maps to a list without end should be `too-large`. It ended as 504 `unknown-outcome` or 503
+`overloaded`, however often it was sent. Beside it, sound calls waited up to 28 s, and plain writes up to 13 s.
 
 ## Cause
-From the code and the writer's log: full collections stop the worker's beat. `WorkerProcess` counts 2 s of silence as a
-disturbance, even when the call runs alone, and kills the worker after 5 s, mostly before it ends as out of memory. So
-`Minder.awaitSlow` says `overloaded` in place of `too-large`, and the next try begins in the shared process again.
+- A JVM whose heap is nearly full collects it a dozen times or more before it gives up. That took 20 s, and a verdict
+  needs two runs within 30 s. Every try began in the shared process again.
+- A process that ran one call alone was killed after 5 s of silence, which one collection can take on a busy machine.
+- Any two calls of the process that had ended ran again, so the one at fault might not.
+- A peer waits half of its time for an attempt, and then sends another. That waited behind the first, and ran the
+  function anew. So a verdict that took over 15 s reached nobody. The same held for a function that loops.
 
 ## Fix
-None, and none was tried. One untested idea is to end the worker as out of memory once a collection leaves its heap
-nearly full, before it thrashes. That must not refuse a call that fits in the heap.
+- The worker's heap is an eighth larger than the limit, and it ends as out of memory after the first full collection
+  that leaves more than the limit (`WorkerHeap`). So a call that fits is never ended, and has room to work.
+- A process with one call may be silent for 20 s.
+- The two oldest calls run again. If one had already run for 10 s and gets no verdict in time, its next try begins alone.
+- An attempt that waited behind the same request takes over its overrun of time or heap. It is still looked up and
+  refused by the serial stage, as any other.
+
+## Tried and failed
+Other collectors, on 1 GiB and two busy cores. G1 and ZGC gave up on the check's list after 7 and 9 s, but took over 25 s on a
+linked list. The parallel collector, with its overhead limit, took 28 s, and Shenandoah over 40 s.
+
+With only the first three parts, the check still ended as `unknown-outcome`, though the writer had its verdict after 15 s.
 
 ## Cost
-None: no code has changed.
+The worker may take an eighth more memory. Its young generation is at most a sixteenth of the limit, and soft references
+are cleared sooner. Speed was not measured.
+
+Calls beside such a function still wait for its collections in the shared process. On four busy cores the check now
+gave `too-large` after 25 s, and the longest sound call took 5.6 s. A plain write took 0.3 s, and in earlier runs of the
+same worker up to 2.7 s.
 
 ## Tests
-The check `function_that_grows.py` shows it. There is no JUnit test yet.
+In `WorkersTest`: `oneThatFillsTheHeapBitByBitIsRefusedBeforeItThrashes`, `oneThatNearlyFillsTheHeapIsNotRefused`,
+`afterARunAloneThatBeganLateTheNextTryBeginsAlone` and `theOldestCallsOfAProcessThatEndsRunAgain`.
+`FunctionTest.resendsThatWaitedForAnOverrunDoNotEachRunItAgain`. The check `function_that_grows.py`, which runs when it is named.

@@ -31,6 +31,7 @@ ON_REQUEST = (
     "two_member_commands",
     "revoked_at_once",
     "slow_standby_indexer",
+    "function_that_grows",
 )
 
 

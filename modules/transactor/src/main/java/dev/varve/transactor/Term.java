@@ -216,6 +216,7 @@ final class Term {
           // Or each of a queue of resends would wait for the log in turn.
           retries.repeat(attempt, earlier, saved);
         } else {
+          inheritOverrun(attempt, earlier);
           startOnce(cleared, attempt, delayNs);
         }
       });
@@ -231,6 +232,20 @@ final class Term {
           slow.answered(attempt, arrivedNs);
         });
     return attempt;
+  }
+
+  /**
+   * An overrun can take longer than a peer waits for one attempt. If each resend ran the functions
+   * again, none would be answered in time.
+   */
+  private static void inheritOverrun(Attempt attempt, Attempt earlier) {
+    VarveException refusal = earlier.refusal;
+    if (attempt.refusal == null
+        && refusal != null
+        && TxRules.isOverrun(refusal)
+        && attempt.digest() == earlier.digest()) {
+      attempt.refusal = refusal;
+    }
   }
 
   /** Returns null for a refusal that a peer passes on to its caller. */

@@ -92,6 +92,20 @@ public class FunctionTest {
   }
 
   @Test
+  void resendsThatWaitedForAnOverrunDoNotEachRunItAgain() {
+    SlowIncrement.HOSTS.put("resent", rig.a.host);
+    String request = "[test/endless \"resent\"]";
+    CompletableFuture<TxResult> first = rig.a.send("k", request);
+    assertThat(rig.outcome(first)).isEqualTo("unknown-outcome");
+    List<CompletableFuture<TxResult>> resends =
+        List.of(rig.a.send("k", request), rig.a.send("k", request));
+    rig.run(1000);
+    CompletableFuture<TxResult> changed = rig.a.send("k", "");
+    assertThat(resends).map(rig::outcome).containsOnly("too-large");
+    assertThat(rig.outcome(changed)).isEqualTo("t=2");
+  }
+
+  @Test
   void manyThatNeverReturnDoNotTakeEveryPlace() {
     SlowIncrement.HOSTS.put("many", rig.a.host);
     List<CompletableFuture<TxResult>> calls =

@@ -65,8 +65,12 @@ final class Wire {
     }
   }
 
-  /** Is never sent: a node tells it to the calls of a worker that has exited. */
-  record Ended(int status) implements Body {}
+  /**
+   * Is never sent: a node tells it to the calls of a worker that has exited.
+   *
+   * @param older how many of those had begun before this one
+   */
+  record Ended(int status, int older) implements Body {}
 
   enum Kind {
     FUNCTION,

@@ -77,12 +77,14 @@ public final class Worker {
     this.wire = wire;
   }
 
+  /** Takes the limit of its heap, in bytes. */
   @SuppressWarnings("SystemOut") // What a function prints goes to the node's log.
   public static void main(String[] arguments) {
     Wire wire = new Wire(System.in, new FileOutputStream(FileDescriptor.out));
     System.setIn(InputStream.nullInputStream());
     System.setOut(System.err);
-    Thread.ofPlatform().name("beat").daemon().start(() -> beat(wire));
+    long heapBytes = Long.parseLong(arguments[0]);
+    Thread.ofPlatform().name("beat").daemon().start(() -> beat(wire, new WorkerHeap(heapBytes)));
     try {
       new Worker(wire).serve();
     } catch (IOException _) {
@@ -94,11 +96,12 @@ public final class Worker {
     }
   }
 
-  private static void beat(Wire wire) {
-    while (true) {
+  private static void beat(Wire wire, WorkerHeap heap) {
+    while (!heap.isFull()) {
       wire.send(0, new Wire.Value(null));
       LockSupport.parkNanos(Wire.BEAT.toNanos());
     }
+    Runtime.getRuntime().halt(WorkerProcess.OUT_OF_MEMORY);
   }
 
   private void serve() throws IOException {

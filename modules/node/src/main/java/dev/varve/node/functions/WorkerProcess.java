@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -17,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,45 +33,47 @@ final class WorkerProcess {
       Pattern.compile("-D(?!com\\.sun\\.management).*|--(add|enable)-.*|-[ed]a(:.*)?");
 
   private static final Duration SILENCE = Duration.ofSeconds(2);
-  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
   private static final Duration LONGEST_START = Duration.ofSeconds(20);
 
   private final Process process;
+  private final Duration longestSilence;
   private final Runnable disturbed;
   private final Wire wire;
   private final Habits habits = new Habits();
   private final AtomicLong calls = new AtomicLong();
   private final Map<Long, CompletableFuture<Wire.Body>> waiting = new ConcurrentHashMap<>();
-  private volatile Wire.@Nullable Ended ended;
+
+  /** Gives what each call is told, once the process has ended. */
+  private volatile @Nullable LongFunction<Wire.Ended> ended;
+
   private volatile boolean retired;
   private volatile long heardNs = System.nanoTime();
   private volatile boolean hasSpoken;
 
-  private WorkerProcess(Process process, Runnable disturbed) {
+  private WorkerProcess(Process process, Duration longestSilence, Runnable disturbed) {
+    this.longestSilence = longestSilence;
     this.disturbed = disturbed;
     this.process = process;
     this.wire = new Wire(process.getInputStream(), process.getOutputStream());
   }
 
-  /** Takes what hears that the process has been silent. */
-  static WorkerProcess start(long heapBytes, Runnable disturbed) {
+  /** Takes the silence after which it is killed, and what hears of any shorter one. */
+  static WorkerProcess start(long heapBytes, Duration longestSilence, Runnable disturbed) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(INHERITED.asMatchPredicate())
         .forEach(command::add);
+    command.addAll(WorkerHeap.flags(heapBytes));
     command.addAll(
         List.of(
-            "-Xms" + Math.min(64, heapBytes >> 20) + "m",
-            "-Xmx" + (heapBytes >> 20) + "m",
-            "-XX:+UseSerialGC",
-            "-XX:+ExitOnOutOfMemoryError",
             "-XX:+PerfDisableSharedMem",
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable",
             "-cp",
             System.getProperty("java.class.path"),
-            Worker.class.getName()));
+            Worker.class.getName(),
+            Long.toString(heapBytes)));
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     builder
@@ -77,7 +82,7 @@ final class WorkerProcess {
         .removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
     builder.environment().putIfAbsent("VARVE_LOG", "INFO");
     try {
-      WorkerProcess worker = new WorkerProcess(builder.start(), disturbed);
+      WorkerProcess worker = new WorkerProcess(builder.start(), longestSilence, disturbed);
       Thread.ofPlatform().name("function-replies").daemon().start(worker::listen);
       Thread.ofPlatform().name("function-watch").daemon().start(worker::watch);
       return worker;
@@ -124,9 +129,9 @@ final class WorkerProcess {
   private Wire.Body exchange(long call, Wire.Body said, long deadlineNs) {
     CompletableFuture<Wire.Body> heard = new CompletableFuture<>();
     waiting.put(call, heard);
-    Wire.Ended end = ended;
+    LongFunction<Wire.Ended> end = ended;
     if (end != null) {
-      return end;
+      return end.apply(call);
     }
     try {
       if (deadlineNs - System.nanoTime() > 0) {
@@ -144,7 +149,7 @@ final class WorkerProcess {
 
   private void watch() {
     while (ended == null) {
-      Duration patience = hasSpoken ? LONGEST_SILENCE : LONGEST_START;
+      Duration patience = hasSpoken ? longestSilence : LONGEST_START;
       if (System.nanoTime() - heardNs > patience.toNanos() || (retired && waiting.isEmpty())) {
         kill();
       }
@@ -171,9 +176,11 @@ final class WorkerProcess {
       process.onExit().completeOnTimeout(process, 1, TimeUnit.SECONDS).join();
     } finally {
       kill();
-      Wire.Ended end = new Wire.Ended(process.onExit().join().exitValue());
+      int status = process.onExit().join().exitValue();
+      SortedSet<Long> begun = new TreeSet<>(waiting.keySet());
+      LongFunction<Wire.Ended> end = call -> new Wire.Ended(status, begun.headSet(call).size());
       ended = end;
-      waiting.values().forEach(heard -> heard.complete(end));
+      waiting.forEach((call, heard) -> heard.complete(end.apply(call)));
     }
   }
 }

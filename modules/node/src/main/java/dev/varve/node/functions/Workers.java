@@ -11,6 +11,8 @@ import dev.varve.tx.Limits;
 import dev.varve.tx.TxFunction;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Runs functions and predicates in one {@link Worker}, so that none can fill its node's heap, or
  * keep one of its threads for ever. Thread-safe.
  *
- * <p>When that process ends, nothing says which call was at fault. So a few of those that it had
+ * <p>When that process ends, nothing says which call was at fault. So the oldest few that it had
  * run again, each in a process of its own, and only one that fills that heap too is refused for
  * good. The rest are {@code OVERLOADED}. No call ever waits for another.
  */
@@ -33,10 +35,23 @@ public final class Workers implements Isolation, AutoCloseable {
   /** Its transaction has been refused by then. */
   private static final Duration LONGEST_CALL = Limits.CALL_TIME.plusSeconds(2);
 
+  private static final Duration SHARED_SILENCE = Duration.ofSeconds(5);
+
+  /** It holds up no other call, and collecting a full heap can take long on a busy machine. */
+  private static final Duration LONE_SILENCE = Duration.ofSeconds(20);
+
   private static final int MOST_ALONE = 2;
 
   private final long heapBytes;
   private final Semaphore alone = new Semaphore(MOST_ALONE);
+
+  /**
+   * The hashes of calls that had too little time left for their run alone. The next try of each
+   * begins alone.
+   */
+  private final Set<Integer> unjudged = ConcurrentHashMap.newKeySet();
+
+  private final Duration late;
   private volatile @Nullable WorkerProcess shared;
   private volatile long disturbedNs = System.nanoTime() - Limits.CALL_TIME.toNanos();
 
@@ -44,11 +59,13 @@ public final class Workers implements Isolation, AutoCloseable {
   public Workers() {
     this(
         Long.getLong(
-            "varve.functionBytes",
-            Math.min(MOST_HEAP_BYTES, Runtime.getRuntime().maxMemory() / 2)));
+            "varve.functionBytes", Math.min(MOST_HEAP_BYTES, Runtime.getRuntime().maxMemory() / 2)),
+        Limits.CALL_TIME.dividedBy(3));
   }
 
-  Workers(long heapBytes) {
+  /** Takes how long a call may have run before a second run is unlikely to end in time. */
+  Workers(long heapBytes, Duration late) {
+    this.late = late;
     this.heapBytes = heapBytes;
   }
 
@@ -124,7 +141,7 @@ public final class Workers implements Isolation, AutoCloseable {
   private synchronized WorkerProcess shared() {
     WorkerProcess worker = shared;
     if (worker == null || !worker.takesCalls()) {
-      worker = WorkerProcess.start(heapBytes, this::disturbed);
+      worker = WorkerProcess.start(heapBytes, SHARED_SILENCE, this::disturbed);
       shared = worker;
     }
     return worker;
@@ -136,29 +153,46 @@ public final class Workers implements Isolation, AutoCloseable {
 
   private Object call(Wire.Kind kind, String name, @Nullable Db db, Object argument) {
     Wire.Request request = new Wire.Request(kind, name, argument);
-    long deadlineNs = System.nanoTime() + LONGEST_CALL.toNanos();
-    Wire.Body outcome = shared().call(request, db, deadlineNs);
-    if (outcome instanceof Wire.Ended(int status)) {
-      LOG.warn("The process for functions ended with status {} while {} ran", status, name);
-      disturbed();
-      outcome = alone(request, db, deadlineNs);
-    }
-    return switch (outcome) {
+    return switch (run(request, db)) {
       case Wire.Failed failed -> throw failed.refusal().toException("");
-      case Wire.Ended(int status) when status == WorkerProcess.OUT_OF_MEMORY ->
+      case Wire.Ended(int status, _) when status == WorkerProcess.OUT_OF_MEMORY ->
           throw new OutOfHeap(heapBytes);
-      case Wire.Ended(int status) ->
+      case Wire.Ended(int status, _) ->
           throw new VarveException(ErrorCode.OVERLOADED, "its process ended with status " + status);
-      default -> RemoteDb.valueIn(outcome);
+      case Wire.Body outcome -> RemoteDb.valueIn(outcome);
     };
   }
 
-  private Wire.Body alone(Wire.Request request, @Nullable Db db, long deadlineNs) {
-    if (!alone.tryAcquire()) {
+  private Wire.Body run(Wire.Request request, @Nullable Db db) {
+    long startNs = System.nanoTime();
+    long deadlineNs = startNs + LONGEST_CALL.toNanos();
+    if (!unjudged.isEmpty() && unjudged.contains(request.hashCode()) && alone.tryAcquire()) {
+      unjudged.remove(request.hashCode());
+      return alone(request, db, deadlineNs);
+    }
+    Wire.Body outcome = shared().call(request, db, deadlineNs);
+    if (!(outcome instanceof Wire.Ended(int status, int older))) {
+      return outcome;
+    }
+    LOG.warn("The process for functions ended with status {} while {} ran", status, request.name());
+    disturbed();
+    if (older >= MOST_ALONE || !alone.tryAcquire()) {
       throw new VarveException(ErrorCode.OVERLOADED, "the process that ran it has ended");
     }
+    if (System.nanoTime() - startNs > late.toNanos()) {
+      unjudged.add(request.hashCode());
+    }
+    outcome = alone(request, db, deadlineNs);
+    if (System.nanoTime() - startNs < Limits.CALL_TIME.toNanos()) {
+      unjudged.remove(request.hashCode());
+    }
+    return outcome;
+  }
+
+  /** Gives back the permit that its caller took. */
+  private Wire.Body alone(Wire.Request request, @Nullable Db db, long deadlineNs) {
     try {
-      WorkerProcess own = WorkerProcess.start(heapBytes, this::disturbed);
+      WorkerProcess own = WorkerProcess.start(heapBytes, LONE_SILENCE, this::disturbed);
       try {
         return own.call(request, db, deadlineNs);
       } finally {

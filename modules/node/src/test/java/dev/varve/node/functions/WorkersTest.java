@@ -22,6 +22,8 @@ import dev.varve.tx.Isolation;
 import dev.varve.tx.TxFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +64,7 @@ public class WorkersTest {
             case "array" -> "rows: " + new long[20_000_000].length;
             case "growth" ->
                 "rows: " + Stream.generate(() -> new byte[1000]).limit(200_000).toList().size();
+            case "creep" -> creep(Integer.parseInt((String) arguments.getLast()));
             case "copy" ->
                 (String)
                     before
@@ -69,6 +72,7 @@ public class WorkersTest {
                         .getFirst()
                         .v();
             case "loop" -> loop(Path.of((String) arguments.getLast()));
+            case "late" -> late(Path.of((String) arguments.getLast()));
             case "null" -> "" + before.coerce(before.attribute("x/number"), null);
             case "memory" -> throw new OutOfMemoryError("no buffer");
             case "throw" -> throw new IllegalStateException("no");
@@ -91,6 +95,32 @@ public class WorkersTest {
       return !value.equals("bad");
     }
 
+    /** Keeps so many MiB, and drops much more on the way. Gives up if its JVM thrashes. */
+    private static String creep(int mebibytes) {
+      GarbageCollectorMXBean full =
+          ManagementFactory.getGarbageCollectorMXBeans().stream()
+              .filter(collector -> collector.getName().equals("MarkSweepCompact"))
+              .findAny()
+              .orElseThrow();
+      long before = full.getCollectionCount();
+      long seen = before;
+      List<byte[]> kept = new ArrayList<>();
+      while (kept.size() < mebibytes * 64) {
+        kept.add(new byte[16 << 10]);
+        for (int i = 0; i < 50; i++) {
+          kept.set(kept.size() - 1, new byte[16 << 10]);
+        }
+        if (full.getCollectionCount() > seen) {
+          seen = full.getCollectionCount();
+          LockSupport.parkNanos(100_000_000);
+        }
+        if (seen - before > 30) {
+          throw new IllegalStateException("it thrashes");
+        }
+      }
+      return "kept";
+    }
+
     private static String waitOnce(Path begun) {
       try {
         Files.createFile(begun);
@@ -102,13 +132,26 @@ public class WorkersTest {
       }
     }
 
-    /** Leaves a file for each run, and returns once there is one named "end". */
-    private static String loop(Path folder) {
+    /** Fills its heap in each run but the second, which outlasts the test. */
+    private static String late(Path folder) {
+      if (folder.toFile().list().length == 1) {
+        return loop(folder);
+      }
+      leaveFile(folder);
+      return "rows: " + new long[20_000_000].length;
+    }
+
+    private static void leaveFile(Path folder) {
       try {
         Files.createTempFile(folder, "run", "");
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+
+    /** Leaves a file for each run, and returns once there is one named "end". */
+    private static String loop(Path folder) {
+      leaveFile(folder);
       while (!Files.exists(folder.resolve("end"))) {
         LockSupport.parkNanos(10_000_000);
       }
@@ -151,7 +194,7 @@ public class WorkersTest {
     }
   }
 
-  private static final Workers WORKERS = new Workers(64 << 20);
+  private static final Workers WORKERS = new Workers(64 << 20, Duration.ofMinutes(1));
 
   @TempDir static Path dir;
   private static Connection apart;
@@ -186,6 +229,53 @@ public class WorkersTest {
   }
 
   @Test
+  void oneThatFillsTheHeapBitByBitIsRefusedBeforeItThrashes() {
+    assertThatThrownBy(() -> call(apart, "creep", "1000"))
+        .hasMessageContaining("test/probe needs more than the 64 MiB");
+  }
+
+  @Test
+  void oneThatNearlyFillsTheHeapIsNotRefused() {
+    for (int i = 0; i < 2; i++) {
+      assertThat(call(apart, "creep", "54")).isEqualTo("kept");
+    }
+  }
+
+  @Test
+  void afterARunAloneThatBeganLateTheNextTryBeginsAlone(@TempDir Path runs) throws Exception {
+    try (Workers workers = new Workers(64 << 20, Duration.ZERO)) {
+      Runnable call =
+          () -> workers.function("test/probe").apply(unread(), List.of("late", runs.toString()));
+      CompletableFuture<Void> first = CompletableFuture.runAsync(call, Thread::startVirtualThread);
+      awaitRuns(runs, 2);
+      assertThatThrownBy(call::run).isInstanceOf(Isolation.OutOfHeap.class);
+      assertThat(runs.toFile().list()).hasSize(3);
+      Files.createFile(runs.resolve("end"));
+      first.join();
+    }
+  }
+
+  @Test
+  void theOldestCallsOfAProcessThatEndsRunAgain(@TempDir Path runs) throws Exception {
+    List<CompletableFuture<List<?>>> calls = new ArrayList<>();
+    try (Workers workers = new Workers(64 << 20, Duration.ofMinutes(1))) {
+      TxFunction probe = workers.function("test/probe");
+      for (int i = 1; i <= 12; i++) {
+        calls.add(
+            CompletableFuture.supplyAsync(
+                () -> probe.apply(unread(), List.of("loop", runs.toString())),
+                task -> Thread.ofPlatform().start(task)));
+        awaitRuns(runs, i);
+      }
+    }
+    awaitRuns(runs, 14);
+    Files.createFile(runs.resolve("end"));
+    assertThat(calls.subList(0, 2)).allSatisfy(call -> assertThat(call.join()).hasSize(1));
+    assertThat(calls.subList(2, 12))
+        .allSatisfy(call -> assertThatThrownBy(call::join).hasMessageContaining("has ended"));
+  }
+
+  @Test
   void noCallWaitsForALoopThatRunsAgain(@TempDir Path runs) throws Exception {
     CompletableFuture<String> looping = loop(runs);
     awaitRuns(runs, 1);
@@ -202,12 +292,9 @@ public class WorkersTest {
   @Test
   void aCallThatIsGivenUpLeavesItsNeighboursRunning(@TempDir Path stuck, @TempDir Path sound)
       throws Exception {
-    WorkerProcess worker = WorkerProcess.start(64 << 20, () -> {});
+    WorkerProcess worker = WorkerProcess.start(64 << 20, Duration.ofSeconds(5), () -> {});
     try {
-      Db db =
-          (Db)
-              Proxy.newProxyInstance(
-                  Db.class.getClassLoader(), new Class<?>[] {Db.class}, (_, _, _) -> 0L);
+      Db db = unread();
       CompletableFuture<Wire.Body> neighbour =
           CompletableFuture.supplyAsync(
               () -> worker.call(looping(sound), db, System.nanoTime() + 60_000_000_000L),
@@ -273,6 +360,12 @@ public class WorkersTest {
   private static CompletableFuture<String> loop(Path runs) {
     return CompletableFuture.supplyAsync(
         () -> call(apart, "loop", runs.toString()), Thread::startVirtualThread);
+  }
+
+  private static Db unread() {
+    return (Db)
+        Proxy.newProxyInstance(
+            Db.class.getClassLoader(), new Class<?>[] {Db.class}, (_, _, _) -> 0L);
   }
 
   private static Wire.Request looping(Path runs) {
