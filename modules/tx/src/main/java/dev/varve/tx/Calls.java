@@ -25,6 +25,7 @@ final class Calls {
   private volatile @Nullable Current current;
   private volatile @Nullable DoubtedCall doubted;
   private volatile boolean stopped;
+  private long returnedBytes;
 
   /** What went wrong beneath a read, which says nothing of the transaction. */
   private volatile @Nullable Throwable trouble;
@@ -52,6 +53,13 @@ final class Calls {
     if (call != null) {
       call.checkResult(operations);
     }
+  }
+
+  /** Bounds what a plan holds, which is long before the size of its frame is known. */
+  void returned(int bytes) {
+    returnedBytes += bytes;
+    Limits.check(
+        "the size in bytes of what functions have returned", returnedBytes, Limits.RETURNED_BYTES);
   }
 
   /** Makes the next read or call throw. */

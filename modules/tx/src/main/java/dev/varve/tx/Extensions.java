@@ -54,7 +54,9 @@ final class Extensions {
         place,
         () -> {
           List<?> result = function.apply(calls.watched(db), call.subList(1, call.size()));
-          return EncodedRequest.of(TxRequest.of(result)).decode().data();
+          EncodedRequest encoded = EncodedRequest.of(TxRequest.of(result));
+          calls.returned(encoded.body().length);
+          return encoded.decode().data();
         });
   }
 

@@ -17,6 +17,9 @@ public final class Limits {
   /** The most bytes in an encoded request, and in the frame that it becomes. */
   public static final int TRANSACTION_BYTES = 32 << 20;
 
+  /** The most encoded bytes that a transaction's function calls return between them. */
+  public static final int RETURNED_BYTES = 4 * TRANSACTION_BYTES;
+
   /** The most operations in a request, and the most facts that it changes. */
   public static final int FACTS = 1_000_000;
 

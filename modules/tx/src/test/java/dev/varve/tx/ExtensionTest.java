@@ -51,6 +51,19 @@ public class ExtensionTest {
     }
   }
 
+  /** Makes an entity with a text of the longest length. */
+  public static final class Bulky implements TxFunction {
+    @Override
+    public String name() {
+      return "bulky";
+    }
+
+    @Override
+    public List<?> apply(Db before, List<?> arguments) {
+      return List.of(Map.of("db/doc", "x".repeat(Limits.VALUE_LENGTH)));
+    }
+  }
+
   /** Calls itself for ever. */
   public static final class Again implements TxFunction {
     @Override
@@ -138,6 +151,16 @@ public class ExtensionTest {
   void aFunctionReadsTheStateBefore() {
     assertThat(ledger.tx("[claim/raise [:claim/number \"C-1\"] \"2.5\"]"))
         .containsExactly("-1.0 claim/amount 10.00", "+1.0 claim/amount 12.50");
+  }
+
+  @Test
+  void callsEndOnceTheyHaveReturnedTooMuchInAll() {
+    assertThat(ledger.tx("[bulky]".repeat(7))).hasSize(7);
+    VarveException refusal = ledger.failure(Ledger.request("[bulky]".repeat(34)));
+    assertThat(refusal.code()).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(refusal)
+        .hasMessageStartingWith("data[31]")
+        .hasMessageContaining("the size in bytes of what functions have returned");
   }
 
   @Test
