@@ -72,9 +72,10 @@ final class Calls {
    * failed, that is the outcome, whatever the code made of it.
    */
   <T> T guarded(String name, Place place, Supplier<T> code) {
+    // In this order, whoever stops a call either sees it or keeps it from beginning.
+    current = new Current(name, place);
     requireRunning();
     minder.admit(name);
-    current = new Current(name, place);
     T result;
     try {
       result = code.get();

@@ -53,6 +53,11 @@ final class Minder {
       host.awaitAtMost(SLOW, done);
     } catch (RuntimeException | Error e) {
       calls.stop();
+      // Or callers that leave early could start any number of loops.
+      Calls.Current left = calls.current();
+      if (left != null) {
+        countAsSlow(left, done);
+      }
       throw e;
     }
     if (!patient && !done.isDone()) {
@@ -91,13 +96,8 @@ final class Minder {
 
   private void awaitSlow(Host waiter, Calls calls, CompletableFuture<?> done) {
     Calls.Current first = calls.current();
-    if (first != null) {
-      int count = slow.merge(first.name(), 1, Integer::sum);
-      done.whenComplete(
-          (_, _) -> slow.compute(first.name(), (_, n) -> n == null || n == 1 ? null : n - 1));
-      if (count > mostSlow) {
-        throw overloaded(first.name());
-      }
+    if (first != null && countAsSlow(first, done) > mostSlow) {
+      throw overloaded(first.name());
     }
     waiter.awaitAtMost(Limits.CALL_TIME.minus(SLOW), done);
     if (!done.isDone()) {
@@ -117,6 +117,14 @@ final class Minder {
     }
   }
 
+  /** Counts a call until its work is done. Returns how many its name now has. */
+  private int countAsSlow(Calls.Current call, CompletableFuture<?> done) {
+    int count = slow.merge(call.name(), 1, Integer::sum);
+    done.whenComplete(
+        (_, _) -> slow.compute(call.name(), (_, n) -> n == null || n == 1 ? null : n - 1));
+    return count;
+  }
+
   /** Throws if a name has too many slow calls for another to begin. */
   void admit(String name) {
     if (slow.getOrDefault(name, 0) > mostSlow) {
@@ -127,6 +135,7 @@ final class Minder {
   private VarveException overloaded(String name) {
     return new VarveException(
         ErrorCode.OVERLOADED,
-        "over " + mostSlow + " calls of " + name + " have run for more than a second");
+        "over %s calls of %s have run for more than a second, or outlasted their callers"
+            .formatted(mostSlow, name));
   }
 }
