@@ -6,6 +6,7 @@ import static dev.varve.db.Ledger.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.db.changes.Changes;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
 import dev.varve.db.novelty.Views;
@@ -110,6 +111,18 @@ class LargeValuesTest {
         assertThat(near.facts(body.firstE(), BODY).equals(ledger.facts(body, ledger.t()))).isTrue();
       }
     }
+  }
+
+  @Test
+  void theRowsOfAHistoryAreCountedWhileTheirAuthorsAreFetched() {
+    Db db = storage.open(DbConfig.defaults()).latest();
+    List<Datom> rows =
+        Changes.history(db, documents.getFirst(), BODY, false, Changes.Start.at(0), 1).datoms();
+
+    assertThat(Changes.stamps(db, rows, (_, _) -> heldBytes()).values())
+        .singleElement()
+        .matches(bytes -> bytes >= LENGTH);
+    assertThat(heldBytes()).isZero();
   }
 
   @Test

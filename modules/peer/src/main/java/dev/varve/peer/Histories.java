@@ -106,18 +106,11 @@ final class Histories {
 
   /** Takes datoms in the order of their transactions. */
   private static List<Change> changes(Db db, List<Datom> datoms) {
-    List<Long> transactions = new ArrayList<>();
-    long lastT = -1;
-    for (Datom datom : datoms) {
-      if (datom.t() != lastT) {
-        lastT = datom.t();
-        transactions.add(lastT);
-      }
-    }
-    Map<Long, Provenance> provenances = Changes.stamps(db, transactions, Provenance::of);
+    Map<Long, Provenance> provenances = Changes.stamps(db, datoms, Provenance::of);
     Schema schema = db.schema();
     List<Change> changes = new ArrayList<>(datoms.size());
     Provenance provenance = null;
+    long lastT = -1;
     for (Datom datom : datoms) {
       if (provenance == null || datom.t() != lastT) {
         lastT = datom.t();

@@ -83,8 +83,7 @@ public final class StandardReads {
       long e = db.resolve(claim.lookupRef());
       List<Datom> datoms =
           Changes.history(db, e, Scan.ANY, true, Changes.Start.at(0), Changes.MAX_ROWS).datoms();
-      int transactions =
-          Changes.stamps(db, datoms.stream().map(Datom::t).toList(), (t, _) -> t).size();
+      int transactions = Changes.stamps(db, datoms, (t, _) -> t).size();
       return () -> checkHistory(read, transactions, datoms.size());
     }
     Question question = Question.valueOf(read.kind().name());

@@ -20,7 +20,6 @@ import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -200,22 +199,26 @@ public final class Changes {
   }
 
   /**
-   * Reads the instant, author, user and reason of transactions up to the value's t, fetching them
-   * together.
+   * Reads the instant, author, user and reason of the transactions that wrote some rows, fetching
+   * them together. The rows are counted meanwhile, since a crowd may be waiting with large ones.
    *
    * @param make is given a transaction's number and those of its datoms
    */
   public static <S> Map<Long, S> stamps(
-      Db db, Collection<Long> transactions, BiFunction<Long, List<Datom>, S> make) {
+      Db db, List<Datom> rows, BiFunction<Long, List<Datom>, S> make) {
     LongHashSet seen = new LongHashSet();
     LongArrayList entities = new LongArrayList();
-    for (long t : transactions) {
-      if (seen.add(t)) {
-        entities.add(Ids.transaction(t));
+    long lastT = -1;
+    for (Datom row : rows) {
+      if (row.t() != lastT && seen.add(row.t())) {
+        entities.add(Ids.transaction(row.t()));
       }
+      lastT = row.t();
     }
     Map<Long, S> stamps = HashMap.newHashMap(entities.size());
-    try (Allowance allowance = db.allowance()) {
+    try (Allowance ofRows = db.allowance();
+        Allowance allowance = ofRows.part()) {
+      ofRows.take(Snapshot.heapBytes(rows));
       Batches batches = new Batches(db, allowance);
       batches.forEach(
           entities,

@@ -102,7 +102,8 @@ class ChangesTest {
     storage.index(ledger.t());
     db = storage.open(new SimWorld(1).host("peer", Role.PEER), DbConfig.defaults()).latest();
 
-    assertThat(Changes.stamps(db, transactions, (t, _) -> t)).containsOnlyKeys(transactions);
+    assertThat(Changes.stamps(db, rowsOf(transactions), (t, _) -> t))
+        .containsOnlyKeys(transactions);
     assertThat(storage.fetches).hasValue(1);
   }
 
@@ -110,10 +111,14 @@ class ChangesTest {
   void stampsAreOneFetchAndShowWhatEachTransactionItselfWrote() {
     assertThat(
             Changes.stamps(
-                db, List.of(3L, 2L, 3L), (_, own) -> own.stream().map(Datom::v).toList()))
+                db, rowsOf(List.of(3L, 2L, 3L)), (_, own) -> own.stream().map(Datom::v).toList()))
         .containsOnly(
             Map.entry(2L, List.of(Instants.ofMicros(20), "app-2")),
             Map.entry(3L, List.of(Instants.ofMicros(30), "app-0", "ann")));
     assertThat(storage.fetches).hasValue(1);
+  }
+
+  private static List<Datom> rowsOf(List<Long> transactions) {
+    return transactions.stream().map(t -> new Datom(NOTE, BODY, "a row", t, true)).toList();
   }
 }
