@@ -118,6 +118,11 @@ final class AccessSync {
   /** As {@link #enforce}, and waits until no node that was not asked can act on an older list. */
   void enforceEverywhere() {
     enforce(null);
+    outlastOlderLists();
+  }
+
+  /** Follows {@link #enforce}, for the nodes that did not answer it. */
+  void outlastOlderLists() {
     while (System.nanoTime() - sentNs < AccessWatch.TAKES_HOLD.toNanos()) {
       LockSupport.parkNanos(POLL.toNanos());
     }

@@ -97,13 +97,15 @@ final class Secrets {
         authority.issue(
             old.holder().name(), old.holder().role(), pem, hosts.toArray(String[]::new));
       }
-      new AccessSync(dir).enforce(name);
+      AccessSync cluster = new AccessSync(dir);
+      cluster.enforce(name);
       try (Host admin = dir.admin()) {
         if (AccessSync.revokeReplacements(dir, admin, name)) {
           list.refresh();
-          new AccessSync(dir).enforce(name);
+          cluster.enforce(name);
         }
       }
+      cluster.outlastOlderLists();
       Console.print(replace ? pem.toString() : "Revoked " + name);
       Console.note(
           "HTTPS clients refuse the old certificate once they have %s, which nodes serve as /authority.crl.%s"

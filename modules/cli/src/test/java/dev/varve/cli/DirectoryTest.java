@@ -159,19 +159,28 @@ class DirectoryTest {
   @Test
   void aWriterThatMissesARevocationCommitsNothingAfterIt() throws Exception {
     varve.ok("token add", "judged", "--role", "write");
+    varve.ok("credentials", "trusted");
     varve.ok("down", "transactor-1");
+    try {
+      assertShutsOutAFrozenWriter("token revoke", "judged");
+      assertShutsOutAFrozenWriter("credentials", "trusted", "--revoke");
+    } finally {
+      varve.ok("up");
+    }
+  }
+
+  private static void assertShutsOutAFrozenWriter(String command, String... arguments)
+      throws Exception {
     try (Host host = dir.admin();
         LogWriter frozen =
             host.await(
                 new QuorumClient(host, dir.cluster(), LogConfig.defaults())
                     .log()
                     .acquire("frozen", true))) {
-      assertThat(varve.ok("token revoke", "judged").out()).contains("Revoked");
-      assertThatThrownBy(() -> host.await(frozen.append(Batch.watermark(frozen.start()))))
+      assertThat(varve.ok(command, arguments).out()).contains("Revoked");
+      assertThatThrownBy(() -> host.await(frozen.append(Batch.watermark(frozen.start()))), command)
           .isInstanceOfSatisfying(
               VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.FENCED));
-    } finally {
-      varve.ok("up");
     }
   }
 

@@ -436,7 +436,12 @@ public final class Transactor implements AutoCloseable {
       try (Committer committer = new Committer(host, writer, start, feed, config, fail)) {
         CompletableFuture<Refusals> refusals =
             host.spawn(() -> Refusals.inherit(host, refs, writer.epoch(), verdicts));
+        // It may have been frozen while a certificate was revoked, and those are judged on arrival.
+        CompletableFuture<Unit> informed = tokens.isRecent() ? Unit.done() : tokens.refresh();
         catchUp(follower, live, start, ended);
+        if (!informed.isDone()) {
+          awaitUnlessClosing(informed);
+        }
         progress.set(committer::committed);
         Tickets tickets = new Tickets(writer.epoch(), host::nowNs, awaitUnlessClosing(refusals));
         DatabaseInfo database = opened.root().database();

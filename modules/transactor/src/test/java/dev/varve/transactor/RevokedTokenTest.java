@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.TxResult;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,18 @@ class RevokedTokenTest {
     rig.a.tokens.refreshed.complete(Unit.UNIT);
     assertThat(rig.world.await(rig.a.forward("late", OPEN, 0, Duration.ZERO))).isNull();
     assertThat(rig.logged(BuiltIns.TX_KEY)).doesNotContain("late");
+  }
+
+  /** Certificates are judged as calls arrive, by whatever list the node has then. */
+  @Test
+  void aTransactorWithAnOldListAsksBeforeItBeginsToWrite() {
+    rig.b.tokens.recent = false;
+    CompletableFuture<Long> epoch = rig.b.ask(TxProtocol.TAKE_OVER);
+    rig.run(500);
+    assertThat(rig.outcome(rig.b.send("late", OPEN))).isEqualTo("unavailable");
+    rig.b.tokens.refreshed.complete(Unit.UNIT);
+    rig.world.await(epoch);
+    assertThat(rig.outcome(rig.b.send("late", OPEN))).isEqualTo("t=2");
   }
 
   @Test
