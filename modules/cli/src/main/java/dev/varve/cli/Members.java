@@ -168,7 +168,7 @@ final class Members {
           "Move a storage node's data to the others, or make it up if it is lost, and retire it.")
   void remove(@Mixin DirOption option, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
-    Cluster.Node old = storageNode(option.get(), name);
+    Cluster.Node old = leaver(option.get(), name);
     checkMayLeave(option.get(), old);
     leave(option.get(), old, null);
   }
@@ -179,7 +179,7 @@ final class Members {
       @Parameters(paramLabel = "OLD") String name,
       @Mixin Newcomer newcomer)
       throws IOException, InterruptedException {
-    Cluster.Node old = storageNode(option.get(), name);
+    Cluster.Node old = leaver(option.get(), name);
     if (name.equals(newcomer.name)) {
       throw VarveException.invalid(
           "give the replacement a new name, or just start " + name + " with an empty disk");
@@ -373,6 +373,12 @@ final class Members {
         }
       }
     }
+  }
+
+  /** A recovery can lose a removal, and so give a retired node its duties back. */
+  private static Cluster.Node leaver(ClusterDir dir, String name) {
+    Cluster.Node node = dir.cluster().node(name);
+    return !dir.nodes().contains(node) && hasDuties(dir, name) ? node : storageNode(dir, name);
   }
 
   private static Cluster.Node storageNode(ClusterDir dir, String name) {

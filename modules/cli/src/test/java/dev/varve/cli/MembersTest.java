@@ -22,8 +22,19 @@ class MembersTest {
       Files.delete(obstacle);
       assertThat(varve.ok("member add").out()).contains("storage-2 has joined");
       assertThat(varve.ok("member add").out()).contains("storage-3 has joined");
+      assertARemovalThatWasLostCanBeRepeated(varve, new ClusterDir(home.resolve("db")));
     } finally {
       varve.run("down");
     }
+  }
+
+  /** A recovery from an old disk leaves a retired node among the keepers, as this does. */
+  private static void assertARemovalThatWasLostCanBeRepeated(Shell varve, ClusterDir dir)
+      throws Exception {
+    varve.ok("down", "storage-3");
+    dir.retire("storage-3");
+    assertThat(varve.ok("member remove", "storage-3").out()).contains("storage-3 has left");
+    assertThat(varve.ok("member list").out()).doesNotContain("storage-3");
+    assertThat(varve.run("member remove", "storage-3").err()).contains("has been retired");
   }
 }
