@@ -36,6 +36,8 @@ final class SignedSoFar {
   /** How long a signature waits for a silent notary, which is less than a peer waits for it. */
   private static final Duration PATIENCE = Duration.ofMillis(200);
 
+  private static final Duration SAVE_AGAIN_AFTER = Duration.ofSeconds(5);
+
   private record Signed(String signer, Checkpoint checkpoint) {}
 
   private record Known(List<Signed> all) {}
@@ -51,6 +53,9 @@ final class SignedSoFar {
   private final Map<String, Checkpoint> saved = new ConcurrentHashMap<>();
   private final Turns writes;
 
+  /** Why something that it knows is not on its disk. */
+  private volatile @Nullable String trouble;
+
   private SignedSoFar(Host host, Cluster cluster, @Nullable Disk disk, Supplier<PublicKey> key) {
     this.host = host;
     this.others =
@@ -65,6 +70,8 @@ final class SignedSoFar {
       Host host, Cluster cluster, @Nullable Disk disk, Supplier<PublicKey> key) {
     SignedSoFar signed = new SignedSoFar(host, cluster, disk, key);
     signed.writes.take(signed::load);
+    host.metrics().watch(() -> signed.trouble);
+    signed.keepSaving();
     host.network().serve(SWAP, (_, theirs) -> signed.learn(theirs).thenApply(_ -> signed.known()));
     return signed;
   }
@@ -108,21 +115,39 @@ final class SignedSoFar {
           largest.merge(one.signer, one.checkpoint, (a, b) -> b.size() > a.size() ? b : a);
         }
       }
-      new TreeMap<>(largest).forEach(this::save);
-      return Unit.UNIT;
+      return saveAll();
     });
   }
 
-  private void save(String signer, Checkpoint checkpoint) {
-    if (disk == null || checkpoint.equals(saved.get(signer))) {
-      return;
+  /** The next signature may be hours away. */
+  private void keepSaving() {
+    host.schedule(SAVE_AGAIN_AFTER, this::keepSaving);
+    if (trouble != null) {
+      host.spawn(() -> writes.take(this::saveAll));
     }
-    try {
+  }
+
+  private Unit saveAll() {
+    String why = null;
+    for (Map.Entry<String, Checkpoint> one : new TreeMap<>(largest).entrySet()) {
+      try {
+        save(one.getKey(), one.getValue());
+      } catch (IOException e) {
+        why = "cannot keep what has been signed, and a restart would forget it: " + e;
+      }
+    }
+    if (why != null && trouble == null) {
+      LOG.warn("{} {}", host.name(), why);
+    }
+    trouble = why == null ? null : "it " + why;
+    return Unit.UNIT;
+  }
+
+  private void save(String signer, Checkpoint checkpoint) throws IOException {
+    if (disk != null && !checkpoint.equals(saved.get(signer))) {
       disk.replace(
           FOLDER + "/" + signer + SUFFIX, checkpoint.toString().getBytes(StandardCharsets.UTF_8));
       saved.put(signer, checkpoint);
-    } catch (IOException e) {
-      LOG.warn("Cannot keep the checkpoint that {} signed: {}", signer, e.toString());
     }
   }
 
