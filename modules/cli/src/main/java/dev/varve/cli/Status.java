@@ -46,8 +46,13 @@ final class Status implements Callable<Integer> {
     }
     List<Map<String, @Nullable Object>> rows =
         nodes.stream().map(node -> row(dir, node, node.equals(writer))).toList();
+    boolean recoveryUnfinished =
+        writer == null
+            && nodes.stream().anyMatch(node -> node.is("voting"))
+            && isRecoveryUnfinished(dir);
     if (json) {
       status.put("db", dir.cluster().database());
+      status.put("recoveryUnfinished", recoveryUnfinished);
       status.put("nodes", rows);
       Console.print(Format.JSON, Console.encode(Format.JSON, status));
       return 0;
@@ -76,9 +81,7 @@ final class Status implements Callable<Integer> {
     }
     Console.table(table);
     nodes.stream().filter(Client.Health::isFailing).forEach(node -> Console.print(node.problem()));
-    if (writer == null
-        && nodes.stream().anyMatch(node -> node.is("voting"))
-        && isRecoveryUnfinished(dir)) {
+    if (recoveryUnfinished) {
       Console.print(
           "A recovery is not finished, and nothing is served until it is: if \"varve recover\" has ended, run it again.");
     }

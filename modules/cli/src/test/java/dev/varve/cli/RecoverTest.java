@@ -131,8 +131,10 @@ class RecoverTest {
       assertThat(varve.run("recover", "--without", "storage-1", "--parent-last-t", "0").err())
           .contains("Run this again");
       assertThat(varve.ok("status").out()).contains("A recovery is not finished");
+      assertThat(varve.ok("status", "--json").at("recoveryUnfinished")).isEqualTo(true);
       varve.ok("recover", "--without", "storage-1");
       assertThat(varve.ok("status").out()).doesNotContain("recovery");
+      assertThat(varve.ok("status", "--json").at("recoveryUnfinished")).isEqualTo(false);
     } finally {
       varve.run("down");
     }
