@@ -1,5 +1,6 @@
 package dev.varve.runtime;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -30,8 +31,10 @@ public final class SmallFiles {
             ".draft",
             "",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-    Files.writeString(draft, content, StandardOpenOption.SYNC);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    try (Closeable _ = () -> Files.deleteIfExists(draft)) {
+      Files.writeString(draft, content, StandardOpenOption.SYNC);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
     try (FileChannel entries = FileChannel.open(directory)) {
       entries.force(true);
     }
