@@ -89,7 +89,9 @@ public final class Restore {
     QuorumClient quorum = new QuorumClient(admin, cluster, LogConfig.defaults());
     RefReader.Ref existing = patiently(admin, () -> admin.await(quorum.refs().read(Catalog.REF)));
     if (existing.version() > 0) {
-      return finishedEarlier(Catalog.decode(existing).root().database());
+      return finishedEarlier(
+          Catalog.decode(existing).root().database(),
+          patiently(admin, () -> admin.await(ParentEnd.read(quorum.refs()))));
     }
     putSegments(admin, new SegmentClient(admin, cluster, quorum.refs()), progress);
     long restoredMicros = patiently(admin, () -> fillLog(admin, quorum));
@@ -142,10 +144,19 @@ public final class Restore {
     return Unit.UNIT;
   }
 
-  private DatabaseInfo finishedEarlier(DatabaseInfo found) {
+  /** Peers may have read the parent's end by now, and they keep it, so it cannot be changed. */
+  private DatabaseInfo finishedEarlier(DatabaseInfo found, long foundEnd) {
     DatabaseInfo.Fork fork = found.forkFrom(catalog.root().database().id());
     if (fork == null || fork.t() != backup.lastT()) {
       throw VarveException.invalid("storage already holds the database " + found.id());
+    }
+    if (foundEnd != parentEnd) {
+      throw VarveException.invalid(
+          "an earlier run has already made this database %s: run this again in the same way, or restore into a new cluster"
+              .formatted(
+                  foundEnd == ParentEnd.UNKNOWN
+                      ? "without --parent-last-t"
+                      : "with --parent-last-t " + foundEnd));
     }
     return found;
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Transaction;
+import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -274,6 +275,23 @@ class BackupTest {
     assertSamePast(rig, child, t);
     assertThat(child.write(1).t()).isEqualTo(t + 1);
     assertThat(Rig.problems(child.running())).isEmpty();
+  }
+
+  /** The command was cut short after its last write to storage. */
+  @Test
+  void aRestoreThatIsRunAgainRefusesAnotherLastNumberOfTheParent() throws IOException {
+    long t = backUp(rig, "b").end().t();
+    Rig child = new Rig(world, "child-");
+    Restore restore = Restore.checked(open("b"), _ -> {});
+    restore.setParentLastT(t + 1);
+    DatabaseInfo first = restore.into(child.admin, child.cluster, _ -> {});
+    for (long other : List.of(t, t + 5, ParentEnd.UNKNOWN)) {
+      restore.setParentLastT(other);
+      assertThatThrownBy(() -> restore.into(child.admin, child.cluster, _ -> {}))
+          .hasMessageContaining("with --parent-last-t " + (t + 1));
+    }
+    restore.setParentLastT(t + 1);
+    assertThat(restore.into(child.admin, child.cluster, _ -> {})).isEqualTo(first);
   }
 
   @Test
