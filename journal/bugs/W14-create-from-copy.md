@@ -15,7 +15,7 @@ The only guard was a setting, which `create` clears in its own directory alone.
 ## Fix
 
 `init` records the inode and time of creation of a file. A copy has others, and `create`, `up` and `restore` give no database its identity. An image
-of the whole disk, or a directory from an earlier release, still passes as the original.
+of the whole disk still passes as the original. So did a directory from an earlier release, which is W122.
 
 Drawing the identity in `create` would close that too, but the nodes have it in their cluster files and journals by then.
 

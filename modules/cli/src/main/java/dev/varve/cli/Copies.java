@@ -31,11 +31,16 @@ record Copies(ClusterDir dir) {
 
   /** Only the original knows whether the identity has been given to a database. */
   boolean isOriginal() throws IOException {
-    String made = dir.setting(MADE_AS);
-    return made == null || (Files.exists(original()) && made.equals(madeAs(original())));
+    return Files.exists(original()) && madeAs(original()).equals(dir.setting(MADE_AS));
   }
 
-  VarveException notOriginal() {
+  VarveException notOriginal() throws IOException {
+    if (dir.setting(MADE_AS) == null) {
+      return VarveException.invalid(
+          dir.root()
+              + " was initialised by an earlier release, and cannot know whether its identity already"
+              + " belongs to a database. Start again with a new directory");
+    }
     return VarveException.invalid(
         dir.root()
             + " is a copy, and cannot know whether its identity already belongs to a database. Use the"

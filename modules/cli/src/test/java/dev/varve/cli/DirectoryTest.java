@@ -234,10 +234,16 @@ class DirectoryTest {
     Shell original = new Shell(place);
     original.ok("init", ONE_OF_EACH);
     Shell copy = copy(place, "safe");
+    // Release 0.4.0 left no mark of the original.
+    Shell unmarked = copy(place, "unmarked");
+    new ClusterDir(place.resolve("unmarked/db")).set("madeAs", null);
+    Files.delete(place.resolve("unmarked/db/original"));
     try {
       original.ok("start", "storage-1");
       assertThat(copy.run("create").err()).contains("is a copy");
+      assertThat(unmarked.run("create").err()).contains("by an earlier release");
       original.ok("create");
+      unmarked.ok("create");
       for (String file : List.of("settings.properties", "original")) {
         Files.write(
             place.resolve("db").resolve(file),
