@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.api.Basis;
 import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
+import dev.varve.api.ExportRequest;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.ParentEnd;
@@ -16,6 +17,7 @@ import dev.varve.model.Frame;
 import dev.varve.model.Position;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.model.merkle.SigningKey;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
 import dev.varve.quorum.LogConfig;
@@ -74,6 +76,25 @@ class RecoveryTest {
     peer.transact(Rig.note(100));
     peer.transact(Rig.note(101));
     assertThat(peer.db().asOf(13).t()).isEqualTo(13);
+  }
+
+  @Test
+  void signingSaysHowToGoOnWhetherTheLogIsShorterThanWhatWasSignedOrDiffers() {
+    Map<String, SimDisk.Image> old = copyDisks();
+    rig.write(2);
+    rig.peer().checkpoint(Basis.NEWEST);
+    recoverOn(old);
+    finish(ParentEnd.UNKNOWN);
+    Connection peer = restart();
+    ExportRequest history = ExportRequest.history(Rig.claim(2));
+    for (int i = 0; i < 3; i++) {
+      assertThatThrownBy(() -> peer.export(Basis.NEWEST, history))
+          .hasMessageContaining("varve rekey");
+      assertThatThrownBy(() -> peer.checkpoint(Basis.NEWEST)).hasMessageContaining("varve rekey");
+      peer.transact(Rig.note(100 + i));
+    }
+    rig.key = SigningKey.generate(parent);
+    assertThat(peer.export(Basis.NEWEST, history).checkpoint().size()).isEqualTo(14);
   }
 
   @Test

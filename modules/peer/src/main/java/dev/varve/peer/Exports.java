@@ -6,6 +6,7 @@ import dev.varve.db.Db;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.root.TreeReader;
 import dev.varve.model.Coercion;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
@@ -33,13 +34,19 @@ final class Exports {
   /** Refusals that no other notary may overrule. */
   private static final Set<ErrorCode> FINAL = Set.of(ErrorCode.TOO_LARGE, ErrorCode.CORRUPT);
 
+  /** A notary waits for transactions that it has signed, so it cannot say this in time. */
+  private static final String AFTER_RECOVERY =
+      ". If a recovery has lost transactions that were signed, none does until varve rekey";
+
   private final Host host;
+  private final boolean recovered;
   private final List<Cluster.Node> notaries;
   private final TreeReader tree;
   private final Semaphore slots = new Semaphore(MAX_AT_ONCE);
 
-  Exports(Host host, Cluster cluster, StoredReader stored) {
+  Exports(Host host, Cluster cluster, StoredReader stored, DatabaseInfo database) {
     this.host = host;
+    this.recovered = database.era() > 0;
     this.notaries = cluster.nodes(Role.INDEXER);
     this.tree = new TreeReader(host, stored);
   }
@@ -76,7 +83,8 @@ final class Exports {
           "no indexer signed "
               + what
               + ": "
-              + causes.stream().map(VarveException::getMessage).toList());
+              + causes.stream().map(VarveException::getMessage).toList()
+              + (recovered ? AFTER_RECOVERY : ""));
     }
     return host.await(first);
   }
