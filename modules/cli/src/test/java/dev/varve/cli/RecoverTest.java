@@ -100,7 +100,10 @@ class RecoverTest {
       assertThat(varve.run("query", query, "--as-of", "2").err()).contains("lost-history");
       Disk spanning = sources.target(home.resolve("spanning"));
       assertThatThrownBy(() -> Backup.run(begun, spanning, _ -> {}))
-          .isInstanceOf(VarveException.class);
+          .isInstanceOf(VarveException.class)
+          // The first refusal closes its host, and either may be what it hears of.
+          .hasMessageFindingMatch("has missed a recovery|has been recovered");
+      assertThat(home.resolve("spanning/manifest")).doesNotExist();
       Files.writeString(home.resolve("kept"), varve.ok("checkpoint").out());
       varve.ok("backup", "--to", "b");
       assertThat(Main.run("verify", "--backup", home + "/b", "--checkpoint", home + "/kept"))
