@@ -24,7 +24,7 @@ the look ahead does not wait: it asks about the keys of the next 69,632 places, 
 Say that B is saved, and a pipe brings a new A and is quiet. If B comes next, A must be refused with nothing saved. If nothing comes, A should be saved. Until then the two pipes are the same,
 and only the sender knows which it is. A transaction out of order stays so for good, while one that waits is not acknowledged, so it waits.
 
-The same doubt holds, far more weakly, of a pipe that has shown no key, since one with a key may follow. That pipe is saved as it arrives. If the key then proves to be saved, the import fails there, as limits.md says.
+The same doubt holds, far more weakly, of a pipe that has shown no key, since one with a key may follow. That pipe is saved as it arrives. If the key then proves to be saved, the import fails there, which is W124.
 Under the same `--key`, the import's mark refuses it before anything is saved.
 
 ## Tried and failed
@@ -37,8 +37,8 @@ and whatever was saved under another name. Java's iterator cannot be watched for
 A thread and 4 MiB for a pipe, and up to 18 look-ups of keys at its first pause. The narrower limit above.
 A model that tested this fix showed how wide that is. Waits add up, so any sender that is slower than the import counts as pausing: of 2,000 keyless transactions that came one a millisecond before a saved key,
 over 1,900 were saved before the import failed, where `5672bfd0` saved none. The fix is kept, since a trickle cannot both be saved as it arrives and be refused whole.
-A Java import still fills its batches before it sends them.
+**Also left: a Java import fills its batches before it sends them**, in any order too. It reads the iterator on the thread that sends, and cannot know that the next call of it will block.
 
 ## Tests
 
-`FileImportTest.aPipeIsSavedAsItArrives`; in `ImportOrderTest`, `whatHasArrivedIsSavedWhileAPipeIsQuiet` and `aPauseHidesNoInsertion`. `soAreThoseWithKeysOfTheirOwn` is expected to fail.
+`FileImportTest.aPipeIsSavedAsItArrives`; in `ImportOrderTest`, `whatHasArrivedIsSavedWhileAPipeIsQuiet` and `aPauseHidesNoInsertion`. `soAreThoseWithKeysOfTheirOwn` and `soAreThoseOfAnIteratorThatBlocks` are expected to fail.

@@ -10,6 +10,7 @@ import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
+import dev.varve.model.IdRanges;
 import dev.varve.model.Instants;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -37,6 +38,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupTest {
   private final Rig rig = Rig.withClaims(3, 40);
@@ -292,6 +294,28 @@ class BackupTest {
     }
     restore.setParentLastT(t + 1);
     assertThat(restore.into(child.admin, child.cluster, _ -> {})).isEqualTo(first);
+  }
+
+  /**
+   * Two restores are given the same draw. Chance does that, and a parent gets to the same ids by
+   * making 67 to 151 million families.
+   */
+  @Test
+  @ExpectedToFail("W123: an id that another history gave beyond the skip names another entity")
+  void anIdThatAnotherHistoryGaveFarBeyondTheBackupNamesNothing() throws IOException {
+    backUp(rig, "b");
+    Rig child = restore("b", "child-");
+    Rig other = new Rig(world, "other-");
+    Restore.checked(open("b"), _ -> {}).into(other.admin, other.cluster, _ -> {});
+    byte[] ranges = world.await(child.quorum.refs().read(IdRanges.REF)).bytes();
+    long version = world.await(other.quorum.refs().read(IdRanges.REF)).version();
+    world.await(other.quorum.refs().compareAndSet(IdRanges.REF, version, ranges));
+    other.start(Role.TRANSACTOR);
+    String claim = "[{:db/id \"c\" :claim/number \"%s\"}]";
+    Long foreign = other.peer().transact(claim.formatted("other")).tempids().get("c");
+    child.peer().transact(claim.formatted("own"));
+
+    assertThat(child.peer().db().pull("[*]", Objects.requireNonNull(foreign))).isNull();
   }
 
   @Test

@@ -3,13 +3,20 @@ package dev.varve.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Basis;
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
+import dev.varve.model.TxRequest;
+import dev.varve.peer.Importer;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportTurnTest {
   private final Rig rig = Rig.created(1, false);
@@ -54,6 +61,21 @@ class ImportTurnTest {
     run(elsewhere, first::close);
     rig.world.runFor(Duration.ofSeconds(20));
     run(rig.admin, second::check);
+  }
+
+  @Test
+  @ExpectedToFail("W125: an import that has lost its turn still saves the calls that it had begun")
+  void oneThatHasLostItSavesNothingMore() {
+    ImportTurn first = rig.world.await(take(elsewhere, "one"));
+    ImportItem payment = () -> TxRequest.of(List.of(Map.of("db/doc", "payment")));
+    Import job = Import.of("march", List.of(payment).iterator()).withListener(_ -> first.check());
+    CompletableFuture<?> importing;
+    try (var _ = rig.world.network().drop(m -> m.from().equals("elsewhere"))) {
+      importing = elsewhere.spawn(() -> Importer.run(elsewhere, rig.cluster, job));
+      rig.world.await(take(rig.admin, "other"));
+    }
+    rig.world.await(importing.exceptionally(_ -> null));
+    assertThat(rig.peer().db(Basis.NEWEST.synced()).t()).isZero();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
+import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.peer.Importer;
 import dev.varve.tx.EncodedRequest;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportedRequestsTest {
   private final Rig rig = Rig.created(5, false);
@@ -44,6 +46,16 @@ class ImportedRequestsTest {
     }
     load("c", Stream.of(note("c")));
     assertThat(imported.catchUp()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("W125: a file that has been rewritten from JSON to EDN is saved again")
+  void aRequestIsKnownInTheOtherFormatToo() {
+    load("march", Stream.of(note("a")));
+    ImportedRequests imported = new ImportedRequests(rig.running(), _ -> {});
+    imported.catchUp();
+    TxRequest inEdn = TxRequest.of(List.of(Map.of(new Keyword("db/doc"), "a")));
+    assertThat(imported.besides(null)).accepts(EncodedRequest.of(inEdn).digest());
   }
 
   private void load(String name, Stream<TxRequest> requests) {

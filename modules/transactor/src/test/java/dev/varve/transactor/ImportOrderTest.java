@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.ConflictException;
 import dev.varve.model.TxRequest;
 import dev.varve.peer.ImportPipe;
 import dev.varve.peer.Importer;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +111,43 @@ class ImportOrderTest {
     start(piped("A.B"));
     rig.run(5000);
     assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A");
+  }
+
+  @Test
+  @ExpectedToFail("C94: a Java import holds back what its iterator has given while that blocks")
+  void soAreThoseOfAnIteratorThatBlocks() {
+    Stream<ImportItem> items =
+        "abcd."
+            .chars()
+            .mapToObj(letter -> {
+              if (letter == '.') {
+                rig.peer.await(rig.peer.delay(Duration.ofMinutes(1)));
+              }
+              return item(letter);
+            });
+    start(Import.of("f", items.iterator()).inAnyOrder());
+    rig.run(5000);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(5);
+  }
+
+  @Test
+  @ExpectedToFail("W124: a pipe that pauses before its first key saves an insertion out of order")
+  void aPauseBeforeTheFirstKeyHidesNoInsertion() {
+    run(letters("Z"));
+    assertThatThrownBy(() -> run(piped("a.Z"))).isInstanceOf(ConflictException.class);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "Z");
+  }
+
+  @Test
+  @ExpectedToFail("W124: an insertion that is longer than the look ahead is saved out of order")
+  void aLongInsertionIsRefusedWithNoRehearsalToo() {
+    run(letters("Z"));
+    ImportItem large = () -> TxRequest.of(List.of(Map.of("db/doc", "x".repeat(1 << 20))));
+    Stream<ImportItem> items =
+        Stream.concat(Collections.nCopies(20, large).stream(), Stream.of(item('Z')));
+    assertThatThrownBy(() -> run(Import.of("f", items.iterator())))
+        .isInstanceOf(ConflictException.class);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "Z");
   }
 
   @ParameterizedTest
