@@ -79,6 +79,7 @@ final class LargeCalls {
     try (Connection varve = Embedded.open(Path.of(args[0]), eager, PeerConfig.defaults())) {
       docs = load(varve);
     }
+    RelayedLargeCalls.run(Path.of(args[0]), eager, docs);
     try (Connection varve = Embedded.open(Path.of(args[0]), eager, PeerConfig.defaults())) {
       leaveIteratorsOpen(varve, docs);
       KINDS.forEach((name, call) -> {
@@ -209,7 +210,7 @@ final class LargeCalls {
   }
 
   /** Of the calls that are refused, one for each type is then made alone. */
-  private static void crowd(List<Doc> docs, String name, ToLongFunction<Doc> call) {
+  static void crowd(List<Doc> docs, String name, ToLongFunction<Doc> call) {
     Map<ValueType, Doc> refused = new ConcurrentHashMap<>();
     Consumer<Doc> checked =
         doc -> {
