@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.api.Change;
 import dev.varve.api.Database;
 import dev.varve.api.HistoryRequest;
+import dev.varve.api.Query;
 import dev.varve.api.Transaction;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
@@ -41,6 +42,20 @@ class LineageTest {
   @AfterEach
   void close() {
     claims.close();
+  }
+
+  @Test
+  void aSpeculationsCursorServesOnlyValuesWithTheSameFacts() {
+    Query numbers = Query.of("[:find [?n ...] :where [_ :claim/number ?n]]");
+    TxRequest low = TxRequest.of(List.of(Map.of("claim/number", "A")));
+    TxRequest high = TxRequest.of(List.of(Map.of("claim/number", "Z")));
+    Query second = numbers.page(1, db.with(low).after().query(numbers.page(1, null)).next());
+
+    assertThat(db.with(low).after().query(second).value()).isEqualTo(List.of("C-1"));
+    assertThat(db.with(low).after().with(high).after().query(second).value())
+        .isEqualTo(List.of("C-1"));
+    assertThatThrownBy(() -> db.with(high).after().query(second))
+        .hasMessageContaining("give it to that same value");
   }
 
   @Test
