@@ -306,7 +306,10 @@ final class Budget implements AutoCloseable {
     }
   }
 
-  /** Only reads that end while this query runs count as a reason to rest. */
+  /**
+   * Only reads that end while this query runs count as a reason to rest. The second half of its
+   * time is its own, since a debt can take longer to pay than a whole time limit.
+   */
   private void restIfOwed() {
     Pauses pauses = host.pauses();
     if (pausesSeen != null && pauses.count() > pausesSeen.count()) {
@@ -315,6 +318,7 @@ final class Budget implements AutoCloseable {
     pausesSeen = pauses;
     readsBefore = Math.min(readsBefore, allowance.shortReads());
     while ((elapsedNs() - waitedNs >= NEVER_RESTED_NS || usedBytes >= NEVER_RESTED_BYTES)
+        && elapsedNs() < timeoutNs / 2
         && allowance.shortReads() > readsBefore
         && shared.debt().callsForRest(allowance.shortReads(), isReport(), host.nowNs())) {
       leaveLane();
