@@ -1,7 +1,6 @@
 package dev.varve.cli;
 
 import dev.varve.api.Export;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.model.merkle.PublicKey;
@@ -121,16 +120,10 @@ final class Evidence {
       put("since", kept == null ? null : kept.size());
       putMoment("asOf", asOf);
       put("sync", !fields.containsKey("asOf"));
-      try {
-        return post(client, "/v1/export");
-      } catch (VarveException e) {
-        if (kept == null || e.code() != ErrorCode.LOST_HISTORY) {
-          throw e;
-        }
-        // Only a peer that doubts the size needs the hash, and earlier releases refuse the field.
-        put("sinceRoot", Base64.getEncoder().encodeToString(kept.root().bytes()));
-        return post(client, "/v1/export");
-      }
+      put(
+          "sinceRoot",
+          kept == null ? null : Base64.getEncoder().encodeToString(kept.root().bytes()));
+      return post(client, "/v1/export");
     }
   }
 

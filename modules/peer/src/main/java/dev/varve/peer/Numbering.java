@@ -101,6 +101,14 @@ public final class Numbering {
     return checked(bookmark.t(), bookmark.database());
   }
 
+  /** Refuses the size of a checkpoint that is not of this log, if a parent may have signed it. */
+  void checkForeign(long size) {
+    DatabaseInfo.Fork first = database.forks().getFirst();
+    if (size > first.t() && size <= parentEnd()) {
+      throw lostPast(first);
+    }
+  }
+
   /** Returns an import whose transactions are each checked as a write is, when they are made. */
   public Import checked(Import job, @Nullable UUID from) {
     checkOwn(from);

@@ -272,13 +272,15 @@ public final class Peer implements Connection {
     if (since == null || since < 0) {
       return;
     }
-    // Past a cut, the size is refused as too large, whoever's it is.
-    boolean needsNoIdentity =
-        root != null
-            && basis.database() == null
-            && !info().forks().isEmpty()
-            && (since > t ? isCut : root.equals(exports.root(since)));
-    if (!needsNoIdentity) {
+    boolean needsNoIdentity = false;
+    if (root != null && !info().forks().isEmpty()) {
+      // Past a cut, the size is refused as too large, whoever's it is.
+      needsNoIdentity = since > t ? isCut : root.equals(exports.root(since));
+      if (!needsNoIdentity && since <= t) {
+        bases.numbering.checkForeign(since);
+      }
+    }
+    if (!needsNoIdentity || basis.database() != null) {
       bases.numbering.checked(since, basis.database());
     }
   }

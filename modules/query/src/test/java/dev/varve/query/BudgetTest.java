@@ -32,14 +32,13 @@ class BudgetTest {
     debt.add(Pauses.NONE, new Pauses(1, 1000), false, host.nowNs());
     Budget.Shared shared =
         new Budget.Shared(host, new Lanes(1), debt, () -> desk.live.latest().allowance());
-    host.spawn(
-        () -> {
-          for (int read = 0; read < 1000; read++) {
-            desk.live.latest().allowance().close();
-            host.await(host.delay(Duration.ofMillis(10)));
-          }
-          return Unit.UNIT;
-        });
+    host.spawn(() -> {
+      for (int read = 0; read < 1000; read++) {
+        desk.live.latest().allowance().close();
+        host.await(host.delay(Duration.ofMillis(10)));
+      }
+      return Unit.UNIT;
+    });
     long startNs = host.nowNs();
 
     try (Budget budget = new Budget(shared, Duration.ofSeconds(3), 1 << 20)) {

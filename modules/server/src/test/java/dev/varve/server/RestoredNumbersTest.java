@@ -328,6 +328,11 @@ class RestoredNumbersTest {
     assertThatThrownBy(() -> varve.export(Basis.NEWEST, ExportRequest.consistency(lost)))
         .isInstanceOfSatisfying(
             VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST_HISTORY));
+    Basis named = Basis.NEWEST.of(varve.bookmark(t).database());
+    varve.export(named, ExportRequest.consistency(own)).checkExtends(own);
+    assertThatThrownBy(() -> varve.export(named, ExportRequest.consistency(lost)))
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST_HISTORY));
     http.ok("export", since(own));
     assertThat(http.post("export", since(lost)).outcome()).isEqualTo("410 lost-history");
     assertThat(http.post("export", "{'since': 1, 'sinceRoot': '?'}").outcome())
