@@ -92,6 +92,27 @@ record Builtin(
       };
     }
 
+    /**
+     * Returns these with each given text in the type of the first argument that is no text, if it
+     * fits. So it is the same value beside each of the others, and in a result.
+     */
+    Arguments alike() {
+      int model = 0;
+      while (model < size() && value(model) instanceof String) {
+        model++;
+      }
+      List<@Nullable Object> typed = new ArrayList<>(held);
+      for (int i = 0; model < size() && i < size(); i++) {
+        if (held.get(i) instanceof Given given
+            && given.value() instanceof String text
+            && !Given.namesEntity(text)) {
+          Object value = Given.like(given, held.get(model), db);
+          typed.set(i, value instanceof String ? given : value);
+        }
+      }
+      return new Arguments(typed, db, work);
+    }
+
     boolean same(int i, int j) {
       return Ordering.same(held.get(i), held.get(j), db);
     }

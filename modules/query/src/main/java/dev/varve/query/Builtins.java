@@ -83,8 +83,8 @@ final class Builtins {
     ordered("> .after .isAfter", order -> order > 0);
     ordered(">=", order -> order >= 0);
     define("compare .compareTo", 2, 2, args -> (long) Integer.signum(args.compare(0, 1)));
-    define("min", 1, ANY, args -> extreme(args, -1));
-    define("max", 1, ANY, args -> extreme(args, 1));
+    define("min", 1, ANY, args -> extreme(args.alike(), -1));
+    define("max", 1, ANY, args -> extreme(args.alike(), 1));
     define("not", 1, 1, args -> !isTrue(args.value(0)));
     define("nil?", 1, 1, args -> args.value(0) == null);
     define("some?", 1, 1, args -> args.value(0) != null);
@@ -457,11 +457,14 @@ final class Builtins {
         names,
         2,
         ANY,
-        args ->
-            holds.test(args.compare(0, 1))
-                && (args.size() == 2
-                    || IntStream.range(2, args.size())
-                        .allMatch(i -> holds.test(args.compare(i - 1, i)))));
+        args -> {
+          if (args.size() == 2) {
+            return holds.test(args.compare(0, 1));
+          }
+          Builtin.Arguments chain = args.alike();
+          return IntStream.range(1, chain.size())
+              .allMatch(i -> holds.test(chain.compare(i - 1, i)));
+        });
   }
 
   private static void reading(
