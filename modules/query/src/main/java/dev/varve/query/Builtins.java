@@ -306,9 +306,12 @@ final class Builtins {
         2,
         2,
         args -> {
+          Object held = args.held().get(1);
+          Object name =
+              held instanceof Given given && given.kind() == Given.Kind.TUPLE ? given.raw() : held;
           long e =
-              args.held().get(1) instanceof Keyword ident
-                  ? Objects.requireNonNull(args.db()).resolve(ident)
+              name instanceof Keyword || name instanceof String || name instanceof List
+                  ? Objects.requireNonNull(args.db()).resolve(name)
                   : entity(args);
           return e == Ids.NONE ? null : e;
         });

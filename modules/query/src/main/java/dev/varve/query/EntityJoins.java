@@ -11,20 +11,51 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a variable that is a stored value in one clause and an entity in another. Such a join
- * could never match. It is found from the schema, before any row is read, so that the refusal does
- * not depend on the order in which clauses run.
+ * Refuses a variable that is a stored or computed value in one clause and an entity in another.
+ * Such a join could never match. It is found from the schema, before any row is read, so that the
+ * refusal does not depend on the order in which clauses run.
  */
 final class EntityJoins {
   private static final Set<String> KEYWORD_FUNCTIONS = Set.of("keyword", "ident");
+
+  /** Functions whose result is never an entity, with the start of the call that finds its own. */
+  private record Makers(String result, String remedy, Set<String> functions) {
+    boolean bind(Clause clause, Term variable) {
+      return clause instanceof Clause.Call call
+          && call.binding() instanceof Binding.Scalar(Term bound)
+          && bound.equals(variable)
+          && functions.contains(call.function().name());
+    }
+  }
+
+  private static final List<Makers> MAKERS =
+      List.of(
+          new Makers("tuple", "entid $", Set.of("tuple")),
+          new Makers("transaction's number", "t->tx", Set.of("tx->t")),
+          new Makers(
+              "string",
+              "entid $",
+              Set.of(
+                  "str",
+                  "subs",
+                  "name",
+                  "namespace",
+                  ".replace",
+                  ".trim",
+                  "clojure.string/trim",
+                  "clojure.string/join",
+                  "clojure.string/lower-case",
+                  "clojure.string/upper-case")));
 
   /** A rule, with the places at which some use of it passes the caller's arguments. */
   private record Way(Rule rule, BitSet given) {}
@@ -89,6 +120,7 @@ final class EntityJoins {
       for (Term term : terms(source)) {
         if (term instanceof Term.Variable variable && !given.contains(variable)) {
           check(body, source, variable);
+          MAKERS.forEach(makers -> check(body, source, variable, makers));
         }
       }
       if (source instanceof Clause.Use use) {
@@ -133,6 +165,54 @@ final class EntityJoins {
                         : ""));
       }
     }
+  }
+
+  /** A rule may serve both such results and entities, so only one that cannot is refused. */
+  private void check(Body body, Clause source, Term.Variable variable, Makers makers) {
+    if (!holdsInEachBranch(source, variable, makers::bind, new HashMap<>())) {
+      return;
+    }
+    for (Clause use : body.clauses()) {
+      if (holdsInEachBranch(use, variable, this::isEntity, new HashMap<>())) {
+        throw VarveException.invalid(
+            "%1$s is a %2$s in %3$s, and an entity in %4$s: find its entity with [(%5$s %1$s) ?entity]"
+                .formatted(
+                    variable.name().text(),
+                    makers.result(),
+                    source.text(),
+                    use.text(),
+                    makers.remedy()));
+      }
+    }
+  }
+
+  /** As {@link #holds}, for each body of a rule. A recursive one is judged by its other bodies. */
+  private boolean holdsInEachBranch(
+      Clause clause,
+      Term variable,
+      BiPredicate<Clause, Term> test,
+      Map<List<Object>, Boolean> known) {
+    context.budget().tick();
+    if (!(clause instanceof Clause.Use use)) {
+      return test.test(clause, variable);
+    }
+    int place = use.args().indexOf(variable);
+    if (place < 0) {
+      return false;
+    }
+    List<Object> parameter = List.of(use.rule(), place);
+    Boolean each = known.putIfAbsent(parameter, true);
+    if (each == null) {
+      each = true;
+      for (Body body : use.rule().bodies) {
+        Term inside = body.head().get(place);
+        each &=
+            body.clauses().stream()
+                .anyMatch(inner -> holdsInEachBranch(inner, inside, test, known));
+      }
+      known.put(parameter, each);
+    }
+    return each;
   }
 
   /** Tests a variable in a clause, or in any clause of the rules that the clause hands it to. */

@@ -1,6 +1,7 @@
 package dev.varve.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.db.DbConfig;
 import dev.varve.model.text.Edn;
@@ -50,6 +51,64 @@ class ComputedValuesTest {
     String net = " :in $ % ?a ?b :where [?c :claim/reserve ?r] [(- ?r 50) ?net] ";
 
     assertThat(ask(find + net + where + " [?c :claim/number ?n]", args)).isEqualTo(answer);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [(vector :claim/number ?a) ?ref]                                       | 1       | [[1]]
+          [(vector :claim/number ?a) ?ref]                                       | 9       | []
+          [(inc ?a) ?b] [(tuple "claim/number" ?b) ?ref]                         | 1       | [[2]]
+          [(inc 0) ?b] [(= ?a ?b)] [(tuple :claim/number ?a) ?ref]               | "1"     | [[1]]
+          (named ?a ?ref)                                                        | 3       | [[3]]
+          [(str ":claim/" ?a) ?ref]                                              | "first" | [[1]]
+          """)
+  void entidFindsTheEntityOfAComputedName(String where, String argument, String answer) {
+    String query = "?n :in $ % ?a :where " + where + " [(entid $ ?ref) ?c] [?c :claim/number ?n]";
+
+    assertThat(ask(query, argument)).isEqualTo(answer);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [(vector :claim/number ?n) ?x] [?x :claim/reserve]                                 | entid
+          [(vector :claim/number ?n) ?x] [?c :claim/adjuster ?x]                             | entid
+          [(vector :claim/number ?n) ?x] [(get-else $ ?x :claim/days 0) ?d]                  | entid
+          [(vector :claim/number ?n) ?x] [(missing? $ ?x :claim/days)]                       | entid
+          [(vector :claim/number ?n) ?x] (not [?c :claim/adjuster ?x])                       | entid
+          [(vector :claim/number ?n) ?x] (or [?c :claim/adjuster ?x] [?c :claim/parts ?x])   | entid
+          (named ?n ?x) (under ?c ?x)                                                        | entid
+          [(str "claim/" "days") ?x] [?c ?x]                                                 | entid
+          [(str ":claim/" "first") ?x] (not (under ?c ?x))                                   | entid
+          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] [?x :db/txInstant]                      | t->tx
+          [?c :claim/reserve _ ?tx] [(tx->t ?tx) ?x] (not [?c :claim/number _ ?x])           | t->tx
+          [(vector :claim/reserve ?n) ?x] [(entid $ ?x) ?c]                                  | needs a unique attribute
+          [(str "c" ?n) ?x] [(entid $ ?x) ?c]                                                | is not an entity
+          """)
+  void aComputedValueWhereAnEntityBelongsIsAnError(String where, String advice) {
+    assertThatThrownBy(() -> ask("?n :in $ % :where [?c :claim/number ?n] " + where, ""))
+        .hasMessageContaining(advice);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [(str "c" ?n) ?x] (or [?c :db/doc ?x] [?c :claim/adjuster ?x])                                   | [[1]]
+          (or-join [?c ?n ?x] [?c :claim/adjuster ?x] [(str ?n) ?x]) [?x :claim/number] [?c :claim/reserve] | [[2]]
+          (key ?c ?x) (key ?o ?x)                                                                          | [[1] [2]]
+          [(tuple "c1" ?n) ?x] (key ?c ?x)                                                                 | [[1]]
+          (chain ?c ?x) [?x :db/doc]                                                                       | [[1] [2]]
+          [(tuple ?c ?n) ?p] [(first ?p) ?x] [?x :db/doc]                                                  | [[1]]
+          """)
+  void oneThatNeedNotBeAnEntityIsNone(String where, String answer) {
+    assertThat(ask("?n :in $ % :where [?c :claim/number ?n] " + where, "")).isEqualTo(answer);
   }
 
   private String ask(String query, String args) {

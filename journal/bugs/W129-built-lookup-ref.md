@@ -1,0 +1,35 @@
+# W129: a lookup ref that a query built named nothing
+
+## Found by
+
+A model that tested the clients.
+
+## How it showed
+
+After `[(vector :claim/number ?number) ?ref]`, `entid`, a pattern and `get-else` gave no row for `?ref`, and `not` kept rows that it should have dropped. So it was with a name from `str`, and with a number from `tx->t`.
+
+## Cause
+
+Only an id or a given value counts as an entity in a row. `EntityJoins` refused stored values and keywords in such a place, and knew no other function's result.
+
+## Fix
+
+`entid` reads any text or list as a name, and refuses one that is none. Anywhere else that an entity belongs, the result of `tuple`, of a function that makes text or of `tx->t` is refused before the run, with the call to use.
+Through a rule that holds if each branch makes such a value, or each needs an entity, so no query is refused that could have matched.
+
+The check follows rules and not further calls. A built name that first goes through `first`, `get` or the like, or comes from a regular expression, still matches nothing in a pattern, and needs `entid`.
+So does a number from arithmetic in a transaction's place, which may as well be an id.
+
+## Tried and failed
+
+- Resolving the name in the pattern was weighed and not built. A plan that runs the pattern first binds an id, which the built list then does not equal.
+- Refusing as the row arrives would depend on the plan too, and would stop `[?e ?a ?v] [?v ?b]`, which has to pass over texts.
+- Refusing a pair in any one branch of a rule, as a keyword is, was built and taken out. It would refuse a rule whose key is an entity in one branch and a tuple in the other.
+
+## Cost
+
+`entid` of a stored text or tuple that is no name is now `invalid`, and gave no row before. Speed was not measured.
+
+## Tests
+
+`ComputedValuesTest`: `entidFindsTheEntityOfAComputedName`, `aComputedValueWhereAnEntityBelongsIsAnError` and `oneThatNeedNotBeAnEntityIsNone`.
