@@ -12,6 +12,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
+import dev.varve.peer.WriterClient;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
@@ -25,6 +26,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -43,6 +45,7 @@ public final class Embedded {
   public static final String CLUSTER_FILE = "embedded.json";
 
   private static final String CREATED = "created";
+  private static final Duration PAUSE = Duration.ofMillis(100);
 
   /** The shares of the heap that this process's open databases have, largest first. */
   private static final BitSet SHARES = new BitSet();
@@ -179,10 +182,31 @@ public final class Embedded {
         () -> KeyFiles.load(directory.resolve(KeyFiles.SECRET)),
         null,
         storage.disk());
-    Connection connection =
-        Peer.start(host(node(Role.ADMIN), null), cluster, peerConfig, this::close);
+    Host admin = host(node(Role.ADMIN), null);
+    Connection connection = Peer.start(admin, cluster, peerConfig, this::close);
+    if (!connection.info().forks().isEmpty()) {
+      endImporting(admin, cluster, peerConfig.connectTimeout());
+    }
     connection.db(Basis.NEWEST.synced().within(peerConfig.connectTimeout()));
     return connection;
+  }
+
+  /** A backup may be of a database that was importing, and nothing else could end that here. */
+  private static void endImporting(Host admin, Cluster cluster, Duration patience) {
+    long startNs = admin.nowNs();
+    try (WriterClient writer = new WriterClient(admin, cluster)) {
+      while (!admin.await(writer.sync(patience)).live()) {
+        try {
+          admin.await(writer.goLive(patience));
+        } catch (VarveException e) {
+          // It is overloaded until the indexer has caught up with the import.
+          if (e.code() != ErrorCode.OVERLOADED || admin.nowNs() - startNs > patience.toNanos()) {
+            throw e;
+          }
+          admin.await(admin.delay(PAUSE));
+        }
+      }
+    }
   }
 
   private static Cluster cluster(Path file) {
