@@ -120,7 +120,12 @@ public final class Notary {
               if (host.nowNs() - dueNs > 0) {
                 throw exports.tooMany();
               }
-              return exporter.export(wanted, checkpoint, key.get());
+              SigningKey signer = key.get();
+              if (!signer.publicKey().signed(checkpoint)) {
+                throw new VarveException(
+                    ErrorCode.UNAVAILABLE, "the signing key has just been replaced: try again");
+              }
+              return exporter.export(wanted, checkpoint, signer);
             }));
   }
 
