@@ -17,8 +17,7 @@ Only an id or a given value counts as an entity in a row. `EntityJoins` refused 
 `entid` reads any text or list as a name, and refuses one that is none. Anywhere else that an entity belongs, the result of `tuple`, of a function that makes text or of `tx->t` is refused before the run, with the call to use.
 Through a rule that holds if each branch makes such a value, or each needs an entity, so no query is refused that could have matched.
 
-The check follows rules and not further calls. A built name that first goes through `first`, `get` or the like, or comes from a regular expression, still matches nothing in a pattern, and needs `entid`.
-So does a number from arithmetic in a transaction's place, which may as well be an id.
+The check follows rules and not further calls. That is W132.
 
 ## Tried and failed
 

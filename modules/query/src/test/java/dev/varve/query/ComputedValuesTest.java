@@ -7,8 +7,10 @@ import dev.varve.db.DbConfig;
 import dev.varve.model.text.Edn;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that a function makes, whose types no attribute tells. */
 class ComputedValuesTest {
@@ -109,6 +111,16 @@ class ComputedValuesTest {
           """)
   void oneThatNeedNotBeAnEntityIsNone(String where, String answer) {
     assertThat(ask("?n :in $ % :where [?c :claim/number ?n] " + where, "")).isEqualTo(answer);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W132: a built name that comes out of another call matches nothing in a pattern",
+      withExceptions = AssertionError.class)
+  void aNameThatComesOutOfAnotherCallIsAnErrorToo() {
+    String where = "[(vector :claim/number 1) ?y] [(identity ?y) ?x] [?x :claim/number ?n]";
+
+    assertThatThrownBy(() -> ask("?n :in $ % :where " + where, "")).hasMessageContaining("entid");
   }
 
   private String ask(String query, String args) {
