@@ -42,8 +42,9 @@ public sealed class VarveException extends RuntimeException permits ConflictExce
     return code;
   }
 
+  /** A function may have made it from another exception's message, which can be null. */
   @Override
   public String getMessage() {
-    return Objects.requireNonNull(super.getMessage());
+    return Objects.requireNonNullElse(super.getMessage(), "no reason was given");
   }
 }

@@ -53,14 +53,14 @@ final class Wire {
       return switch (thrown) {
         case VarveException e -> new Failed(Refusal.of(e));
         case OutOfMemoryError e -> of(new VarveException(ErrorCode.OVERLOADED, "it met " + e));
-        default -> inWords(thrown);
+        default -> inWords(thrown.toString());
       };
     }
 
-    static Failed inWords(Throwable thrown) {
+    static Failed inWords(String words) {
       return of(
           new ConflictException(
-              thrown.toString(),
+              words,
               new ConflictException.Detail(ConflictException.Reason.CHECK, List.of(), null, null)));
     }
   }

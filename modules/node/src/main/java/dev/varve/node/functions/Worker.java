@@ -122,11 +122,19 @@ public final class Worker {
     try {
       call.end(new Wire.Value(apply(new RemoteDb(call, List.of(), start.t()), start.request())));
     } catch (Exception | Error e) {
+      fail(call, e);
+    }
+  }
+
+  private static void fail(Call call, Throwable thrown) {
+    try {
+      call.end(Wire.Failed.of(thrown));
+    } catch (Exception | Error _) {
       try {
-        call.end(Wire.Failed.of(e));
-      } catch (RuntimeException _) {
         // Its particulars are no values.
-        call.end(Wire.Failed.inWords(e));
+        call.end(Wire.Failed.inWords(thrown.toString()));
+      } catch (Exception | Error _) {
+        call.end(Wire.Failed.inWords(thrown.getClass().getName()));
       }
     }
   }

@@ -75,6 +75,8 @@ public class WorkersTest {
             case "late" -> late(Path.of((String) arguments.getLast()));
             case "null" -> "" + before.coerce(before.attribute("x/number"), null);
             case "memory" -> throw new OutOfMemoryError("no buffer");
+            case "wordless" -> throw VarveException.invalid(new Exception().getMessage());
+            case "unprintable" -> throw new Unprintable();
             case "throw" -> throw new IllegalStateException("no");
             case "wait" -> waitOnce(Path.of((String) arguments.getLast()));
             default -> readAll(before);
@@ -191,6 +193,13 @@ public class WorkersTest {
               schema.wasEverNamed(number.id()),
               schema.asOf(0).attribute(number.id()))
           .toString();
+    }
+  }
+
+  private static final class Unprintable extends RuntimeException {
+    @Override
+    public String getMessage() {
+      throw new IllegalStateException();
     }
   }
 
@@ -312,10 +321,17 @@ public class WorkersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"null, INVALID", "memory, OVERLOADED"})
+  @CsvSource({"null, INVALID", "memory, OVERLOADED", "wordless, INVALID"})
   void aFailureHasTheCodeThatItWouldInTheNode(String how, ErrorCode code) {
     assertThatThrownBy(() -> call(apart, how))
         .isInstanceOfSatisfying(VarveException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+
+  @Test
+  void aFailureThatCannotBePrintedStillRefusesItsTransaction() {
+    assertThatThrownBy(() -> call(apart, "unprintable"))
+        .isInstanceOf(ConflictException.class)
+        .hasMessageContaining("Unprintable");
   }
 
   @Test
