@@ -21,7 +21,8 @@ A function that adds small maps to a list without end should be `too-large`. It 
 - A process with one call may be silent for 20 s.
 - The two oldest calls run again. If one had already run for 10 s and gets no verdict in time, its next try begins alone.
 - An attempt that waited behind the same request takes over its overrun of time or heap. It is still looked up and
-  refused by the serial stage, as any other.
+  refused by the serial stage, as any other. So is a later copy over HTTP, whose kept verdict is `too-large`. Without that, a client
+  that waited 30 s at a time never heard of a loop.
 
 ## Tried and failed
 Other collectors, on 1 GiB and two busy cores. G1 and ZGC gave up on the check's list after 7 and 9 s, but took over 25 s on a
@@ -31,7 +32,7 @@ With only the first three parts, the check still ended as `unknown-outcome`, tho
 
 ## Cost
 The worker may take an eighth more memory. Its young generation is at most a sixteenth of the limit, and soft references
-are cleared sooner. Speed was not measured.
+are cleared sooner. A keyed write over HTTP looks for a kept verdict once more. Speed was not measured.
 
 Calls beside such a function still wait for its collections in the shared process. On four busy cores the check now
 gave `too-large` after 25 s, and the longest sound call took 5.6 s. A plain write took 0.3 s, and in earlier runs of the
@@ -40,4 +41,5 @@ same worker up to 2.7 s.
 ## Tests
 In `WorkersTest`: `oneThatFillsTheHeapBitByBitIsRefusedBeforeItThrashes`, `oneThatNearlyFillsTheHeapIsNotRefused`,
 `afterARunAloneThatBeganLateTheNextTryBeginsAlone` and `theOldestCallsOfAProcessThatEndsRunAgain`.
-`FunctionTest.resendsThatWaitedForAnOverrunDoNotEachRunItAgain`. The check `function_that_grows.py`, which runs when it is named.
+In `FunctionTest`: `resendsThatWaitedForAnOverrunDoNotEachRunItAgain` and `aCopyThatComesOverHttpAfterAnOverrunDoesNotRunItAgain`.
+The check `function_that_grows.py`, which runs when it is named.

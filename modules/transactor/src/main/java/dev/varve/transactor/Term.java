@@ -432,6 +432,11 @@ final class Term {
   /** A request that needs nothing from storage does not wait behind those that do. */
   private void plan(Attempt attempt) {
     attempt.startedNs = OptionalLong.of(host.nowNs());
+    VarveException told = attempt.refusal == null ? tickets.told(attempt) : null;
+    if (told != null && told.code() == ErrorCode.TOO_LARGE) {
+      // It would be told the same after its functions had run, and that may take too long.
+      attempt.refusal = told;
+    }
     List<String> named = new ArrayList<>(0);
     Consumer<TxRequest> decoded = request -> findKeys(request.data(), named);
     if (preparation.planIfKnown(attempt, decoded)) {

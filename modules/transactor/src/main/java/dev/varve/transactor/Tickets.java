@@ -142,13 +142,20 @@ final class Tickets {
 
   /** Throws what an attempt was told, if it may be a copy of one that was refused. */
   void repeatRefusal(Attempt attempt) {
-    String key = attempt.request.key();
-    if (key != null && attempt.origin.attempt() != Origin.DIRECT) {
-      byte[] told = refusals.verdicts.refusal(copy(key, attempt));
-      if (told.length > 0) {
-        throw refuse(attempt, REFUSALS.decode(told).toException(""));
-      }
+    VarveException told = told(attempt);
+    if (told != null) {
+      throw refuse(attempt, told);
     }
+  }
+
+  /** Returns what an attempt was told, if it may be a copy of one that was refused. */
+  @Nullable VarveException told(Attempt attempt) {
+    String key = attempt.request.key();
+    if (key == null || attempt.origin.attempt() == Origin.DIRECT) {
+      return null;
+    }
+    byte[] told = refusals.verdicts.refusal(copy(key, attempt));
+    return told.length == 0 ? null : REFUSALS.decode(told).toException("");
   }
 
   /**

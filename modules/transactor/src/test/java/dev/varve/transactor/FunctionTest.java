@@ -106,6 +106,16 @@ public class FunctionTest {
   }
 
   @Test
+  void aCopyThatComesOverHttpAfterAnOverrunDoesNotRunItAgain() {
+    SlowIncrement.HOSTS.put("copy", rig.a.host);
+    String request = "[test/endless \"copy\"]";
+    assertThat(rig.a.relay("k", request, 0)).isEqualTo("unknown-outcome");
+    rig.run(11_000);
+    assertThat(rig.a.relay("k", request, 0)).isEqualTo("too-large");
+    assertThat(rig.a.relay("k", "", 1)).isEqualTo("t=2");
+  }
+
+  @Test
   void manyThatNeverReturnDoNotTakeEveryPlace() {
     SlowIncrement.HOSTS.put("many", rig.a.host);
     List<CompletableFuture<TxResult>> calls =
