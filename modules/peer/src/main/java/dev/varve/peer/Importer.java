@@ -30,6 +30,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A session's first call is empty, and nothing more is sent until it is answered. Only a first
  * call starts a session, so no late call of an abandoned one can save what a later one refused.
+ *
+ * <p>A call is answered only as a whole, and its transactions may be costly. So after one has
+ * failed, calls are small and go one at a time. They grow, as does the window, while answers are
+ * prompt.
  */
 public final class Importer {
   /** Starts the message of the error for a mark that the database does not bear out. */
@@ -37,13 +41,18 @@ public final class Importer {
 
   private static final int CALL_BYTES = 256 << 10;
   private static final int CALL_TRANSACTIONS = 4096;
+  private static final int SMALL_CALL_TRANSACTIONS = 16;
   private static final long WINDOW_BYTES = 8 << 20;
   private static final Duration CALL_LIMIT = Duration.ofSeconds(20);
+  private static final Duration PROMPT = CALL_LIMIT.dividedBy(5);
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   private record Sent(
-      List<ImportEncoder.Entry> entries, long bytes, CompletableFuture<TxProtocol.Loaded> reply) {}
+      List<ImportEncoder.Entry> entries,
+      long bytes,
+      long atNs,
+      CompletableFuture<TxProtocol.Loaded> reply) {}
 
   /** Is shown the transactions that have no keys of their own, and may throw. */
   public interface KeylessCheck {
@@ -62,6 +71,7 @@ public final class Importer {
   private long session;
   private long calls;
   private long bytesInFlight;
+  private int callTransactions = CALL_TRANSACTIONS;
 
   /** Starts at one call, so that little is sent to a standby or to a transactor that is full. */
   private long windowBytes;
@@ -200,7 +210,7 @@ public final class Importer {
     List<ImportEncoder.Entry> entries = new ArrayList<>();
     long bytes = 0;
     long startNs = host.nowNs();
-    while (bytes < CALL_BYTES && entries.size() < CALL_TRANSACTIONS) {
+    while (bytes < CALL_BYTES && entries.size() < callTransactions) {
       ImportEncoder.Entry entry = toResend.isEmpty() ? source.get() : toResend.remove();
       if (entry == null) {
         break;
@@ -229,6 +239,7 @@ public final class Importer {
         new Sent(
             entries,
             bytes,
+            host.nowNs(),
             host.network().call(transactors.get(writer), TxProtocol.LOAD, load, CALL_LIMIT)));
     return true;
   }
@@ -247,7 +258,7 @@ public final class Importer {
     if (loaded.refusal() == null) {
       inFlight.remove();
       bytesInFlight -= oldest.bytes();
-      windowBytes = Math.min(WINDOW_BYTES, windowBytes + 2 * oldest.bytes());
+      grow(oldest);
       return;
     }
     VarveException refusal = loaded.refusal().toException("");
@@ -264,6 +275,17 @@ public final class Importer {
                   : place);
     }
     startAgain(loaded.saved(), refusal);
+  }
+
+  private void grow(Sent answered) {
+    if (answered.entries().isEmpty() || host.nowNs() - answered.atNs() > PROMPT.toNanos()) {
+      return;
+    }
+    if (callTransactions < CALL_TRANSACTIONS) {
+      callTransactions = Math.min(CALL_TRANSACTIONS, 2 * callTransactions);
+    } else {
+      windowBytes = Math.min(WINDOW_BYTES, windowBytes + 2 * answered.bytes());
+    }
   }
 
   private void advance(List<ImportEncoder.Entry> saved, TxProtocol.Loaded loaded) {
@@ -310,6 +332,10 @@ public final class Importer {
   private void startAgain(int saved, VarveException cause) {
     checkPatience(progressNs, cause);
     LoggerFactory.getLogger(Importer.class).debug("Starting again: {}", cause.getMessage());
+    int failed = inFlight.element().entries().size();
+    if (failed > 0) {
+      callTransactions = Math.clamp(failed / 4, 1, SMALL_CALL_TRANSACTIONS);
+    }
     while (!inFlight.isEmpty()) {
       List<ImportEncoder.Entry> entries = inFlight.removeLast().entries();
       entries

@@ -11,6 +11,7 @@ import dev.varve.tx.Plan;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One sending of a request, on its way through the pipeline. One stage at a time owns it. */
@@ -68,6 +69,9 @@ final class Attempt implements Applier.Work {
   @Nullable String tokenHash;
 
   Fate fate = Fate.PLAIN;
+
+  /** Tells whether its import's session has ended, so that preparing it would be wasted. */
+  BooleanSupplier isDropped = () -> false;
 
   /** Whether the serial stage waits for its predicates, however slow. They have then been tried. */
   boolean isWaitedFor = true;

@@ -156,6 +156,7 @@ final class Load {
       return;
     }
     calls++;
+    BooleanSupplier isStopped = () -> stopped;
     Call call = new Call(reply);
     Slice slice = new Slice(call);
     for (EncodedRequest request : load.requests()) {
@@ -165,6 +166,7 @@ final class Load {
       }
       Attempt attempt = new Attempt(0, request, author, origin);
       attempt.isWaitedFor = false;
+      attempt.isDropped = isStopped;
       slice.attempts.add(attempt);
       slice.bytes += request.body().length;
     }

@@ -219,7 +219,7 @@ final class Preparation {
   }
 
   private static void tentatively(Attempt attempt, Runnable step) {
-    if (attempt.refusal != null) {
+    if (attempt.refusal != null || attempt.isDropped.getAsBoolean()) {
       return;
     }
     try {

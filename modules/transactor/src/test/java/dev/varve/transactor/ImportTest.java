@@ -97,6 +97,15 @@ class ImportTest {
   }
 
   @Test
+  void oneWhoseFullCallWouldTakeMinutesGoesOnInSmallerOnes() {
+    SlowIncrement.HOSTS.put("long", rig.a.host);
+    rig.a.commit("open", "{:claim/number \"long\" :claim/count 0}");
+    List<String> story = Collections.nCopies(2500, "[test/slowIncrement \"long\"]");
+    assertThat(run(rig, job(story)).t()).isEqualTo(2502);
+    rig.a.commit("all", "[:db/cas [:claim/number \"long\"] :claim/count 2500 0]");
+  }
+
+  @Test
   void aPredicateSeesNoTransactionWithoutThoseBeforeIt() {
     SlowIncrement.HOSTS.put("ring", rig.a.host);
     rig.a.commit("rules", "{:db/ident :claim/valid :db.entity/preds test/stuck}");
