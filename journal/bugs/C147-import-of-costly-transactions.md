@@ -18,7 +18,7 @@ only such answers widen the window. The writer prepares nothing more for a sessi
 ## Cost
 After a failover or an `overloaded`, an import takes 8 to 12 round trips to reach full calls again. A costly import loses its first 20 s.
 
-It is still slow, since each read of a function is a round trip: that import saves about 20 transactions a second on busy cores, where the release before C93 saved 500.
+It is still slow, since each read of a function is a round trip: that import took 311 s on four busy cores, where the release before C93 took 8 s.
 
 ## Tests
 `ImportTest.oneWhoseFullCallWouldTakeMinutesGoesOnInSmallerOnes`.
