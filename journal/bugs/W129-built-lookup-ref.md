@@ -15,9 +15,9 @@ Only an id or a given value counts as an entity in a row. `EntityJoins` refused 
 ## Fix
 
 `entid` reads any text or list as a name, and refuses one that is none. Anywhere else that an entity belongs, the result of `tuple`, of a function that makes text or of `tx->t` is refused before the run, with the call to use.
-Through a rule that holds if each branch makes such a value, or each needs an entity, so no query is refused that could have matched.
+Through a rule that holds if each branch makes such a value, or each needs an entity.
 
-The check follows rules and not further calls. That is W132.
+At first the check followed no further calls, and refused a given name that was joined with a built one. W132 has both.
 
 ## Tried and failed
 

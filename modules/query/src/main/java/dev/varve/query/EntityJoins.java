@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,37 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class EntityJoins {
   private static final Set<String> KEYWORD_FUNCTIONS = Set.of("keyword", "ident");
 
-  /** Functions whose result is never an entity, with the start of the call that finds its own. */
-  private record Makers(String result, String remedy, Set<String> functions) {
-    boolean bind(Clause clause, Term variable) {
-      return clause instanceof Clause.Call call
-          && call.binding() instanceof Binding.Scalar(Term bound)
-          && bound.equals(variable)
-          && functions.contains(call.function().name());
-    }
-  }
-
-  private static final List<Makers> MAKERS =
-      List.of(
-          new Makers("tuple", "entid $", Set.of("tuple")),
-          new Makers("transaction's number", "t->tx", Set.of("tx->t")),
-          new Makers(
-              "string",
-              "entid $",
-              Set.of(
-                  "str",
-                  "subs",
-                  "name",
-                  "namespace",
-                  ".replace",
-                  ".trim",
-                  "clojure.string/trim",
-                  "clojure.string/join",
-                  "clojure.string/lower-case",
-                  "clojure.string/upper-case")));
-
-  /** A rule, with the places at which some use of it passes the caller's arguments. */
-  private record Way(Rule rule, BitSet given) {}
+  /**
+   * A rule, with the places at which some use of it passes the caller's arguments, and those at
+   * which it may pass any value that the caller wrote.
+   */
+  private record Way(Rule rule, BitSet given, BitSet written) {}
 
   /** Remembers the schema with which a query of one database last passed. Thread-safe. */
   static final class Passed {
@@ -94,9 +69,14 @@ final class EntityJoins {
   private final Context context;
   private final Set<Way> seen = new HashSet<>();
   private final Queue<Way> waiting = new ArrayDeque<>();
+  private final List<BuiltValues> built;
 
   private EntityJoins(Context context) {
     this.context = context;
+    this.built =
+        Stream.of(BuiltValues.Kind.values())
+            .map(kind -> new BuiltValues(kind, context.budget(), this::mayGive))
+            .toList();
   }
 
   /**
@@ -106,28 +86,47 @@ final class EntityJoins {
    */
   private static void check(Context context, Body body, Set<Term> given) {
     EntityJoins joins = new EntityJoins(context);
-    joins.check(body, given);
+    joins.check(new BuiltValues.Scope(null, 0, body, given), given, given);
     while (!joins.waiting.isEmpty()) {
       Way way = joins.waiting.remove();
-      for (Body inner : way.rule().bodies) {
-        joins.check(inner, way.given().stream().mapToObj(inner.head()::get).collect(toSet()));
+      for (int i = 0; i < way.rule().bodies.size(); i++) {
+        BuiltValues.Scope inner = BuiltValues.Scope.of(way.rule(), i);
+        joins.check(
+            inner, parameters(inner.body(), way.given()), parameters(inner.body(), way.written()));
       }
     }
   }
 
-  private void check(Body body, Set<Term> given) {
+  private static Set<Term> parameters(Body body, BitSet places) {
+    return places.stream().mapToObj(body.head()::get).collect(toSet());
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void check(BuiltValues.Scope scope, Set<Term> given, Set<Term> written) {
+    Body body = scope.body();
     for (Clause source : body.clauses()) {
       for (Term term : terms(source)) {
         if (term instanceof Term.Variable variable && !given.contains(variable)) {
           check(body, source, variable);
-          MAKERS.forEach(makers -> check(body, source, variable, makers));
+          for (BuiltValues values : built) {
+            if (!written.contains(variable) && values.binds(scope, source, variable)) {
+              checkBuilt(body, source, variable, values.kind);
+            }
+          }
         }
       }
       if (source instanceof Clause.Use use) {
-        Way way = new Way(use.rule(), new BitSet());
+        Way way = new Way(use.rule(), new BitSet(), new BitSet());
         for (int place = 0; place < use.args().size(); place++) {
           Term arg = use.args().get(place);
           way.given().set(place, arg instanceof Term.Constant || given.contains(arg));
+          way.written()
+              .set(
+                  place,
+                  arg instanceof Term.Constant
+                      || written.contains(arg)
+                      || body.clauses().stream()
+                          .anyMatch(other -> other != use && mayGive(other, arg)));
         }
         if (seen.add(way)) {
           waiting.add(way);
@@ -167,34 +166,38 @@ final class EntityJoins {
     }
   }
 
-  /** A rule may serve both such results and entities, so only one that cannot is refused. */
-  private void check(Body body, Clause source, Term.Variable variable, Makers makers) {
-    if (!holdsInEachBranch(source, variable, makers::bind, new HashMap<>())) {
-      return;
-    }
+  /** A rule may serve both built values and entities, so only one that cannot is refused. */
+  private void checkBuilt(Body body, Clause source, Term.Variable variable, BuiltValues.Kind kind) {
     for (Clause use : body.clauses()) {
-      if (holdsInEachBranch(use, variable, this::isEntity, new HashMap<>())) {
+      if (needsEntity(use, variable, new HashMap<>())) {
         throw VarveException.invalid(
-            "%1$s is a %2$s in %3$s, and an entity in %4$s: find its entity with [(%5$s %1$s) ?entity]"
+            "%1$s is %2$s in %3$s, and an entity in %4$s: find its entity with [(%5$s %1$s) ?entity]"
                 .formatted(
-                    variable.name().text(),
-                    makers.result(),
-                    source.text(),
-                    use.text(),
-                    makers.remedy()));
+                    variable.name().text(), kind.label, source.text(), use.text(), kind.remedy));
       }
     }
   }
 
-  /** As {@link #holds}, for each body of a rule. A recursive one is judged by its other bodies. */
-  private boolean holdsInEachBranch(
-      Clause clause,
-      Term variable,
-      BiPredicate<Clause, Term> test,
-      Map<List<Object>, Boolean> known) {
+  /** Tells whether a clause may bind a variable to a value that the caller wrote. */
+  private boolean mayGive(Clause clause, Term term) {
+    context.budget().tick();
+    if (!(term instanceof Term.Variable variable && clause.binds().get(variable.slot()))) {
+      return false;
+    }
+    return switch (clause) {
+      case Clause.Call _ -> true;
+      case Clause.Pattern pattern -> context.source(pattern.source()) instanceof Source.Tuples;
+      case Clause.Use use ->
+          !needsEntity(use, term, new HashMap<>())
+              || holds(use, term, this::mayGive, new HashSet<>());
+    };
+  }
+
+  /** A rule does if each of its bodies does. A recursive one is judged by its other bodies. */
+  private boolean needsEntity(Clause clause, Term variable, Map<List<Object>, Boolean> known) {
     context.budget().tick();
     if (!(clause instanceof Clause.Use use)) {
-      return test.test(clause, variable);
+      return isEntity(clause, variable);
     }
     int place = use.args().indexOf(variable);
     if (place < 0) {
@@ -206,9 +209,7 @@ final class EntityJoins {
       each = true;
       for (Body body : use.rule().bodies) {
         Term inside = body.head().get(place);
-        each &=
-            body.clauses().stream()
-                .anyMatch(inner -> holdsInEachBranch(inner, inside, test, known));
+        each &= body.clauses().stream().anyMatch(inner -> needsEntity(inner, inside, known));
       }
       known.put(parameter, each);
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values that a function makes, whose types no attribute tells. */
@@ -84,6 +85,8 @@ class ComputedValuesTest {
           [(vector :claim/number ?n) ?x] [(missing? $ ?x :claim/days)]                       | entid
           [(vector :claim/number ?n) ?x] (not [?c :claim/adjuster ?x])                       | entid
           [(vector :claim/number ?n) ?x] (or [?c :claim/adjuster ?x] [?c :claim/parts ?x])   | entid
+          (not-join [?n] [(vector :claim/number ?n) ?x] [?x :db/doc])                        | entid
+          (or (and [(vector :claim/number ?n) ?x] [?x :db/doc]))                             | entid
           (named ?n ?x) (under ?c ?x)                                                        | entid
           [(str "claim/" "days") ?x] [?c ?x]                                                 | entid
           [(str ":claim/" "first") ?x] (not (under ?c ?x))                                   | entid
@@ -113,14 +116,56 @@ class ComputedValuesTest {
     assertThat(ask("?n :in $ % :where [?c :claim/number ?n] " + where, "")).isEqualTo(answer);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[(identity ?y) ?x]",
+        "[(tuple ?y ?n) ?p] [(first ?p) ?x]",
+        "[(tuple ?n ?y) ?p] [(last ?p) ?z] [(ground ?z) ?x]",
+        "[(tuple ?n ?y) [_ ?x]]",
+        "[(tuple ?y ?y) ?p] [(untuple ?p) [?x ...]]",
+        "[(tuple ?n ?y) ?p] [(get ?p 1 ?y) ?x]",
+        "(named ?n ?z) [(identity ?z) ?x]",
+        "[(re-find \":[a-z/]+\" \"is :claim/first\") ?x]",
+        "[(clojure.string/split \":claim/first x\" \" \") ?p] [(nth ?p 0) ?x]"
+      })
+  void soIsOneThatComesOutOfAnotherCall(String route) {
+    String where = "[?c :claim/number ?n] [(vector :claim/number ?n) ?y] " + route;
+    String query = "?n :in $ % :where " + where;
+
+    assertThatThrownBy(() -> ask(query + " [?x :db/doc]", "")).hasMessageContaining("entid");
+    assertThat(ask(query + " [(entid $ ?x) ?e] [?e :db/doc]", "")).startsWith("[[1]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?a :where [(tuple ?y ?c) ?p] [(second ?p) ?x]                    | 0
+          ?a :where [(tuple ?y ?c) [?x ...]]                               | 0
+          ?a :where [(tuple ?y ?c) ?p] [(nth ?p ?a) ?x]                    | 1
+          ?a :where [(tuple ?y) ?p] [(get ?p 1 ?c) ?x]                     | 0
+          ?a :where [(str ":claim/" "first") ?a] [(identity ?a) ?x]        | ":claim/first"
+          $t :where [(str ":claim/" "first") ?x] [$t ?x]                   | [[":claim/first"]]
+          $t :where [(str ":claim/" "first") ?z] [$t ?z] [(ground ?z) ?x]  | [[":claim/first"]]
+          ?a :where [(str ":claim/" "first") ?x] [(first ?a) ?x]           | [":claim/first"]
+          $t :where [$t ?x] (or (and [(str ":claim/first") ?x] [?x :db/doc])) | [[":claim/first"]]
+          $t :where [(str ":claim/first") ?x] (or (and [$t ?x] [?x :db/doc])) | [[":claim/first"]]
+          """)
+  void anEntityOrAGivenNameMayComeTheSameWay(String rest, String argument) {
+    String clauses = " [?c :claim/number ?n] [(vector :claim/number ?n) ?y] [?x :db/doc \"c1\"]";
+
+    assertThat(ask("?n :in $ % " + rest + clauses, argument)).startsWith("[[1]");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "W132: a built name that comes out of another call matches nothing in a pattern",
+      value = "W132: a computed number in a transaction's place matches nothing",
       withExceptions = AssertionError.class)
-  void aNameThatComesOutOfAnotherCallIsAnErrorToo() {
-    String where = "[(vector :claim/number 1) ?y] [(identity ?y) ?x] [?x :claim/number ?n]";
-
-    assertThatThrownBy(() -> ask("?n :in $ % :where " + where, "")).hasMessageContaining("entid");
+  void aNumberFromArithmeticIsNoTransactionEither() {
+    assertThatThrownBy(() -> ask("?n :in $ % :where [(inc 1) ?t] [_ :claim/number ?n ?t]", ""))
+        .hasMessageContaining("t->tx");
   }
 
   private String ask(String query, String args) {
