@@ -7,7 +7,7 @@ import dev.varve.tx.AttributePredicate;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.EntityPredicate;
 import dev.varve.tx.TxFunction;
-import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -79,8 +79,11 @@ public final class Worker {
 
   /** Takes the limit of its heap, in bytes. */
   @SuppressWarnings("SystemOut") // What a function prints goes to the node's log.
-  public static void main(String[] arguments) {
-    Wire wire = new Wire(System.in, new FileOutputStream(FileDescriptor.out));
+  public static void main(String[] arguments) throws IOException {
+    Wire wire = new Wire(new FileInputStream("/dev/stdin"), new FileOutputStream("/dev/stdout"));
+    // The JVM puts /dev/null in their place, so no child process or native code meets the wire.
+    System.in.close();
+    System.out.close();
     System.setIn(InputStream.nullInputStream());
     System.setOut(System.err);
     long heapBytes = Long.parseLong(arguments[0]);

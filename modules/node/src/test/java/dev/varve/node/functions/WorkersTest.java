@@ -77,6 +77,7 @@ public class WorkersTest {
             case "memory" -> throw new OutOfMemoryError("no buffer");
             case "wordless" -> throw VarveException.invalid(new Exception().getMessage());
             case "unprintable" -> throw new Unprintable();
+            case "child" -> child();
             case "throw" -> throw new IllegalStateException("no");
             case "wait" -> waitOnce(Path.of((String) arguments.getLast()));
             default -> readAll(before);
@@ -121,6 +122,15 @@ public class WorkersTest {
         }
       }
       return "kept";
+    }
+
+    private static String child() {
+      try {
+        Process child = new ProcessBuilder("sh", "-c", "cat; echo noise").inheritIO().start();
+        return "exit " + child.onExit().join().exitValue();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     private static String waitOnce(Path begun) {
@@ -359,6 +369,11 @@ public class WorkersTest {
     assertThatThrownBy(() -> transact(apart, data))
         .hasMessageStartingWith("data[2]")
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void aProgramThatAFunctionStartsMayPrintAndRead() {
+    assertThat(call(apart, "child")).contains("exit 0");
   }
 
   @Test
