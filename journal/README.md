@@ -89,6 +89,7 @@ overloaded machine. The [manual](../docs/architecture.md) describes Varve as it 
 | [An independent record of 0.4.0](record-27db993.md) | Five runs under faults, and which promises they held or did not check |
 | [The same of 028473ae](record-028473ae.md) | Ten runs, after the first fixes |
 | [The same of 5672bfd0](record-5672bfd0.md) | All nine groups of faults, and a table of the promises |
+| [The same of 9a72bac0](record-9a72bac0.md) | Seven groups of faults, trials of functions and exports, and a table of the promises |
 | [Runs repeated](reruns.md) | Four fault runs that had failed, and the checks of every known bug |
 | [Bugs](bugs/) | One file for each bug: who found it, its cause, its fix and its test |
 | [Checking answers](checking-answers.md) | Checking every answer of a benchmark without a copy of the store |

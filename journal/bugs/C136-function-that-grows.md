@@ -32,7 +32,7 @@ With only the first three parts, the check still ended as `unknown-outcome`, tho
 
 ## Cost
 The worker may take an eighth more memory. Its young generation is at most a sixteenth of the limit, and soft references
-are cleared sooner. A keyed write over HTTP looks for a kept verdict once more. Speed was not measured.
+are cleared sooner. A keyed write over HTTP looks for a kept verdict once more. A model that tested the fix found functions that allocate much up to twice as slow, most likely by that small young generation. One that had taken 26 s passed the limit of 30.
 
 Calls beside such a function still wait for its collections in the shared process. On four busy cores the check now
 gave `too-large` after 25 s, and the longest sound call took 5.6 s. A plain write took 0.3 s, and in earlier runs of the

@@ -16,7 +16,7 @@ A query rests for other reads once it has run for 100 ms, by the clock. So one t
 
 No query rests once half of its time limit has passed. One that needs less than the other half is never failed by rests.
 
-The records of clients' requests have queries that timed out on peers that had just started, under C24. Some may have had this cause. That was not shown.
+The records of clients' requests have queries that timed out on peers that had just started, under C24. Some may have had this cause. That was not shown, and `--spare-storage` [still fails](../reruns.md).
 
 ## Cost
 
