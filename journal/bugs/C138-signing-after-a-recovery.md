@@ -22,7 +22,7 @@ By reading only: the signer could refuse at once. But it cannot tell a lost tran
 
 ## Cost
 
-The hint also comes when the indexers of a recovered database are only down. The code stays `unavailable` or `timeout` until the log is as long as what was signed, and audit.md says so. Nothing is signed meanwhile.
+The hint also comes when the indexers of a recovered database are only down. The code stayed `unavailable` or `timeout` until the log was as long as what was signed. [C150](C150-log-shorter-than-signed.md) has fixed that, and removed the hint.
 
 ## Tests
 

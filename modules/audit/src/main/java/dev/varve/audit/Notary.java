@@ -20,6 +20,7 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.TailClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -56,14 +57,17 @@ public final class Notary {
   private final Host host;
   private final Supplier<SigningKey> key;
   private final TreeReader tree;
+  private final LogEnd end;
   private final SignedSoFar signed;
   private final Turns checkpoints;
   private final Turns exports;
 
-  private Notary(Host host, Supplier<SigningKey> key, TreeReader tree, SignedSoFar signed) {
+  private Notary(
+      Host host, Supplier<SigningKey> key, TreeReader tree, LogEnd end, SignedSoFar signed) {
     this.host = host;
     this.key = key;
     this.tree = tree;
+    this.end = end;
     this.signed = signed;
     this.checkpoints = new Turns(host, "checkpoints");
     this.exports = new Turns(host, "exports");
@@ -99,6 +103,7 @@ public final class Notary {
             host,
             () -> checked(key.get(), cluster),
             new TreeReader(host, stored),
+            new LogEnd(host, cluster, stored),
             SignedSoFar.start(host, cluster, disk, () -> key.get().publicKey()));
     host.network()
         .serve(
@@ -236,6 +241,12 @@ public final class Notary {
     SigningKey signer = key.get();
     long top = sizes.last();
     Map<String, Checkpoint> earlier = signed.largest();
+    earlier.entrySet().stream()
+        .max(Comparator.comparingLong(one -> one.getValue().size()))
+        .filter(one -> one.getValue().size() > top && end.hasLost(one.getValue().size()))
+        .ifPresent(one -> {
+          throw contradiction(one.getKey(), one.getValue());
+        });
     List<Subtree> wanted = new ArrayList<>();
     for (long size : sizes) {
       if (size != 0) {
@@ -256,10 +267,7 @@ public final class Notary {
     Checkpoint largest = Objects.requireNonNull(made.get(top));
     earlier.forEach((name, checkpoint) -> {
       if (!agree(checkpoint, largest, hashes)) {
-        LOG.error("The log no longer agrees with this checkpoint:\n{}", checkpoint);
-        throw VarveException.corrupt(
-            "the log no longer agrees with the checkpoint that %s signed at t = %d: run varve verify. If this is known and accepted, varve rekey lets signing go on"
-                .formatted(name, checkpoint.size()));
+        throw contradiction(name, checkpoint);
       }
     });
     if (!made.values().stream().allMatch(checkpoint -> agree(checkpoint, largest, hashes))) {
@@ -267,6 +275,13 @@ public final class Notary {
     }
     signed.add(largest);
     return made;
+  }
+
+  private static VarveException contradiction(String name, Checkpoint checkpoint) {
+    LOG.error("The log no longer agrees with this checkpoint:\n{}", checkpoint);
+    return VarveException.corrupt(
+        "the log no longer agrees with the checkpoint that %s signed at t = %d: run varve verify. If this is known and accepted, varve rekey lets signing go on"
+            .formatted(name, checkpoint.size()));
   }
 
   private static List<Subtree> path(long size, long otherSize) {

@@ -88,13 +88,36 @@ class RecoveryTest {
     Connection peer = restart();
     ExportRequest history = ExportRequest.history(Rig.claim(2));
     for (int i = 0; i < 3; i++) {
-      assertThatThrownBy(() -> peer.export(Basis.NEWEST, history))
-          .hasMessageContaining("varve rekey");
-      assertThatThrownBy(() -> peer.checkpoint(Basis.NEWEST)).hasMessageContaining("varve rekey");
+      assertWaitsForRekey(() -> peer.export(Basis.NEWEST, history));
+      assertWaitsForRekey(() -> peer.checkpoint(Basis.NEWEST));
       peer.transact(Rig.note(100 + i));
     }
     rig.key = SigningKey.generate(parent);
     assertThat(peer.export(Basis.NEWEST, history).checkpoint().size()).isEqualTo(14);
+  }
+
+  private static void assertWaitsForRekey(ThrowingCallable signing) {
+    assertThatThrownBy(signing)
+        .hasMessageContaining("varve rekey")
+        .isInstanceOfSatisfying(
+            VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT));
+  }
+
+  @Test
+  void aSignerThatReachesOnlyALaggingMemberDoesNotCallTheLogCorrupt() {
+    rig.settle();
+    rig.host("indexer-2").kill();
+    rig.world
+        .network()
+        .partition(List.of("storage-3"), List.of("transactor-1", "storage-1", "storage-2"));
+    rig.write(2);
+    rig.peer().checkpoint(Basis.NEWEST);
+    rig.world.network().partition(List.of("indexer-1"), List.of("storage-1", "storage-2"));
+
+    assertThatThrownBy(() -> rig.peer().checkpoint(Basis.NEWEST.asOf(11)))
+        .isInstanceOfSatisfying(
+            VarveException.class,
+            e -> assertThat(e.code()).isIn(ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT));
   }
 
   @Test

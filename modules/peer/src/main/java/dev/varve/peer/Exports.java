@@ -6,7 +6,6 @@ import dev.varve.db.Db;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.root.TreeReader;
 import dev.varve.model.Coercion;
-import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
@@ -34,19 +33,13 @@ final class Exports {
   /** Refusals that no other notary may overrule. */
   private static final Set<ErrorCode> FINAL = Set.of(ErrorCode.TOO_LARGE, ErrorCode.CORRUPT);
 
-  /** A notary waits for transactions that it has signed, so it cannot say this in time. */
-  private static final String AFTER_RECOVERY =
-      ". If a recovery has lost transactions that were signed, none does until varve rekey";
-
   private final Host host;
-  private final boolean recovered;
   private final List<Cluster.Node> notaries;
   private final TreeReader tree;
   private final Semaphore slots = new Semaphore(MAX_AT_ONCE);
 
-  Exports(Host host, Cluster cluster, StoredReader stored, DatabaseInfo database) {
+  Exports(Host host, Cluster cluster, StoredReader stored) {
     this.host = host;
-    this.recovered = database.era() > 0;
     this.notaries = cluster.nodes(Role.INDEXER);
     this.tree = new TreeReader(host, stored);
   }
@@ -83,8 +76,7 @@ final class Exports {
           "no indexer signed "
               + what
               + ": "
-              + causes.stream().map(VarveException::getMessage).toList()
-              + (recovered ? AFTER_RECOVERY : ""));
+              + causes.stream().map(VarveException::getMessage).toList());
     }
     return host.await(first);
   }

@@ -110,7 +110,7 @@ public final class Peer implements Connection {
     }
     this.freshness = Freshness.start(host, tail, follower::position);
     this.writer = new WriterClient(host, cluster, this::acknowledged);
-    this.exports = new Exports(host, cluster, stored, info);
+    this.exports = new Exports(host, cluster, stored);
     this.bases = new Bases(host, info, tail, follower, writer);
     this.shared =
         new PeerDatabase.Shared(
