@@ -42,6 +42,7 @@ public final class Backup {
   /**
    * What a backup holds, and what it cost.
    *
+   * @param database the identity that its transaction numbers go with
    * @param segments those of the catalog
    * @param copied those among them that it did not have yet
    * @param replaced the damage that it found in earlier copies, which it has made again
@@ -90,7 +91,7 @@ public final class Backup {
     backup.keepOnly(BackupSource.jobs(manifest));
     List<SegmentId> all = made.segmentsOf(catalog);
     return new Result(
-        database,
+        catalog.root().database().id(),
         manifest.end(),
         all.size(),
         (int) all.stream().filter(backup.copied::contains).count(),

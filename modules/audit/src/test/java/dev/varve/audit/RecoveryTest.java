@@ -31,6 +31,7 @@ import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import dev.varve.storage.segment.SegmentClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +119,15 @@ class RecoveryTest {
         .isInstanceOfSatisfying(
             VarveException.class,
             e -> assertThat(e.code()).isIn(ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT));
+  }
+
+  @Test
+  void aBackupNamesTheRecoveredDatabase() throws IOException {
+    recoverOn(copyDisks());
+    DatabaseInfo child = finish(ParentEnd.UNKNOWN);
+    restart();
+    Backup.Result result = Backup.run(rig.running(), rig.admin.disk(), _ -> {});
+    assertThat(result.database()).isEqualTo(child.id());
   }
 
   @Test
