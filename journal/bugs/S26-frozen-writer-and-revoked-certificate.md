@@ -17,8 +17,7 @@ S3 had closed this window for tokens alone. The woken writer still had its epoch
 `--revoke` and `--replace` end as `token revoke` does: they wait until 3 s after the change, and raise the epoch unless the writer has confirmed.
 A transactor whose list is older than 2 s asks the log group for it before it begins a term, so neither the woken writer nor a woken standby takes calls by the old list.
 
-A certificate is still judged when a call arrives, and not in the serial stage, which does not know it. So a call that a running writer had taken before, and that takes over 3 s to prepare, can still be saved.
-A relay that was frozen feeds the holder until it has heard the list. Both were seen by reading only.
+That left two windows: [S31](S31-prepared-call-and-revoked-certificate.md) and [S32](S32-woken-relay-and-revoked-peer.md).
 
 ## Cost
 

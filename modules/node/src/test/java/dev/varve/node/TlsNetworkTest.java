@@ -33,6 +33,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +140,28 @@ class TlsNetworkTest {
     thief.await(thief.delay(Revocations.RELOAD.multipliedBy(2)));
     assertFails(() -> call(thief, WHO, ""), ErrorCode.UNAVAILABLE, "refuses these credentials");
     assertFails(() -> Revocations.beside(clusterFile), ErrorCode.INVALID, "does not begin with");
+  }
+
+  @Test
+  void aHandlerSeesThatItsCallerHasBeenRevokedSince(@TempDir Path directory) {
+    server.close();
+    Revocations revoked = Revocations.beside(directory.resolve("cluster.json"));
+    server = serve(authority.issue("server", Role.STORAGE, List.of()), revoked);
+    List<BooleanSupplier> callers = new CopyOnWriteArrayList<>();
+    server
+        .network()
+        .serve(
+            WHO,
+            (caller, text) -> {
+              callers.add(caller.isRevoked());
+              return CompletableFuture.completedFuture(text);
+            });
+    Credentials leaked = authority.issue("client", Role.PEER, List.of());
+    call(track(SystemHost.start("client", cluster, null, null, leaked)), WHO, "");
+    call(client(Role.PEER), WHO, "");
+    assertThat(callers).map(BooleanSupplier::getAsBoolean).containsExactly(false, false);
+    server.network().refuse(List.of(Revocations.entry(leaked)));
+    assertThat(callers).map(BooleanSupplier::getAsBoolean).containsExactly(true, false);
   }
 
   @Test

@@ -23,8 +23,13 @@ public interface Network {
    * Who made a call, as its credentials say.
    *
    * @param era the number of its {@link Era}, or a negative one if it is held to none
+   * @param isRevoked tells whether this node has by now heard that its certificate is revoked
    */
-  record Caller(String name, Role role, long era) {
+  record Caller(String name, Role role, long era, BooleanSupplier isRevoked) {
+    public Caller(String name, Role role, long era) {
+      this(name, role, era, () -> false);
+    }
+
     public Caller(String name, Role role) {
       this(name, role, Era.ANY.number());
     }

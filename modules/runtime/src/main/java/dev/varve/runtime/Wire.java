@@ -166,7 +166,11 @@ abstract class Wire extends SimpleChannelInboundHandler<ByteBuf> {
       received(context.channel(), other, in.readVarLong(), in);
       return;
     }
-    Network.Caller who = greeting.check(in, Credentials.holder(certificate(context)));
+    Network.Caller holder = greeting.check(in, Credentials.holder(certificate(context)));
+    BigInteger shown = serial;
+    Revocations known = revoked;
+    Network.Caller who =
+        new Network.Caller(holder.name(), holder.role(), holder.era(), () -> known.contains(shown));
     greeted(context.channel(), who);
     other = who;
   }

@@ -450,7 +450,7 @@ final class Applier implements AutoCloseable {
       outcome = applyRules(db, attempt, after);
     } catch (VarveException e) {
       if (TxRules.isVerdict(e)) {
-        requireToken(attempt);
+        requireAccess(attempt);
         tickets.repeatRefusal(attempt);
       }
       if (e.code() == ErrorCode.FORBIDDEN && attempt.origin.by() != Long.MAX_VALUE) {
@@ -462,15 +462,19 @@ final class Applier implements AutoCloseable {
       }
       throw e;
     }
-    requireToken(attempt);
+    requireAccess(attempt);
     tickets.repeatRefusal(attempt);
     tickets.requireNoRefusalSince(attempt);
     requireRoom(outcome.frame(), after);
     return outcome;
   }
 
-  /** Its key has been looked up by now. A verdict needs the token too, since it quotes facts. */
-  private void requireToken(Attempt attempt) {
+  /** Its key has been looked up by now. A verdict needs access too, since it quotes facts. */
+  private void requireAccess(Attempt attempt) {
+    if (attempt.author.isRevoked().getAsBoolean()) {
+      // Not final: the same request may be on its way through another peer.
+      throw new VarveException(ErrorCode.UNAVAILABLE, "its sender's credentials have been revoked");
+    }
     if (attempt.tokenHash == null) {
       return;
     }

@@ -273,13 +273,15 @@ public final class Transactor implements AutoCloseable {
             .thenCompose(_ -> informed);
     // It takes its place among the arrivals now, since the next may name its key.
     CompletableFuture<TxProtocol.Answer> answer =
-        writing.offer(call, new Author(author.name(), true), cleared);
+        writing.offer(call, new Author(author.name(), true, author.isRevoked()), cleared);
     return cleared.thenCompose(_ -> answer);
   }
 
   private static Author author(Network.Caller caller, @Nullable String client) {
     return new Author(
-        client == null ? caller.name() : caller.name() + "/" + client, caller.role() == Role.ADMIN);
+        client == null ? caller.name() : caller.name() + "/" + client,
+        caller.role() == Role.ADMIN,
+        caller.isRevoked());
   }
 
   private Term writing() {
@@ -436,7 +438,7 @@ public final class Transactor implements AutoCloseable {
       try (Committer committer = new Committer(host, writer, start, feed, config, fail)) {
         CompletableFuture<Refusals> refusals =
             host.spawn(() -> Refusals.inherit(host, refs, writer.epoch(), verdicts));
-        // It may have been frozen while a certificate was revoked, and those are judged on arrival.
+        // It may have been frozen while a certificate was revoked, and those go by the list it has.
         CompletableFuture<Unit> informed = tokens.isRecent() ? Unit.done() : tokens.refresh();
         catchUp(follower, live, start, ended);
         if (!informed.isDone()) {

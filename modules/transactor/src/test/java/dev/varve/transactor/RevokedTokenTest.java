@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.BuiltIns;
 import dev.varve.model.TxResult;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Network;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** The writer judges a call's token, whatever its peer believes. */
@@ -49,7 +53,26 @@ class RevokedTokenTest {
     assertThat(rig.logged(BuiltIns.TX_KEY)).doesNotContain("late");
   }
 
-  /** Certificates are judged as calls arrive, by whatever list the node has then. */
+  @Test
+  void aCallThatIsStillBeingPreparedSavesNothingOnceItsCertificateIsRevoked() {
+    AtomicBoolean revoked = new AtomicBoolean();
+    Host app = rig.world.host(new Network.Caller("app", Role.PEER, -1, revoked::get), null);
+    // The second waits behind the first, which has its key and waits to learn about its token.
+    rig.a.tokens.recent = false;
+    rig.a.forward("late", OPEN, 0, Duration.ZERO);
+    rig.run(100);
+    CompletableFuture<TxResult> write = rig.a.send(app, "late", OPEN, null);
+    rig.run(100);
+    revoked.set(true);
+    rig.world.await(rig.a.tokens.settled.get());
+    assertThat(write).isNotDone();
+
+    rig.a.tokens.refreshed.complete(Unit.UNIT);
+    assertThat(rig.outcome(write)).isEqualTo("unavailable");
+    assertThat(rig.outcome(rig.a.send("late", OPEN))).isEqualTo("t=2");
+  }
+
+  /** Certificates are judged by whatever list the node has. */
   @Test
   void aTransactorWithAnOldListAsksBeforeItBeginsToWrite() {
     rig.b.tokens.recent = false;
