@@ -9,6 +9,7 @@ import dev.varve.audit.Restore;
 import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Instants;
 import dev.varve.model.VarveException;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
@@ -27,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -185,17 +187,24 @@ public final class Embedded {
     Host admin = host(node(Role.ADMIN), null);
     Connection connection = Peer.start(admin, cluster, peerConfig, this::close);
     if (!connection.info().forks().isEmpty()) {
-      endImporting(admin, cluster, peerConfig.connectTimeout());
+      endImporting(admin, cluster, connection.info(), peerConfig.connectTimeout());
     }
     connection.db(Basis.NEWEST.synced().within(peerConfig.connectTimeout()));
     return connection;
   }
 
   /** A backup may be of a database that was importing, and nothing else could end that here. */
-  private static void endImporting(Host admin, Cluster cluster, Duration patience) {
+  private static void endImporting(
+      Host admin, Cluster cluster, DatabaseInfo database, Duration patience) {
     long startNs = admin.nowNs();
     try (WriterClient writer = new WriterClient(admin, cluster)) {
       while (!admin.await(writer.sync(patience)).live()) {
+        Instant restored = Instants.ofMicros(database.lastLostMicros());
+        if (Instants.ofMicros(admin.wallMicros()).plus(patience).isBefore(restored)) {
+          throw VarveException.invalid(
+              "this database was importing, so first open it with a clock that is not behind its restore, at "
+                  + restored);
+        }
         try {
           admin.await(writer.goLive(patience));
         } catch (VarveException e) {

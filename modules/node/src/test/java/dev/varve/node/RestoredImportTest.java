@@ -1,6 +1,7 @@
 package dev.varve.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +26,9 @@ class RestoredImportTest {
     createImporting(dir.resolve("parent"));
     Fixture.backUp(dir.resolve("parent"), dir.resolve("backup"));
     Embedded.restore(dir.resolve("backup"), dir.resolve("db"));
+    InstantSource early = InstantSource.fixed(Instant.parse("2020-01-01T00:00:00Z"));
+    assertThatThrownBy(() -> Embedded.open(dir.resolve("db"), early))
+        .hasMessageContaining("a clock that is not behind its restore");
     for (long t = 1; t <= 2; t++) {
       try (Connection varve = Embedded.open(dir.resolve("db"))) {
         Instant before = Instant.now();
