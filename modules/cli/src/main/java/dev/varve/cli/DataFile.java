@@ -83,7 +83,7 @@ record DataFile(String name) {
   }
 
   /** Read as EDN, such a text would lose what follows the sign. */
-  private static boolean isJsonUpToAComment(String text) {
+  static boolean isJsonUpToAComment(String text) {
     Matcher token = JSON_TOKEN.matcher(text);
     boolean begun = false;
     for (int at = 0; at < text.length(); at++) {

@@ -80,13 +80,9 @@ final class TransactionFile implements Iterator<ImportItem> {
       return text.getBytes(decoded ? StandardCharsets.UTF_8 : StandardCharsets.ISO_8859_1);
     }
 
+    /** Goes by its tokens, since JSON with a comma too few or too many is valid EDN. */
     private boolean isJson() {
-      try {
-        Format.JSON.read(encoded());
-        return true;
-      } catch (VarveException _) {
-        return false;
-      }
+      return DataFile.isJsonUpToAComment(text + ";");
     }
 
     private List<Object> values() {

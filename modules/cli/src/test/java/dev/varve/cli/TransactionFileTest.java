@@ -57,6 +57,7 @@ class TransactionFileTest {
           a.json | UTF-8      | [];[]                   | line 1 has ";"
           a.json | UTF-8      | [~[[]],~#_[[]]]         | line 3 has "#_"
           a      | UTF-8      | [{"a": 1}];[{"a": 2}]   | line 1 has ";"
+          a      | UTF-8      | [["a", 1],];[["a", 2],] | line 1 has ";"
           a.edn  | UTF-8      | []~#_[{:a 1}~[{:a 2}]   | after the #_ on line 2
           a      | UTF-8      | [["a", 1]; ["a", 2]~]   | starts as JSON
           a.edn  | UTF-8      | [] #_                   | after the #_ on line 1
