@@ -14,11 +14,13 @@ A text that meets only a function's result has no type before the run. It was re
 
 ## Fix
 
-`min`, `max` and a chain such as `(< ?a ?b ?net)` first give each given text the type of their first argument that is no text.
+`min`, `max` and a chain such as `(< ?a ?b ?net)` first give each given text the first other type that it takes beside one of their arguments.
 
 Two given texts in a call of their own, such as `(<= ?from ?to)`, still compare as texts if neither meets an attribute. Give numbers there, or call `bigdec`.
 
 ## Tried and failed
+
+The first fix tried only the first argument that is no text. A model that tested it found that `(max 0 ?net ?floor)` still returned the text.
 
 Typing the text before the run was weighed and not built. Whether arithmetic gives a long, a decimal or a double is known only in each row.
 

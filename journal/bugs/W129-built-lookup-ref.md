@@ -24,6 +24,8 @@ At first the check followed no further calls, and refused a given name that was 
 - Resolving the name in the pattern was weighed and not built. A plan that runs the pattern first binds an id, which the built list then does not equal.
 - Refusing as the row arrives would depend on the plan too, and would stop `[?e ?a ?v] [?v ?b]`, which has to pass over texts.
 - Refusing a pair in any one branch of a rule, as a keyword is, was built and taken out. It would refuse a rule whose key is an entity in one branch and a tuple in the other.
+- The first check assumed its test of a rule that it met again, and kept what rested on a wrong assumption. It also took a negated rule for a maker. A model that tested it had sound queries refused in both ways,
+  one of them with no function at all. Now a maker is never assumed nor negated, and the search for a rule that needs an entity is repeated until no assumption fails.
 
 ## Cost
 

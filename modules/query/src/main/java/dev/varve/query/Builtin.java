@@ -93,20 +93,20 @@ record Builtin(
     }
 
     /**
-     * Returns these with each given text in the type of the first argument that is no text, if it
-     * fits. So it is the same value beside each of the others, and in a result.
+     * Returns these with each given text in the first other type that it takes beside one of them.
+     * So it is the same value beside each of the others, and in a result.
      */
     Arguments alike() {
-      int model = 0;
-      while (model < size() && value(model) instanceof String) {
-        model++;
-      }
       List<@Nullable Object> typed = new ArrayList<>(held);
-      for (int i = 0; model < size() && i < size(); i++) {
+      for (int i = 0; i < size(); i++) {
         if (held.get(i) instanceof Given given
             && given.value() instanceof String text
             && !Given.namesEntity(text)) {
-          Object value = Given.like(given, held.get(model), db);
+          Object value = text;
+          for (int other = 0; other < size() && value instanceof String; other++) {
+            work.accept(1);
+            value = Given.like(given, held.get(other), db);
+          }
           typed.set(i, value instanceof String ? given : value);
         }
       }

@@ -169,7 +169,7 @@ final class EntityJoins {
   /** A rule may serve both built values and entities, so only one that cannot is refused. */
   private void checkBuilt(Body body, Clause source, Term.Variable variable, BuiltValues.Kind kind) {
     for (Clause use : body.clauses()) {
-      if (needsEntity(use, variable, new HashMap<>())) {
+      if (needsEntity(use, variable)) {
         throw VarveException.invalid(
             "%1$s is %2$s in %3$s, and an entity in %4$s: find its entity with [(%5$s %1$s) ?entity]"
                 .formatted(
@@ -188,12 +188,26 @@ final class EntityJoins {
       case Clause.Call _ -> true;
       case Clause.Pattern pattern -> context.source(pattern.source()) instanceof Source.Tuples;
       case Clause.Use use ->
-          !needsEntity(use, term, new HashMap<>())
-              || holds(use, term, this::mayGive, new HashSet<>());
+          !needsEntity(use, term) || holds(use, term, this::mayGive, new HashSet<>());
     };
   }
 
-  /** A rule does if each of its bodies does. A recursive one is judged by its other bodies. */
+  /**
+   * A rule does if each of its bodies does. One that is met again is assumed to, so the search is
+   * repeated until it finds no more rules that do not.
+   */
+  private boolean needsEntity(Clause clause, Term variable) {
+    Map<List<Object>, Boolean> known = new HashMap<>();
+    while (true) {
+      int refuted = known.size();
+      boolean needs = needsEntity(clause, variable, known);
+      known.values().removeIf(Boolean::booleanValue);
+      if (!needs || known.size() == refuted) {
+        return needs;
+      }
+    }
+  }
+
   private boolean needsEntity(Clause clause, Term variable, Map<List<Object>, Boolean> known) {
     context.budget().tick();
     if (!(clause instanceof Clause.Use use)) {

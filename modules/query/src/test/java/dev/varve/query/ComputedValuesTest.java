@@ -19,6 +19,11 @@ class ComputedValuesTest {
       """
       [[(named ?n ?ref) [(vector :claim/number ?n) ?ref]]
        [(under ?c ?e) [?c :claim/adjuster ?e]] [(under ?c ?e) [?c :claim/parts ?p] (under ?p ?e)]
+       [(above ?c ?p) [?c :claim/adjuster ?p]] [(above ?c ?p) (far ?c ?p)]
+       [(far ?c ?p) [?c :claim/adjuster ?m] (above ?m ?p)] [(direct ?c ?p) (above ?c ?p) (not (far ?c ?p))]
+       [(cited ?c ?k) (inherits ?c ?k)] [(cited ?c ?k) [?c :db/doc ?k]]
+       [(inherits ?c ?k) [?c :claim/adjuster ?m] (cited ?m ?k)] [(only ?c ?k) (cited ?c ?k) (inherits ?c ?k)]
+       [(label ?k) [_ :claim/number ?t] [(str ?t) ?k]]
        [(key ?c ?k) [?c :claim/adjuster ?k]] [(key ?c ?k) [?c :db/doc ?d] [(tuple ?d 1) ?k]]
        [(chain ?c ?k) [?c :claim/adjuster ?k]] [(chain ?c ?k) (chain ?p ?k) [?p :claim/adjuster ?c]]]
       """;
@@ -48,6 +53,9 @@ class ComputedValuesTest {
           ?x       | [(first ?a) ?y] [(min ?net ?y) ?x]          | ["7"] "0"      | [[7M]]
           ?x       | [(inc ?n) ?y] [(max ?y ?a) ?x]              | "3" "0"        | [[3] [4]]
           ?x       | [(str ?n) ?y] [(max ?y ?a ?b) ?x]           | "10" "2"       | [["2"] ["3"]]
+          ?n ?x    | [(max 0 ?net ?a) ?y] [(min ?y ?b) ?x]       | "500" "10000"  | [[1 500M] [2 2450M] [3 10000M]]
+          (max ?x) | [(inc ?n) ?y] [(max ?y ?net ?a) ?x]         | "500.50" "0"   | [[19950M]]
+          ?n       | [(<= 0 ?a ?net)]                            | "500" "0"      | [[2] [3]]
           ?x       | [(min ?net ?a) ?x]                          | 75 0           | [[50M] [75]]
           """)
   void aGivenTextIsWhatItWasComparedAs(String find, String where, String args, String answer) {
@@ -109,6 +117,9 @@ class ComputedValuesTest {
           (or-join [?c ?n ?x] [?c :claim/adjuster ?x] [(str ?n) ?x]) [?x :claim/number] [?c :claim/reserve] | [[2]]
           (key ?c ?x) (key ?o ?x)                                                                          | [[1] [2]]
           [(tuple "c1" ?n) ?x] (key ?c ?x)                                                                 | [[1]]
+          (direct ?c ?x) [?x :db/doc]                                                                      | [[2]]
+          [(str "c" 1) ?x] (only ?c ?x)                                                                    | [[2]]
+          (key ?c ?x) (not (label ?x)) (not [?x :db/doc])                                                  | [[1]]
           (chain ?c ?x) [?x :db/doc]                                                                       | [[1] [2]]
           [(tuple ?c ?n) ?p] [(first ?p) ?x] [?x :db/doc]                                                  | [[1]]
           """)
