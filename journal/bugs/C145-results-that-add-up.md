@@ -21,7 +21,7 @@ frames do not. 128 MiB leaves over 130 bytes for each of a million operations.
 A transaction whose results are over four times the largest frame is now refused, even if most of them change nothing.
 
 The limit is for one transaction. Many such transactions at once, or a node with a heap of a few hundred MiB, are not
-covered. Nor is the length of a message that a function throws.
+covered.
 
 ## Tests
 `ExtensionTest.callsEndOnceTheyHaveReturnedTooMuchInAll`. On real processes, the same transaction is now `too-large` at its 45th call.

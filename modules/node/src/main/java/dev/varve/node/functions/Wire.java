@@ -48,12 +48,19 @@ final class Wire {
   record Attributes(List<Attribute> attributes) implements Body {}
 
   record Failed(Refusal refusal) implements Body {
+    private static final int LONGEST_MESSAGE = 1 << 20;
+
     /** What is no error of Varve's becomes the conflict that a call's refusal would make of it. */
     static Failed of(Throwable thrown) {
+      String words = thrown.toString();
+      if (words.length() > LONGEST_MESSAGE) {
+        return inWords(
+            words.substring(0, words.offsetByCodePoints(0, 1000)) + " (the rest is cut)");
+      }
       return switch (thrown) {
         case VarveException e -> new Failed(Refusal.of(e));
         case OutOfMemoryError e -> of(new VarveException(ErrorCode.OVERLOADED, "it met " + e));
-        default -> inWords(thrown.toString());
+        default -> inWords(words);
       };
     }
 

@@ -77,6 +77,7 @@ public class WorkersTest {
             case "memory" -> throw new OutOfMemoryError("no buffer");
             case "wordless" -> throw VarveException.invalid(new Exception().getMessage());
             case "unprintable" -> throw new Unprintable();
+            case "wordy" -> throw new IllegalStateException("no".repeat(1 << 20));
             case "child" -> child();
             case "throw" -> throw new IllegalStateException("no");
             case "wait" -> waitOnce(Path.of((String) arguments.getLast()));
@@ -374,6 +375,16 @@ public class WorkersTest {
   @Test
   void aProgramThatAFunctionStartsMayPrintAndRead() {
     assertThat(call(apart, "child")).contains("exit 0");
+  }
+
+  @Test
+  void aHugeMessageIsCutAndSaysSo() {
+    assertThatThrownBy(() -> call(apart, "wordy"))
+        .isInstanceOf(ConflictException.class)
+        .message()
+        .hasSizeLessThan(2000)
+        .contains("IllegalStateException: nono")
+        .endsWith("the rest is cut)");
   }
 
   @Test
