@@ -55,6 +55,7 @@ public final class LogNode implements AutoCloseable {
   private volatile long trimmedElsewhereT;
   private volatile boolean closed;
   private int failedLoads;
+  private OtherCopies otherCopies;
   private boolean hasVoted;
 
   private LogNode(Host host, Cluster cluster, LogConfig config) {
@@ -62,6 +63,7 @@ public final class LogNode implements AutoCloseable {
     this.cluster = cluster;
     this.config = config;
     this.view = GroupView.of(host, cluster);
+    this.otherCopies = new OtherCopies(host, view, config);
     this.loop = host.newStrand("log");
     this.diskLoop = host.newLoop("log-disk");
     this.caretaker = new Caretaker(host, new QuorumClient(host, cluster, config).log());
@@ -174,10 +176,12 @@ public final class LogNode implements AutoCloseable {
     try {
       // A lone member has the only copy, so it gives up nothing.
       boolean salvage =
-          failedLoads >= TRIES_BEFORE_SALVAGE && !Replay.isAlone(host.disk(), cluster, host.name());
+          failedLoads >= TRIES_BEFORE_SALVAGE
+              && otherCopies.exist(Replay.membership(host.disk(), cluster));
       Replay.Result disk = Replay.of(host.disk(), cluster, config, salvage);
       disk.shed(host.disk(), trimmedElsewhereT);
       failedLoads = 0;
+      otherCopies = new OtherCopies(host, view, config);
       loop.execute(() -> begin(disk));
     } catch (IOException | RuntimeException e) {
       failedLoads++;

@@ -46,6 +46,13 @@ final class Replay {
     }
   }
 
+  /**
+   * The last group that can be read in a journal, or else the founding one.
+   *
+   * @param isLatest false if bytes that cannot be read may name a later one
+   */
+  record Membership(Group group, boolean isLatest) {}
+
   private final Disk disk;
   private final Cluster cluster;
   private final boolean salvage;
@@ -58,6 +65,7 @@ final class Replay {
   private Mark lastTrimmed = Mark.ORIGIN;
   private long committedT;
   private int lastLost;
+  private boolean anyLost;
   private boolean endIsLost;
 
   private Replay(Disk disk, Cluster cluster, boolean salvage) throws IOException {
@@ -94,11 +102,19 @@ final class Replay {
     return new Replay(disk, cluster, false).run(LogConfig.defaults());
   }
 
-  /** Tells whether a node is the whole group, by what can be read of its journal as it lies. */
-  static boolean isAlone(Disk disk, Cluster cluster, String name) throws IOException {
+  /** Finds the group in what can be read of a journal as it lies. */
+  static Membership membership(Disk disk, Cluster cluster) throws IOException {
     Replay replay = new Replay(disk, cluster, true);
     replay.findState();
-    return replay.state.group().isLone() && replay.state.group().includes(name);
+    return new Membership(replay.state.group(), !replay.anyLost || replay.endVouchesForState());
+  }
+
+  /** Every entry counts the states up to it, so the last one shows whether any is missing. */
+  private boolean endVouchesForState() throws IOException {
+    List<Found> entries = scan(files.getLast());
+    return !entries.isEmpty()
+        && lastLost < entries.getLast().place().end()
+        && entries.getLast().states() == stateNumber;
   }
 
   private void findState() throws IOException {
@@ -218,6 +234,7 @@ final class Replay {
       content = Salvage.read(file, 0, Math.toIntExact(file.size()));
     }
     lastLost = content.lastLost();
+    anyLost |= lastLost >= 0;
     if (lastLost >= 0 && !salvage) {
       throw new IOException(path + " has a sector that cannot be read, near byte " + lastLost);
     }

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskTest {
@@ -256,6 +257,61 @@ class DiskTest {
     setEndReadable(rig, "s1", true);
     rig.run(2000);
     assertThat(rig.writer("b").start().t()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+  void norDoesALoneMemberThatCannotReadItsGroup(int founders, boolean othersRun) {
+    Rig rig = changed(founders, "s2");
+    if (!othersRun) {
+      List.of("s1", "s3").forEach(node -> rig.host(node).kill());
+    }
+    rig.host("s2").kill();
+    SimDisk disk = rig.world.disk("s2");
+    Map<String, Integer> before = disk.files();
+    setAllReadable(disk, false);
+    rig.start("s2");
+    rig.run(20_000);
+    assertThat(disk.files()).isEqualTo(before);
+    setAllReadable(disk, true);
+    List.of("s1", "s3").forEach(rig::start);
+    rig.run(3000);
+    assertThat(rig.writer("b").start().t()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s1", "s2"})
+  void aMemberOfAGrownGroupThatCannotReadItsGroupMendsAndVotes(String node) {
+    Rig rig = changed(1, "s1", "s2", "s3");
+    rig.host(node).kill();
+    setAllReadable(rig.world.disk(node), false);
+    rig.start(node);
+    rig.run(20_000);
+    assertThat(rig.votes(node)).isTrue();
+    rig.host("s3").kill();
+    assertThat(rig.writer("b").start().t()).isEqualTo(20);
+  }
+
+  /** Returns three nodes, of which some have taken the log over and then written to it. */
+  private static Rig changed(int founders, String... members) {
+    Rig rig = new Rig(1, founders, 3 - founders);
+    rig.run(500);
+    rig.await(rig.admin().changeGroup(rig.members(members)));
+    rig.run(1000);
+    try (LogWriter writer = rig.writer("a")) {
+      rig.write(writer, 1, 20);
+    }
+    rig.run(300);
+    return rig;
+  }
+
+  private static void setAllReadable(SimDisk disk, boolean readable) {
+    disk.files()
+        .forEach((path, size) -> {
+          for (int at = 0; at < size; at += 512) {
+            disk.setReadable(path, at, readable);
+          }
+        });
   }
 
   private static void setEndReadable(Rig rig, String node, boolean readable) {

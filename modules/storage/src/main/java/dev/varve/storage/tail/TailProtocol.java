@@ -15,7 +15,7 @@ public final class TailProtocol {
       Rpc.open("log.glance", Glance.class, Glanced.class);
 
   /** Asks any node which group it knows. */
-  static final Rpc<Unit, Group> GROUP = Rpc.open("log.group", Unit.class, Group.class);
+  public static final Rpc<Unit, Group> GROUP = Rpc.open("log.group", Unit.class, Group.class);
 
   /** The most that one read returns, unless a single transaction is larger. */
   public static final int MAX_READ_BYTES = 8 << 20;
