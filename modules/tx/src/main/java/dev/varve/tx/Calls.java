@@ -79,7 +79,7 @@ final class Calls {
     T result;
     try {
       result = code.get();
-    } catch (Exception | Error e) {
+    } catch (Throwable e) {
       requireNoTrouble();
       throw refusal(name, place, e);
     }

@@ -124,7 +124,7 @@ public final class Worker {
   private void run(Call call, Wire.Start start) {
     try {
       call.end(new Wire.Value(apply(new RemoteDb(call, List.of(), start.t()), start.request())));
-    } catch (Exception | Error e) {
+    } catch (Throwable e) {
       fail(call, e);
     }
   }
@@ -132,11 +132,11 @@ public final class Worker {
   private static void fail(Call call, Throwable thrown) {
     try {
       call.end(Wire.Failed.of(thrown));
-    } catch (Exception | Error _) {
+    } catch (Throwable _) {
       try {
         // Its particulars are no values.
         call.end(Wire.Failed.inWords(thrown.toString()));
-      } catch (Exception | Error _) {
+      } catch (Throwable _) {
         call.end(Wire.Failed.inWords(thrown.getClass().getName()));
       }
     }

@@ -78,6 +78,7 @@ public class WorkersTest {
             case "wordless" -> throw VarveException.invalid(new Exception().getMessage());
             case "unprintable" -> throw new Unprintable();
             case "wordy" -> throw new IllegalStateException("no".repeat(1 << 20));
+            case "bare" -> Probe.<RuntimeException>bare();
             case "child" -> child();
             case "throw" -> throw new IllegalStateException("no");
             case "wait" -> waitOnce(Path.of((String) arguments.getLast()));
@@ -123,6 +124,12 @@ public class WorkersTest {
         }
       }
       return "kept";
+    }
+
+    /** Throws as code in a language without checked exceptions can. */
+    @SuppressWarnings("unchecked")
+    private static <T extends Throwable> String bare() throws T {
+      throw (T) new Throwable("no");
     }
 
     private static String child() {
@@ -385,6 +392,13 @@ public class WorkersTest {
         .hasSizeLessThan(2000)
         .contains("IllegalStateException: nono")
         .endsWith("the rest is cut)");
+  }
+
+  @Test
+  void aBareThrowableRefusesItsTransaction() {
+    assertThatThrownBy(() -> call(apart, "bare"))
+        .isInstanceOf(ConflictException.class)
+        .hasMessageContaining("java.lang.Throwable: no");
   }
 
   @Test
