@@ -31,7 +31,7 @@ W129 says why neither resolving nor refusing in the row is sound, and why the ch
 
 ## Cost
 
-The check goes over a body once more for each variable that is passed on, and for each argument of a rule. Not measured.
+The check goes over a body once more for each variable that is passed on, and for each argument of a rule. A model that tested it found that 22 nested rules of two branches, each passing on all values so far, timed out at 10 s where they had taken 4 to 5. Ten levels showed little difference.
 
 ## Tests
 

@@ -5,6 +5,7 @@ import dev.varve.model.Coercion;
 import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -94,7 +95,8 @@ record Builtin(
 
     /**
      * Returns these with each given text in the first other type that it takes beside one of them.
-     * So it is the same value beside each of the others, and in a result.
+     * So it is the same value beside each of the others, and in a result. A long is the last
+     * choice, and none for a text with a point, since division would drop its fraction.
      */
     Arguments alike() {
       List<@Nullable Object> typed = new ArrayList<>(held);
@@ -103,9 +105,15 @@ record Builtin(
             && given.value() instanceof String text
             && !Given.namesEntity(text)) {
           Object value = text;
-          for (int other = 0; other < size() && value instanceof String; other++) {
+          for (int other = 0;
+              other < size() && (value instanceof String || value instanceof Long);
+              other++) {
             work.accept(1);
-            value = Given.like(given, held.get(other), db);
+            Object like = Given.like(given, held.get(other), db);
+            value = like instanceof String ? value : like;
+          }
+          if (value instanceof Long && text.contains(".")) {
+            value = Given.like(given, BigDecimal.ZERO, db);
           }
           typed.set(i, value instanceof String ? given : value);
         }

@@ -55,6 +55,8 @@ class ComputedValuesTest {
           ?x       | [(str ?n) ?y] [(max ?y ?a ?b) ?x]           | "10" "2"       | [["2"] ["3"]]
           ?n ?x    | [(max 0 ?net ?a) ?y] [(min ?y ?b) ?x]       | "500" "10000"  | [[1 500M] [2 2450M] [3 10000M]]
           (max ?x) | [(inc ?n) ?y] [(max ?y ?net ?a) ?x]         | "500.50" "0"   | [[19950M]]
+          (min ?x) | [(inc ?n) ?y] [(max ?y ?net ?a) ?x]         | "500" "0"      | [[500M]]
+          ?x       | [(inc ?n) ?y] [(max ?y ?a) ?x]              | "500.00" "0"   | [[500.00M]]
           ?n       | [(<= 0 ?a ?net)]                            | "500" "0"      | [[2] [3]]
           ?x       | [(min ?net ?a) ?x]                          | 75 0           | [[50M] [75]]
           """)
