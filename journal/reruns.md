@@ -26,3 +26,13 @@ The other ten ran again at `66feb909`, with six cores each:
 | `export_from_bad_index` | Failed, as S19 was open | Held |
 | `refused_constraint` | Failed | Failed. That was the rest of [C21](bugs/C21-slow-serial-stage.md), and it holds since that was fixed |
 | `slow_standby_indexer` | Did not finish: the writer refuses its backlog, which is at the bound | The same. Its successor in testing/checks raises that bound by a documented setting, and is as strict |
+
+## Records of clients' requests after that of 9a72bac0
+
+The model that merged the fixes ran `testing/promises/run.py`, unchanged, on twelve cores. The host took up to 30% of the machine in samples. None lost a write or gave a wrong read, and each caught all 79 planted errors.
+
+| Group | Seed | Seconds | Commit | Calls | Reports |
+| --- | --- | --- | --- | --- | --- |
+| `clocks` | 95001 | 300 | `74d436ce` | 236,820 | 103 `OVERDUE`, in a fault that also starves the readers ([C24](bugs/C24-starved-cores.md)) |
+| `sizes` | 95002 | 300 | `74d436ce` | 266,922 | 2 `FALSE_CONFLICT` ([W136](bugs/W136-refusal-without-its-verdict.md), since fixed) |
+| `writers` | 96001 | 150 | `9900bf5b` | 113,374 | None |

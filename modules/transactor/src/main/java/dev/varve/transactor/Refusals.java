@@ -222,10 +222,11 @@ final class Refusals {
         newest.clear();
       }
     }
-    if (!all.isEmpty()) {
+    if (all.isEmpty()) {
+      verdicts.store();
+    } else {
       fold(few, all, moment, horizon);
     }
-    verdicts.store();
     replace(NEWEST, moment, NEVER, all.isEmpty() ? few : List.of());
     return Unit.UNIT;
   }
@@ -233,6 +234,7 @@ final class Refusals {
   /** After a failure the list of the newest is too long again, so the next write starts over. */
   private void fold(List<Entry> few, List<Entry> all, long moment, long horizon) {
     try {
+      verdicts.store();
       replace(OLDER, moment, horizon, all);
     } catch (VarveException e) {
       synchronized (this) {
