@@ -7,6 +7,7 @@ import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Network;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.RefReader;
@@ -130,8 +131,25 @@ public final class SegmentNode implements AutoCloseable {
                     throw new VarveException(
                         ErrorCode.UNAVAILABLE, host.name() + " serves no segments: " + why);
                   }
+                  requireAllowed(caller, request);
                   return handler.handle(caller, request);
                 }));
+  }
+
+  private static void requireAllowed(Network.Caller caller, Object request) {
+    if (caller.role() != Role.TRANSACTOR) {
+      return;
+    }
+    List<SegmentId.Job> changed =
+        switch (request) {
+          case SegmentProtocol.Put put -> List.of(put.id().job());
+          case Jobs deleted -> deleted.jobs();
+          default -> List.of();
+        };
+    if (!changed.stream().allMatch(SegmentId.Job::holdsRefusals)) {
+      throw new VarveException(
+          ErrorCode.FORBIDDEN, "a transactor may change only the segments that hold refusals");
+    }
   }
 
   private void load() {

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.model.ErrorCode;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.segment.SegmentClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +21,22 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PutTest {
+  @Test
+  void aTransactorChangesOnlyTheSegmentsOfRefusals() {
+    SegmentWorld w = new SegmentWorld(1, 3);
+    SegmentId indexed = w.fill(1).getFirst();
+    SegmentId own = new SegmentId(new SegmentId.Job(SegmentId.Job.REFUSALS, 2), 0, 0);
+    var blocks = SegmentWorld.blocks(w.world.random(), 1, 10);
+    var writer = new SegmentClient(w.world.host("writer", Role.TRANSACTOR), w.cluster, w.refs);
+
+    w.world.await(writer.put(own, blocks));
+    assertThat(w.failure(writer.put(SegmentWorld.id(9, 9), blocks))).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(w.failure(writer.delete(List.of(own.job(), indexed.job()))))
+        .isEqualTo(ErrorCode.FORBIDDEN);
+    w.world.await(writer.delete(List.of(own.job())));
+    assertThat(w.world.await(writer.jobs())).containsExactly(indexed.job());
+  }
+
   @Test
   void everyCallIsUnavailableWhileAllKeepersAreSilent() {
     SegmentWorld w = new SegmentWorld(1, 3);

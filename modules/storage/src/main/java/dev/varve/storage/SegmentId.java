@@ -11,7 +11,14 @@ public record SegmentId(Job job, int part, long shard) {
   /**
    * One flush, compaction or seal. Its segments are collected together.
    *
-   * @param epoch the epoch of the indexer that ran it
+   * @param epoch the epoch of the indexer that ran it, or {@link #REFUSALS}
    */
-  public record Job(long epoch, long number) {}
+  public record Job(long epoch, long number) {
+    /** The epoch of the jobs in which writers keep refusals. No indexer's tombstones reach it. */
+    public static final long REFUSALS = Long.MAX_VALUE;
+
+    public boolean holdsRefusals() {
+      return epoch == REFUSALS;
+    }
+  }
 }

@@ -11,7 +11,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that a segment node answers. Anyone may read; peers may do nothing else. */
+/**
+ * The calls that a segment node answers. Anyone may read; peers may do nothing else. A transactor
+ * may put and delete only the segments that hold refusals.
+ */
 public final class SegmentProtocol {
   public static final int MAX_SEGMENT_BYTES = 64 << 20;
   public static final int MAX_RANGES = 256;
@@ -133,6 +136,7 @@ public final class SegmentProtocol {
   private SegmentProtocol() {}
 
   private static <Q, R> Rpc<Q, R> internal(String name, Class<Q> request, Class<R> reply) {
-    return Rpc.restricted("segments." + name, request, reply, Role.INDEXER, Role.STORAGE);
+    return Rpc.restricted(
+        "segments." + name, request, reply, Role.INDEXER, Role.STORAGE, Role.TRANSACTOR);
   }
 }
