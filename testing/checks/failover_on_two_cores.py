@@ -1,13 +1,20 @@
 #!/usr/bin/env python3
-"""The fault harness's failover trials pass with the whole cluster and its clients on two cores."""
+"""The fault harness's failover trials pass with the whole cluster and its clients on two cores.
+
+Starved cores may explain a call that fails or is late. They never explain a lost write or a wrong answer, so
+the script then exits with 2, as it does if the record was not audited.
+"""
 
 import os
+import re
 import subprocess
+import sys
 
 from host_support import scratch
 from http_support import Findings, run
 
 TRIALS = ("--trials", "3", "--writes", "1000", "--reads", "1000")
+NOTHING_WRONG = re.compile(r"No promise was broken\.|BROKEN: \{KNOWN_BASIS_FAILED=\d+}")
 
 
 def check() -> None:
@@ -22,6 +29,10 @@ def check() -> None:
             finally:
                 harness.terminate()
     said = [line for line in printed.splitlines() if not line.startswith("\t") and " INFO " not in line]
+    print(*said, sep="\n")
+    if not any(map(NOTHING_WRONG.fullmatch, said)):
+        print(next((line for line in said if line.startswith("BROKEN: ")), "the record was not audited"))
+        sys.exit(2)
     found.expect(harness.returncode == 0, "every trial passes", said[-3:])
     found.finish(f"the harness exited with {harness.returncode}")
 

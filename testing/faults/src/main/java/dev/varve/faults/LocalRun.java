@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -73,17 +72,17 @@ final class LocalRun {
       cluster.routeTransactorsThroughLinks();
       cluster.boot();
       Map<Loss, List<Stall>> windows = new EnumMap<>(Loss.class);
-      List<String> failures;
+      List<String> failures = new ArrayList<>();
       try (Workload workload = new Workload(dir, pace, record(dir))) {
         Thread.sleep(WARM_UP);
         for (Loss loss : Loss.values()) {
-          for (int i = 0; i < trials; i++) {
-            windows
-                .computeIfAbsent(loss, _ -> new ArrayList<>())
-                .add(trial(cluster, workload, loss));
+          for (int i = 0; i < trials && failures.isEmpty(); i++) {
+            trial(cluster, workload, loss, failures)
+                .ifPresent(
+                    window -> windows.computeIfAbsent(loss, _ -> new ArrayList<>()).add(window));
           }
         }
-        failures = workload.finish();
+        failures.addAll(workload.finish());
       }
       Audit audit =
           Audit.of(dir, record(dir), Checker.Faults.WRITERS_ONLY)
@@ -98,10 +97,18 @@ final class LocalRun {
     }
   }
 
-  /** The writer stays lost until writes work again. Its return is part of the trial. */
-  private static Stall trial(LocalCluster cluster, Workload workload, Loss loss)
+  /**
+   * The writer stays lost until writes work again. Its return is part of the trial. A trial that
+   * fails adds to the failures and has no window, so that the record is still audited.
+   */
+  private static Optional<Stall> trial(
+      LocalCluster cluster, Workload workload, Loss loss, List<String> failures)
       throws IOException, InterruptedException {
-    String writer = Objects.requireNonNull(workload.writer(), "no transactor is writing");
+    String writer = workload.writer();
+    if (writer == null) {
+      failures.add("no transactor is writing");
+      return Optional.empty();
+    }
     LOG.info("{} is {}", writer, loss);
     long fromNs = workload.nowNs();
     switch (loss) {
@@ -112,7 +119,7 @@ final class LocalRun {
     Thread.sleep(HELD);
     List<String> stuck = workload.awaitRecovery();
     if (!stuck.isEmpty() || writer.equals(workload.writer())) {
-      throw new IOException("no standby took over from " + writer + ": " + stuck);
+      failures.add("no standby took over from " + writer + ": " + stuck);
     }
     switch (loss) {
       case KILLED -> cluster.start(writer);
@@ -120,12 +127,15 @@ final class LocalRun {
       case CUT_OFF -> cluster.link(writer).heal();
     }
     if (!Workload.eventually(() -> cluster.isFollowing(writer))) {
-      throw new IOException(writer + " did not come back as a standby");
+      failures.add(writer + " did not come back as a standby");
+    }
+    if (!failures.isEmpty()) {
+      return Optional.empty();
     }
     Thread.sleep(SETTLING);
     Stall window = new Stall(fromNs, workload.nowNs());
     Thread.sleep(BETWEEN_TRIALS);
-    return window;
+    return Optional.of(window);
   }
 
   /**
