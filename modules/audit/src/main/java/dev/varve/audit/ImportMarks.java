@@ -2,9 +2,6 @@ package dev.varve.audit;
 
 import dev.varve.api.Import.Mark;
 import dev.varve.index.root.Catalog;
-import dev.varve.index.root.ParentEnd;
-import dev.varve.model.DatabaseInfo;
-import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.model.codec.Codec;
 import dev.varve.peer.Numbering;
@@ -61,16 +58,11 @@ public final class ImportMarks {
         .orElse(null);
   }
 
-  /**
-   * Returns the judge of the transaction numbers and ids that an import's requests hold. Blocks.
-   */
-  public Numbering numbering(Source source) {
+  /** Returns the judge of which database an import must name. Blocks. */
+  public Numbering numbering() {
     Catalog catalog = Catalog.decode(patiently(host, () -> host.await(refs.read(Catalog.REF))));
     host.network().era().require(catalog.root().database().era(), "the catalog");
-    DatabaseInfo database = catalog.root().database();
-    Schema schema = database.forks().isEmpty() ? Schema.BUILT_IN : patiently(host, source::schema);
-    return new Numbering(
-        database, () -> patiently(host, () -> host.await(ParentEnd.peek(refs))), () -> schema);
+    return new Numbering(catalog.root().database(), null);
   }
 
   /** Replaces the entry of the same name. Blocks. */

@@ -6,7 +6,6 @@ import dev.varve.db.Db;
 import dev.varve.db.DbConfig;
 import dev.varve.db.TieredDb;
 import dev.varve.index.root.Catalog;
-import dev.varve.index.root.ParentEnd;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.run.RunConfig;
@@ -64,16 +63,12 @@ public final class Recovery {
     return ref.version() > 0 && Catalog.decode(ref).root().database().era() < view.group().era();
   }
 
-  /**
-   * Records the fork, and returns the new identity. Blocks, and needs a quorum that votes.
-   *
-   * @param parentLastT as for {@link Restore#setParentLastT}, or {@link ParentEnd#UNKNOWN}
-   */
-  public DatabaseInfo finish(long parentLastT) {
-    return patiently(admin, () -> fork(parentLastT));
+  /** Records the fork, and returns the new identity. Blocks, and needs a quorum that votes. */
+  public DatabaseInfo finish() {
+    return patiently(admin, this::fork);
   }
 
-  private DatabaseInfo fork(long parentLastT) {
+  private DatabaseInfo fork() {
     Catalog catalog = Catalog.decode(admin.await(refs.read(Catalog.REF)));
     DatabaseInfo parent = catalog.root().database();
     long era = view.group().era();
@@ -88,17 +83,9 @@ public final class Recovery {
       recoveredMicros = Restore.settlePresent(admin, quorum, writer, reached);
     }
     long lastT = end.position.t();
-    if (parentLastT < lastT) {
-      throw VarveException.invalid(
-          "the last transaction before the recovery cannot be %d: the log has %d. Run this again"
-              .formatted(parentLastT, lastT));
-    }
     DatabaseInfo child =
         parent.recoveredAs(era, admin.random().nextInt(), end.position, recoveredMicros);
     set(IdRanges.REF, rangesAfter(end.ranges, lastT).encode());
-    // One bound serves every fork, so an earlier one's still holds, known or not.
-    long earlier = parent.forks().isEmpty() ? 0 : admin.await(ParentEnd.read(refs));
-    requireWritten(admin.await(ParentEnd.write(refs, Math.max(earlier, parentLastT))));
     // An indexer may be at work, so the catalog is read at the last moment.
     RefReader.Ref ref = admin.await(refs.read(Catalog.REF));
     Catalog last = Catalog.decode(ref);

@@ -1,7 +1,6 @@
 package dev.varve.audit;
 
 import dev.varve.index.root.Catalog;
-import dev.varve.index.root.ParentEnd;
 import dev.varve.index.root.Root;
 import dev.varve.model.Batch;
 import dev.varve.model.DatabaseInfo;
@@ -41,7 +40,6 @@ public final class Restore {
 
   private final BackupSource backup;
   private final Catalog catalog;
-  private long parentEnd = ParentEnd.UNKNOWN;
 
   private Restore(BackupSource backup) {
     this.backup = backup;
@@ -62,19 +60,6 @@ public final class Restore {
     return new Restore(backup);
   }
 
-  /**
-   * Says that neither the backup's database nor any that it was restored from has given a number
-   * above this one. The new database then takes higher numbers without its identity.
-   */
-  public void setParentLastT(long lastT) {
-    if (lastT < backup.lastT()) {
-      throw VarveException.invalid(
-          "the parent's last transaction cannot be %d: its backup has %d"
-              .formatted(lastT, backup.lastT()));
-    }
-    parentEnd = lastT;
-  }
-
   /** Tells whether the database comes back importing. */
   public boolean isImporting() {
     return !backup.acknowledged().live();
@@ -89,15 +74,12 @@ public final class Restore {
     QuorumClient quorum = new QuorumClient(admin, cluster, LogConfig.defaults());
     RefReader.Ref existing = patiently(admin, () -> admin.await(quorum.refs().read(Catalog.REF)));
     if (existing.version() > 0) {
-      return finishedEarlier(
-          Catalog.decode(existing).root().database(),
-          patiently(admin, () -> admin.await(ParentEnd.read(quorum.refs()))));
+      return finishedEarlier(Catalog.decode(existing).root().database());
     }
     putSegments(admin, new SegmentClient(admin, cluster, quorum.refs()), progress);
     long restoredMicros = patiently(admin, () -> fillLog(admin, quorum));
     DatabaseInfo database =
         parent.restoredAs(cluster.database(), backup.acknowledged(), restoredMicros);
-    patiently(admin, () -> writeParentEnd(admin, quorum));
     inherit(admin, quorum, progress);
     Root root = catalog.root();
     // The epoch carries on, so that no new job takes the name of a restored one.
@@ -110,10 +92,6 @@ public final class Restore {
             catalog.tombstones());
     patiently(admin, () -> admin.await(restored.create(quorum.refs())));
     return database;
-  }
-
-  private Unit writeParentEnd(Host admin, QuorumClient quorum) {
-    return requireWritten(admin.await(ParentEnd.write(quorum.refs(), parentEnd)));
   }
 
   private void inherit(Host admin, QuorumClient quorum, Consumer<String> progress) {
@@ -144,19 +122,10 @@ public final class Restore {
     return Unit.UNIT;
   }
 
-  /** Peers may have read the parent's end by now, and they keep it, so it cannot be changed. */
-  private DatabaseInfo finishedEarlier(DatabaseInfo found, long foundEnd) {
+  private DatabaseInfo finishedEarlier(DatabaseInfo found) {
     DatabaseInfo.Fork fork = found.forkFrom(catalog.root().database().id());
     if (fork == null || fork.t() != backup.lastT()) {
       throw VarveException.invalid("storage already holds the database " + found.id());
-    }
-    if (foundEnd != parentEnd) {
-      throw VarveException.invalid(
-          "an earlier run has already made this database %s: run this again in the same way, or restore into a new cluster"
-              .formatted(
-                  foundEnd == ParentEnd.UNKNOWN
-                      ? "without --parent-last-t"
-                      : "with --parent-last-t " + foundEnd));
     }
     return found;
   }

@@ -4,12 +4,10 @@ import dev.varve.index.root.Catalog;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.RunRef;
-import dev.varve.index.run.Runs;
 import dev.varve.index.run.Workers;
 import dev.varve.index.run.read.RunOpener;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
-import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Frontier;
 import dev.varve.runtime.Host;
@@ -92,19 +90,6 @@ public abstract sealed class Source permits RunningSource, StoppedSource, Backup
 
   Catalog catalog() {
     return host.await(stored.catalog());
-  }
-
-  /** Returns the schema as of the last acknowledged transaction. */
-  Schema schema() {
-    return outlastCollection(catalog -> {
-      Runs indexed = host.await(runs.open(catalog.root().runs()));
-      Schema[] schema = {indexed.schema()};
-      stored.replay(
-          indexed.indexedT(),
-          acknowledged().t(),
-          frame -> schema[0] = schema[0].with(frame.datoms()));
-      return schema[0];
-    });
   }
 
   /**

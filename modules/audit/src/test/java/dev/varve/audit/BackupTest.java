@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Transaction;
-import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -15,6 +14,8 @@ import dev.varve.model.Instants;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
+import dev.varve.peer.Peer;
+import dev.varve.peer.PeerConfig;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
@@ -38,7 +39,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupTest {
   private final Rig rig = Rig.withClaims(3, 40);
@@ -281,18 +281,11 @@ class BackupTest {
 
   /** The command was cut short after its last write to storage. */
   @Test
-  void aRestoreThatIsRunAgainRefusesAnotherLastNumberOfTheParent() throws IOException {
-    long t = backUp(rig, "b").end().t();
+  void aRestoreThatIsRunAgainGivesTheSameIdentity() throws IOException {
+    backUp(rig, "b");
     Rig child = new Rig(world, "child-");
     Restore restore = Restore.checked(open("b"), _ -> {});
-    restore.setParentLastT(t + 1);
     DatabaseInfo first = restore.into(child.admin, child.cluster, _ -> {});
-    for (long other : List.of(t, t + 5, ParentEnd.UNKNOWN)) {
-      restore.setParentLastT(other);
-      assertThatThrownBy(() -> restore.into(child.admin, child.cluster, _ -> {}))
-          .hasMessageContaining("with --parent-last-t " + (t + 1));
-    }
-    restore.setParentLastT(t + 1);
     assertThat(restore.into(child.admin, child.cluster, _ -> {})).isEqualTo(first);
   }
 
@@ -301,8 +294,7 @@ class BackupTest {
    * making 67 to 151 million families.
    */
   @Test
-  @ExpectedToFail("W123: an id that another history gave beyond the skip names another entity")
-  void anIdThatAnotherHistoryGaveFarBeyondTheBackupNamesNothing() throws IOException {
+  void anIdThatAnotherHistoryGaveFarBeyondTheBackupIsRefused() throws IOException {
     backUp(rig, "b");
     Rig child = restore("b", "child-");
     Rig other = new Rig(world, "other-");
@@ -312,10 +304,18 @@ class BackupTest {
     world.await(other.quorum.refs().compareAndSet(IdRanges.REF, version, ranges));
     other.start(Role.TRANSACTOR);
     String claim = "[{:db/id \"c\" :claim/number \"%s\"}]";
-    Long foreign = other.peer().transact(claim.formatted("other")).tempids().get("c");
-    child.peer().transact(claim.formatted("own"));
+    long foreign =
+        Objects.requireNonNull(other.peer().transact(claim.formatted("other")).tempids().get("c"));
+    assertThat(child.peer().transact(claim.formatted("own")).tempids()).containsValue(foreign);
 
-    assertThat(child.peer().db().pull("[*]", Objects.requireNonNull(foreign))).isNull();
+    Connection unnamed =
+        Peer.start(world.host("unnamed", Role.ADMIN), child.cluster, PeerConfig.defaults());
+    assertThatThrownBy(() -> unnamed.db().pull("[*]", foreign))
+        .hasMessageContaining("must name it");
+    assertThatThrownBy(() -> unnamed.db(Basis.NEWEST.of(other.cluster.database())))
+        .hasMessageContaining("is for database " + other.cluster.database());
+    assertThat(unnamed.db().asOf(unnamed.info().forks().getFirst().t()).pull("[*]", foreign))
+        .isNull();
   }
 
   @Test

@@ -9,12 +9,11 @@ import dev.varve.api.Connection;
 import dev.varve.api.ExportRequest;
 import dev.varve.index.log.Stretch;
 import dev.varve.index.root.Catalog;
-import dev.varve.index.root.ParentEnd;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
-import dev.varve.model.Position;
+import dev.varve.model.Instants;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.SigningKey;
@@ -27,7 +26,7 @@ import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.simhost.SimDisk;
-import dev.varve.storage.Refs;
+import dev.varve.simhost.SimHost;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import dev.varve.storage.segment.SegmentClient;
@@ -50,14 +49,17 @@ class RecoveryTest {
     Map<String, SimDisk.Image> old = copyDisks();
     TxResult lost = rig.peer().transact("[{:db/id \"c\" :claim/number \"lost\"}]");
     recoverOn(old);
-    DatabaseInfo child = finish(ParentEnd.UNKNOWN);
+    DatabaseInfo child = finish();
     Connection peer = restart();
     TxResult next = peer.transact("[{:db/id \"c\" :claim/number \"new\"}]");
 
     assertThat(next.t()).isEqualTo(lost.t());
     assertThat(peer.info()).isEqualTo(child);
     assertThat(child.stored()).isEqualTo(new DatabaseInfo(parent));
-    assertLost(() -> peer.db().asOf(lost.t()));
+    Connection unnamed =
+        Peer.start(rig.world.host("unnamed", Role.ADMIN), rig.cluster, PeerConfig.defaults());
+    assertLost(() -> unnamed.db().asOf(lost.t()));
+    assertLost(() -> unnamed.transact("[]"));
     assertLost(() -> peer.db().asOf(new Bookmark(parent, lost.t())));
     assertLost(() -> peer.db().asOf(lost.instant()));
     assertThat(peer.db().asOf(new Bookmark(parent, 11)).t()).isEqualTo(11);
@@ -70,8 +72,14 @@ class RecoveryTest {
     Map<String, SimDisk.Image> old = copyDisks();
     TxResult lost = rig.write(1);
     recoverOn(old);
-    assertThatThrownBy(() -> finish(3)).hasMessageContaining("the log has 11");
-    finish(lost.t());
+    SimHost first = rig.world.host("first try", Role.ADMIN);
+    first.spawn(new Recovery(first, rig.cluster)::finish);
+    long lostMicros = Instants.toMicros(lost.instant());
+    while (rig.world.await(rig.quorum.log().read(11, 1)).end().settledMicros() < lostMicros) {
+      rig.world.runFor(Duration.ofNanos(100_000));
+    }
+    first.kill();
+    finish();
     Connection peer = restart();
     assertLost(() -> peer.db(Basis.NEWEST.asOf(lost.instant())));
     peer.transact(Rig.note(100));
@@ -85,7 +93,7 @@ class RecoveryTest {
     rig.write(2);
     rig.peer().checkpoint(Basis.NEWEST);
     recoverOn(old);
-    finish(ParentEnd.UNKNOWN);
+    finish();
     Connection peer = restart();
     ExportRequest history = ExportRequest.history(Rig.claim(2));
     for (int i = 0; i < 3; i++) {
@@ -124,7 +132,7 @@ class RecoveryTest {
   @Test
   void aBackupNamesTheRecoveredDatabase() throws IOException {
     recoverOn(copyDisks());
-    DatabaseInfo child = finish(ParentEnd.UNKNOWN);
+    DatabaseInfo child = finish();
     restart();
     Backup.Result result = Backup.run(rig.running(), rig.admin.disk(), _ -> {});
     assertThat(result.database()).isEqualTo(child.id());
@@ -141,7 +149,7 @@ class RecoveryTest {
     recoverOn(old);
     long version = rig.world.await(rig.quorum.refs().read(Catalog.REF)).version();
     rig.world.await(rig.quorum.refs().compareAndSet(Catalog.REF, version, later.encode()));
-    assertThat(finish(ParentEnd.UNKNOWN).forks().getLast().t()).isEqualTo(16);
+    assertThat(finish().forks().getLast().t()).isEqualTo(16);
     Connection peer = restart();
     assertThat(peer.transact(Rig.note(100)).t()).isEqualTo(17);
     assertThat(peer.log(1, Long.MAX_VALUE)).hasSize(17);
@@ -150,24 +158,10 @@ class RecoveryTest {
   }
 
   @Test
-  void aLaterForkDoesNotLowerTheBoundOfAnEarlierOne() {
-    recoverOn(copyDisks());
-    Catalog catalog = rig.catalog();
-    DatabaseInfo restored =
-        new DatabaseInfo(new UUID(7, 7)).restoredAs(parent, Position.start(true), 0);
-    Refs refs = rig.quorum.refs();
-    long version = rig.world.await(refs.read(Catalog.REF)).version();
-    rig.world.await(refs.compareAndSet(Catalog.REF, version, catalog.forkedAs(restored).encode()));
-    rig.world.await(ParentEnd.write(refs, 20));
-    finish(11);
-    assertThat(rig.world.await(ParentEnd.peek(rig.quorum.refs()))).isEqualTo(20);
-  }
-
-  @Test
   void anIndexerThatSleptThroughARecoveryTrimsNothing() {
     QuorumClient sleeper = new QuorumClient(sleeper(), rig.cluster, LogConfig.defaults());
     recoverOn(copyDisks());
-    finish(ParentEnd.UNKNOWN);
+    finish();
     rig.world.await(sleeper.log().trim(20).exceptionally(_ -> Unit.UNIT));
 
     assertNewTransactionsStay();
@@ -178,15 +172,14 @@ class RecoveryTest {
     rig.settle();
     rig.world.await(rig.quorum.log().trim(20));
     recoverOn(copyDisks());
-    finish(ParentEnd.UNKNOWN);
+    finish();
 
     assertNewTransactionsStay();
   }
 
   private void assertNewTransactionsStay() {
     rig.start(Role.TRANSACTOR);
-    Peer.start(rig.world.host("new peer", Role.ADMIN), rig.cluster, PeerConfig.defaults())
-        .transact(Rig.note(100));
+    connect().transact(Rig.note(100));
     rig.settle();
     assertThat(rig.world.await(rig.quorum.log().read(11, 1 << 20)).frames()).hasSize(1);
   }
@@ -195,7 +188,7 @@ class RecoveryTest {
   void anIndexerThatSleptThroughARecoveryDeletesNothing() {
     SegmentStore sleeper = new SegmentClient(sleeper(), rig.cluster, rig.quorum.refs());
     recoverOn(copyDisks());
-    finish(ParentEnd.UNKNOWN);
+    finish();
     rig.world.await(sleeper.delete(stretches()).exceptionally(_ -> Unit.UNIT));
 
     assertThat(rig.frames()).hasSize(11);
@@ -215,7 +208,7 @@ class RecoveryTest {
     rig.start(node -> old.containsKey(node.name()));
     rig.world.runFor(Duration.ofSeconds(3));
     rig.world.await(rig.quorum.recoverWithout("storage-1"));
-    finish(ParentEnd.UNKNOWN);
+    finish();
     rig.world
         .network()
         .drop(call -> call.from().equals("storage-1") && call.rpc().startsWith("ref."));
@@ -252,7 +245,7 @@ class RecoveryTest {
     keepSegments(old);
     recoverOn(old);
     rig.start(Role.INDEXER);
-    finish(ParentEnd.UNKNOWN);
+    finish();
     Connection peer = restart();
 
     assertThat(peer.transact(Rig.note(1000)).t()).isEqualTo(12);
@@ -302,17 +295,22 @@ class RecoveryTest {
     rig.world.runFor(Duration.ofSeconds(1));
   }
 
-  private DatabaseInfo finish(long parentLastT) {
+  private DatabaseInfo finish() {
     Recovery recovery = new Recovery(rig.admin, rig.cluster);
     assertThat(recovery.isUnfinished()).isTrue();
-    DatabaseInfo child = recovery.finish(parentLastT);
+    DatabaseInfo child = recovery.finish();
     assertThat(recovery.isUnfinished()).isFalse();
     return child;
   }
 
   private Connection restart() {
     rig.start(Role.TRANSACTOR, Role.INDEXER);
-    return Peer.start(rig.world.host("new peer", Role.ADMIN), rig.cluster, PeerConfig.defaults());
+    return connect();
+  }
+
+  private Connection connect() {
+    PeerConfig named = PeerConfig.defaults().withDatabase(rig.catalog().root().database().id());
+    return Peer.start(rig.world.host("new peer", Role.ADMIN), rig.cluster, named);
   }
 
   private static void assertLost(ThrowingCallable read) {

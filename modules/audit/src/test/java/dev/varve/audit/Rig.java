@@ -160,7 +160,11 @@ final class Rig {
 
   Connection peer() {
     if (peer == null) {
-      peer = Peer.start(world.host(name + "peer", Role.ADMIN), cluster, PeerConfig.defaults());
+      peer =
+          Peer.start(
+              world.host(name + "peer", Role.ADMIN),
+              cluster,
+              PeerConfig.defaults().withDatabase(cluster.database()));
     }
     return peer;
   }

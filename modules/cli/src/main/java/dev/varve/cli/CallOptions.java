@@ -17,11 +17,7 @@ final class CallOptions {
       description = "How long to wait. Default: 30000.")
   private @Nullable Long timeoutMs;
 
-  @Option(
-      names = "--db",
-      paramLabel = "ID",
-      description = "The identity of the database that the numbers given come from.")
-  private @Nullable String database;
+  @Mixin private final DatabaseOption database = new DatabaseOption();
 
   @Option(names = "--edn", description = "Print EDN instead of JSON.")
   private boolean edn;
@@ -35,9 +31,7 @@ final class CallOptions {
    * stands unless one was given.
    */
   Duration limit(Map<String, @Nullable Object> fields) {
-    if (database != null) {
-      fields.put("db", database);
-    }
+    database.putIn(fields);
     if (timeoutMs != null || fields.get("timeoutMs") == null) {
       fields.put("timeoutMs", timeoutMs == null ? 30_000L : timeoutMs);
     }

@@ -200,7 +200,7 @@ final class Client {
   @Nullable String whyNoWrites() {
     for (Cluster.Node node : cluster.nodes(Role.PEER)) {
       try {
-        get(node, "/v1/log?sync=true&timeoutMs=1000&from=" + Long.MAX_VALUE, REPLY_MARGIN);
+        get(node, "/v1/log?sync=true&timeoutMs=1000&to=0", REPLY_MARGIN);
       } catch (VarveException e) {
         if (e.code() == ErrorCode.UNAUTHORIZED && System.getenv("VARVE_TOKEN") != null) {
           throw e;

@@ -22,7 +22,6 @@ import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +45,6 @@ final class FileImport {
       Host host,
       Cluster cluster,
       ImportMarks marks,
-      UnaryOperator<Import> numbersChecked,
       ImportedRequests imported,
       Runnable checkTurn) {}
 
@@ -109,7 +107,7 @@ final class FileImport {
   }
 
   private Import job(ImportInput input, Mark from) throws IOException {
-    Import job = target.numbersChecked.apply(Import.of(options.name, new TransactionFile(input)));
+    Import job = Import.of(options.name, new TransactionFile(input));
     Iterator<? extends ImportItem> items =
         file.isRegular() ? job.items() : ArrivingItems.of(job.items());
     return new Import(options.name, items, from, job.listener(), !options.anyOrder);

@@ -9,7 +9,6 @@ import dev.varve.audit.Source;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
-import dev.varve.peer.Numbering;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
@@ -27,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -66,11 +64,7 @@ final class ImportCommand implements Callable<Integer> {
       description = "Save a new transaction even if a later one of its file is already saved.")
   private boolean anyOrder;
 
-  @Option(
-      names = "--db",
-      paramLabel = "ID",
-      description = "The identity of the database that the ids and numbers in the files come from.")
-  private @Nullable UUID database;
+  @Mixin private final DatabaseOption database = new DatabaseOption();
 
   @Spec private @Nullable CommandSpec spec;
 
@@ -89,13 +83,12 @@ final class ImportCommand implements Callable<Integer> {
         Cluster cluster = dirOption.get().cluster();
         ImportMarks marks = new ImportMarks(host, cluster);
         Source source = RunningSource.of(host, cluster, new RateOption().bytesPerSecond());
-        Numbering numbering = marks.numbering(source);
+        marks.numbering().requireOwn(database.get());
         FileImport.Target target =
             new FileImport.Target(
                 host,
                 cluster,
                 marks,
-                job -> numbering.checked(job, database),
                 new ImportedRequests(source, Console::note),
                 turn == null ? () -> {} : turn::check);
         for (Map.Entry<String, DataFile> one : imports.entrySet()) {

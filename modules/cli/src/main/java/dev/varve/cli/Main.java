@@ -96,6 +96,7 @@ public final class Main {
             .setExpandAtFiles(false)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(Address.class, Address::parse)
+            .registerConverter(Path.class, Main::localPath)
             .setExecutionExceptionHandler((thrown, _, _) -> report(thrown))
             .execute(args);
     if (status == 0 && System.out.checkError()) {
@@ -103,6 +104,16 @@ public final class Main {
       return 1;
     }
     return status;
+  }
+
+  /** Java would take s3://bucket for a folder inside one named "s3:". */
+  private static Path localPath(String given) {
+    if (given.matches("(?s)\\p{Alpha}[\\p{Alnum}+.:-]*:/.*")) {
+      throw new CommandLine.TypeConversionException(
+          given
+              + " is a URL, and this takes a path on this machine. To use an object store or another machine, mount it, or copy the files with its own tool");
+    }
+    return Path.of(given);
   }
 
   private static boolean isNamed(Class<?> command, String name) {

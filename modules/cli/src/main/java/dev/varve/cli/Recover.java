@@ -1,7 +1,6 @@
 package dev.varve.cli;
 
 import dev.varve.audit.Recovery;
-import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -46,13 +45,6 @@ final class Recover implements Callable<Integer> {
       description = "The member that is gone.")
   private String name = "";
 
-  @Option(
-      names = "--parent-last-t",
-      paramLabel = "T",
-      description =
-          "The highest transaction number that the database has ever given. Higher numbers then need no identity.")
-  private long parentLastT = ParentEnd.UNKNOWN;
-
   /** Returns the last transaction that each running node holds. */
   static Map<String, Long> seen(List<Client.Health> nodes) {
     Map<String, Long> seen = new TreeMap<>();
@@ -90,7 +82,7 @@ final class Recover implements Callable<Integer> {
       }
       syncAccess(dir, host);
       if (recovery.isUnfinished()) {
-        reportFork(recovery.finish(parentLastT));
+        reportFork(recovery.finish());
         awaitRestarts(host, client, nodes);
       }
       return 0;
@@ -180,9 +172,6 @@ final class Recover implements Callable<Integer> {
   private static void reportFork(DatabaseInfo database) {
     DatabaseInfo.Fork fork = database.forks().getLast();
     Console.print("The database goes on from t = " + fork.t() + " as " + database.id() + ".");
-    Console.note(
-        "A transaction number after "
-            + fork.t()
-            + " needs this identity, db, unless it is above the --parent-last-t of this and every earlier fork.");
+    Console.note(DatabaseOption.advice(database));
   }
 }

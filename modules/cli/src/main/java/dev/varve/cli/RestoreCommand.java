@@ -44,13 +44,6 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--storage", paramLabel = "N", description = "As for \"varve up\".")
   private @Nullable Integer storage;
 
-  @Option(
-      names = "--parent-last-t",
-      paramLabel = "T",
-      description =
-          "The highest transaction number that the old database, or any before it, ever gave. Higher numbers then need no identity.")
-  private @Nullable Long parentLastT;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDir dir = new ClusterDir(root);
@@ -58,9 +51,6 @@ final class RestoreCommand implements Callable<Integer> {
       BackupSource backup = sources.backup(from);
       checkUnused(dir, backup);
       Restore restore = Restore.checked(backup, Console::note);
-      if (parentLastT != null) {
-        restore.setParentLastT(parentLastT);
-      }
       try (LocalNodes local = new LocalNodes(dir)) {
         checkUnused(dir, backup);
         dir.set(ClusterDir.RESTORING, backup.fingerprint());
@@ -136,10 +126,7 @@ final class RestoreCommand implements Callable<Integer> {
                       : Instants.format(Instants.ofMicros(fork.settledMicros())),
                   Instants.format(Instants.ofMicros(fork.restoredMicros()))));
     }
-    Console.note(
-        "A transaction number after "
-            + fork.t()
-            + " needs this identity, db, unless it is above --parent-last-t.");
+    Console.note(DatabaseOption.advice(database));
     Console.note("Its credentials, tokens and signing key are new.");
     if (dir.nodes().stream().allMatch(node -> Server.isLoopback(node.address()))) {
       Console.note("Start it with: varve up --dir " + dir.root());

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,7 +52,7 @@ final class Status implements Callable<Integer> {
             && nodes.stream().anyMatch(node -> node.is("voting"))
             && isRecoveryUnfinished(dir);
     if (json) {
-      status.put("db", dir.cluster().database());
+      status.put("db", database(dir, nodes));
       status.put("recoveryUnfinished", recoveryUnfinished);
       status.put("nodes", rows);
       Console.print(Format.JSON, Console.encode(Format.JSON, status));
@@ -86,6 +87,14 @@ final class Status implements Callable<Integer> {
           "A recovery is not finished, and nothing is served until it is: if \"varve recover\" has ended, run it again.");
     }
     return 0;
+  }
+
+  /** After a recovery, a peer knows a newer identity than the cluster file. */
+  private static Object database(ClusterDir dir, List<Client.Health> nodes) {
+    return nodes.stream()
+        .<Object>flatMap(node -> Stream.ofNullable(node.report().get("currentDb")))
+        .findFirst()
+        .orElse(dir.cluster().database());
   }
 
   private static boolean isRecoveryUnfinished(ClusterDir dir) {

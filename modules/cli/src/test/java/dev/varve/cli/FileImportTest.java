@@ -126,6 +126,8 @@ class FileImportTest {
       Files.move(home.resolve("db"), home.resolve("parent"));
       varve.ok("restore", "--from", "backup", "--port", "0", "--storage", "1");
       varve.ok("up", "--transactors", "1", "--peers", "1");
+      assertThat(varve.run("import", "lost.jsonl").err()).contains("lost-history", "VARVE_DB");
+      varve.name(new ClusterDir(home.resolve("db")).cluster().database());
 
       assertThat(varve.run("import", file("march", "qq")).err()).contains("other data");
       for (String copied : List.of("march:ab", "mixed:McNd", "long:" + hundreds)) {
@@ -136,17 +138,6 @@ class FileImportTest {
       assertThat(varve.ok("import", file("march", "abg"), "--key", "march.jsonl").out())
           .contains("imported 1 ");
       assertThat(varve.ok("import", "lost.jsonl").out()).contains("imported 2 ", "t = 309");
-
-      Files.writeString(home.resolve("guarded.edn"), "[[:db/unchangedSince :db/doc 309]]");
-      assertThat(varve.run("import", "guarded.edn").err()).contains("lost-history", "line 1");
-      String identity = new ClusterDir(home.resolve("db")).cluster().database().toString();
-      varve.ok("import", "guarded.edn", "--db", identity);
-
-      Files.writeString(home.resolve("code.edn"), "[{:db/id \"c\" :db/ident :code/a}]");
-      Object code = varve.ok("transact", "code.edn").at("tempids", "c");
-      Files.writeString(home.resolve("coded.edn"), "[[:db/add " + code + " :db/doc \"A\"]]");
-      assertThat(varve.run("import", "coded.edn").err()).contains("lost-history", "entity " + code);
-      varve.ok("import", "coded.edn", "--db", identity);
     } finally {
       varve.run("down");
     }

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -68,8 +69,11 @@ class RecoverTest {
       varve.ok("start", "storage-2");
       varve.ok("start", "storage-3");
       signal(dir, "-STOP");
+      UUID recovered;
       try {
-        assertThat(varve.ok("recover", "--without", "storage-1").out()).contains("from t = 1 as");
+        Shell.Result done = varve.ok("recover", "--without", "storage-1");
+        assertThat(done.out()).contains("from t = 1 as");
+        recovered = UUID.fromString(done.err().replaceFirst("(?s).*VARVE_DB=(\\S+).*", "$1"));
       } finally {
         signal(dir, "-CONT");
       }
@@ -86,7 +90,9 @@ class RecoverTest {
           .hasMessageContaining("connect again");
 
       Bookmark next;
-      try (Connection again = Varve.connect(dir.root())) {
+      assertThatThrownBy(() -> Varve.connect(dir.root(), lost.database()))
+          .hasMessageContaining("name database " + recovered);
+      try (Connection again = Varve.connect(dir.root(), recovered)) {
         next = again.bookmark(writeOnceItCan(again));
         assertThat(next.t()).isEqualTo(lost.t());
         assertThat(next.database()).isNotEqualTo(lost.database());
@@ -96,8 +102,14 @@ class RecoverTest {
       awaitPeer(varve, next);
       pipe.outputWriter().append("[{:db/doc \"after a gap\"}]\n").close();
       assertThat(pipe.waitFor()).isOne();
-      assertThat(varve.ok("query", query, "--sync").at("result")).isEqualTo(List.of());
       assertThat(varve.run("query", query, "--as-of", "2").err()).contains("lost-history");
+      assertThat(varve.run("query", query).err()).contains("lost-history");
+      assertThat(varve.ok("status", "--json").at("db")).isEqualTo(recovered.toString());
+      varve.name(recovered);
+      assertThat(varve.ok("query", query, "--sync").at("result")).isEqualTo(List.of());
+      Files.writeString(
+          home.resolve("old.json"), "{\"entity\": 1, \"db\": \"%s\"}".formatted(lost.database()));
+      assertThat(varve.run("history", "old.json").err()).contains("lost-history");
       Disk spanning = sources.target(home.resolve("spanning"));
       assertThatThrownBy(() -> Backup.run(begun, spanning, _ -> {}))
           .isInstanceOf(VarveException.class)
@@ -131,8 +143,14 @@ class RecoverTest {
       Files.move(home.resolve("db/storage-2/log"), home.resolve("unmounted"));
       varve.ok("start", "storage-2");
       varve.ok("start", "storage-3");
-      assertThat(varve.run("recover", "--without", "storage-1", "--parent-last-t", "0").err())
-          .contains("Run this again");
+      // This is as far as a command gets that is killed half way.
+      ClusterDir dir = new ClusterDir(home.resolve("db"));
+      try (Members.Admin admin = Members.Admin.of(dir, dir.recoverer())) {
+        assertThat(admin.host().await(admin.quorum().recoverWithout("storage-1"))).isTrue();
+        while (!admin.log().hasQuorum()) {
+          Thread.sleep(100);
+        }
+      }
       assertThat(varve.ok("status").out()).contains("A recovery is not finished");
       assertThat(varve.ok("status", "--json").at("recoveryUnfinished")).isEqualTo(true);
       varve.ok("recover", "--without", "storage-1");
@@ -151,8 +169,8 @@ class RecoverTest {
   }
 
   private static Connection restore(Path home) throws Exception {
-    Embedded.restore(home.resolve("b"), home.resolve("restored"));
-    return Embedded.open(home.resolve("restored"));
+    Path restored = home.resolve("restored");
+    return Embedded.open(restored, Embedded.restore(home.resolve("b"), restored).id());
   }
 
   private static long writeOnceItCan(Connection app) {

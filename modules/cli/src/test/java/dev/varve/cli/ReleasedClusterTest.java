@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReleasedClusterTest {
   private static final Path RECOVERED = Path.of("src/test/fixtures/03");
+  private static final UUID RECOVERED_AS = UUID.fromString("1b53edcf-b245-32fa-9964-dacc00000001");
 
   static List<Path> fixtures() throws IOException {
     try (Stream<Path> all = Files.list(Path.of("src/test/fixtures"))) {
@@ -76,12 +78,15 @@ class ReleasedClusterTest {
     assertThat(varve.ok("verify", "--checkpoint", "checkpoint").out()).contains("up to t = 17");
     try {
       up(varve, dir);
+      varve.name(RECOVERED_AS);
       List<Object> answers = Format.JSON.read(Files.readAllBytes(home.resolve("answers.jsonl")));
       assertThat(answers).hasSize(10);
       for (Object answer : answers) {
         Map<?, ?> asked = (Map<?, ?>) answer;
         String[] words = ((List<?>) asked.get("command")).toArray(String[]::new);
-        Shell.Result now = varve.run(words[0], Arrays.copyOfRange(words, 1, words.length));
+        // What was answered without the identity now needs it, and what was refused still is.
+        Shell shell = asked.containsKey("error") ? new Shell(home) : varve;
+        Shell.Result now = shell.run(words[0], Arrays.copyOfRange(words, 1, words.length));
         if (asked.get("error") instanceof String code) {
           assertThat(now.err()).as("%s", asked).contains(code);
         } else {
@@ -98,7 +103,7 @@ class ReleasedClusterTest {
           home.resolve("t.json"), "[{\"claim/number\":\"C-1\",\"claim/reserve\":\"6.00\"}]");
       assertThat(varve.ok("transact", "t.json", "--key", "lost").at("t")).isEqualTo(18L);
       Object data = Format.JSON.read(Files.readAllBytes(home.resolve("refused.json"))).getFirst();
-      Map<String, Object> refused = Map.of("key", "refused", "data", data);
+      Map<String, Object> refused = Map.of("key", "refused", "data", data, "db", RECOVERED_AS);
       assertThatThrownBy(() ->
               new Client(dir).call("/v1/transact", refused, Format.JSON, Duration.ofMinutes(1)))
           .hasMessageContaining("is 5.00, not 6.00");

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -27,9 +28,15 @@ final class Shell {
   }
 
   private final Path dir;
+  private String database = "";
 
   Shell(Path dir) {
     this.dir = dir;
+  }
+
+  /** Names the database for every later command. */
+  void name(UUID identity) {
+    database = identity.toString();
   }
 
   /**
@@ -72,6 +79,7 @@ final class Shell {
     // These nodes live for seconds, too briefly to repay the optimising compiler.
     builder.environment().put("VARVE_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
     builder.environment().remove("VARVE_TOKEN");
+    builder.environment().put("VARVE_DB", database);
     return builder;
   }
 }

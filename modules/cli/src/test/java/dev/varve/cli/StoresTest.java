@@ -51,6 +51,8 @@ class StoresTest {
         port);
     try {
       varve.ok("up", "--transactors", "1", "--peers", "1");
+      assertThat(varve.run("checkpoint").err()).contains("lost-history", "VARVE_DB");
+      varve.name(dir.cluster().database());
       Files.writeString(home.resolve("kept"), varve.ok("checkpoint").out());
       assertThat(varve.ok("checkpoint", "--as-of", "1970-01-01T01:00:00+01:00").out().lines())
           .element(1)
@@ -133,6 +135,22 @@ class StoresTest {
       assertThat(refused.err()).contains("holds an embedded database");
     }
     assertThat(new ClusterDir(home.resolve("db")).isEmbedded()).isTrue();
+  }
+
+  @Test
+  void aUrlIsNotTakenForAFolder(@TempDir Path home) throws Exception {
+    Embedded.open(home.resolve("db")).close();
+    Shell varve = new Shell(home);
+    for (Shell.Result refused :
+        List.of(
+            varve.run("backup", "--to", "s3://claims/nightly"),
+            varve.run("backup", "--to", "file:/backups"),
+            varve.run("restore", "--from", "gs://claims/nightly"),
+            varve.run("verify", "--backup", "S3://claims/nightly"))) {
+      assertThat(refused.status()).isEqualTo(2);
+      assertThat(refused.err()).contains("is a URL");
+    }
+    assertThat(home).isDirectoryNotContaining(path -> !path.endsWith("db"));
   }
 
   @Test

@@ -6,7 +6,6 @@ import dev.varve.audit.Backup;
 import dev.varve.audit.BackupSource;
 import dev.varve.audit.Notary;
 import dev.varve.audit.Restore;
-import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Instants;
@@ -66,6 +65,11 @@ public final class Embedded {
     return open(directory, SteadyClock.SYSTEM);
   }
 
+  /** As {@link #open(Path)}, and {@linkplain PeerConfig#withDatabase names the database}. */
+  public static Connection open(Path directory, @Nullable UUID database) {
+    return open(directory, database, SteadyClock.SYSTEM);
+  }
+
   /**
    * As {@link #open(Path)}, for a test that chooses the dates of its transactions. The clock must
    * be thread-safe. Instants still rise strictly, so while it stands still or goes back, each
@@ -73,7 +77,12 @@ public final class Embedded {
    * real time.
    */
   public static Connection open(Path directory, InstantSource clock) {
-    return open(directory, clock, null, PeerConfig.defaults());
+    return open(directory, null, clock);
+  }
+
+  /** As {@link #open(Path, InstantSource)}, and names the database. */
+  public static Connection open(Path directory, @Nullable UUID database, InstantSource clock) {
+    return open(directory, clock, null, PeerConfig.defaults().withDatabase(database));
   }
 
   /** As {@link #open(Path)}, with other settings. */
@@ -94,18 +103,9 @@ public final class Embedded {
 
   /**
    * Checks a backup, and makes a new database from it in a directory that does not exist yet. The
-   * directory appears only once it is whole.
+   * directory appears only once it is whole. Open it with the identity that this returns.
    */
   public static DatabaseInfo restore(Path backup, Path directory) throws IOException {
-    return restore(backup, directory, ParentEnd.UNKNOWN);
-  }
-
-  /**
-   * As {@link #restore(Path, Path)}, given the highest transaction number that the backup's
-   * database, or any that it was restored from, ever gave. Higher numbers then need no identity.
-   */
-  public static DatabaseInfo restore(Path backup, Path directory, long parentLastT)
-      throws IOException {
     if (Files.exists(directory)) {
       throw VarveException.invalid(directory + " exists: restore into a new directory");
     }
@@ -115,7 +115,6 @@ public final class Embedded {
     try (DirectoryDisk from = DirectoryDisk.forReading(backup)) {
       Host admin = embedded.host(node(Role.ADMIN), null);
       Restore restore = Restore.checked(BackupSource.of(admin, from), _ -> {});
-      restore.setParentLastT(parentLastT);
       Path parent = Files.createDirectories(directory.toAbsolutePath().resolveSibling("."));
       draft = Files.createTempDirectory(parent, directory.getFileName() + ".restoring");
       Host storage = embedded.host(node(Role.STORAGE), draft);
@@ -157,6 +156,9 @@ public final class Embedded {
           directory + " holds a cluster: start it with varve up, and use Varve.connect");
     }
     boolean begun = Files.exists(directory.resolve(CLUSTER_FILE));
+    if (!begun && peerConfig.database() != null) {
+      throw VarveException.invalid(directory + " does not hold database " + peerConfig.database());
+    }
     if (!begun) {
       Backup.checkNotIn(directory.toString(), name -> Files.exists(directory.resolve(name)));
     }

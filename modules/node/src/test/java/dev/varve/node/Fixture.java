@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** What the maker of fixtures and their test share. */
@@ -64,6 +65,15 @@ final class Fixture {
     last.history().datoms(Index.EAVT).forEach(fact -> lines.add(line("eavt", fact)));
     last.history().datoms(Index.VAET).forEach(fact -> lines.add(line("vaet", fact)));
     return lines;
+  }
+
+  /** Returns the identity of an embedded database, as its operator would note it. */
+  static UUID identity(Path database) {
+    return ClusterFile.read(database.resolve(Embedded.CLUSTER_FILE)).database();
+  }
+
+  static Connection openByName(Path database) {
+    return Embedded.open(database, identity(database));
   }
 
   /** Does something with a closed database's files. */

@@ -19,9 +19,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -66,7 +68,7 @@ class FixtureMaker {
   @Test
   void add(@TempDir Path dir) throws IOException {
     Path parent = dir.resolve("parent");
-    try (Connection varve = open(parent, 1)) {
+    try (Connection varve = open(parent, null, 1)) {
       varve.transact(SCHEMA);
       varve.transact(
           VALUES.keySet().stream()
@@ -77,7 +79,7 @@ class FixtureMaker {
       varve.transact("[{:claim/number \"C-1\" :is/tuple [1 nil] " + values(0) + "}]");
       awaitIndexed(varve);
     }
-    try (Connection varve = open(parent, 300)) {
+    try (Connection varve = open(parent, null, 300)) {
       // One run in which a value is common, and has so few holders at the end that it has eras.
       varve.transact(flags(100, true));
       varve.transact(flags(70, false));
@@ -87,8 +89,8 @@ class FixtureMaker {
 
     // The database is a restored one, so that its identity has a fork.
     Path database = dir.resolve("database");
-    Embedded.restore(dir.resolve("first"), database);
-    try (Connection varve = open(database, 40)) {
+    UUID identity = Embedded.restore(dir.resolve("first"), database).id();
+    try (Connection varve = open(database, identity, 40)) {
       varve.transact("[{:claim/number \"C-1\" :is/tuple [2 \"b\"] " + values(1) + "}]");
       for (int i = 0; varve.status().indexedT() < 14; i++) {
         note(varve, i);
@@ -96,7 +98,7 @@ class FixtureMaker {
     }
     Path fixture =
         Files.createDirectories(Fixture.ALL).resolve("%02d".formatted(Fixture.all().size() + 1));
-    try (Connection varve = open(database, Long.MAX_VALUE)) {
+    try (Connection varve = open(database, identity, Long.MAX_VALUE)) {
       varve.transact("[[:db/add :note/body :db/ident :note/text]]");
       // The writer stores the refusal of a key.
       TxRequest refused = TxRequest.of(List.of(Map.of("no/such", 1))).withKey("refused");
@@ -147,7 +149,7 @@ class FixtureMaker {
   }
 
   /** Opens it with tiny blocks and segments, flushing only at so many facts, and never merging. */
-  private static Connection open(Path database, long flushAfterFacts) {
+  private static Connection open(Path database, @Nullable UUID identity, long flushAfterFacts) {
     IndexerConfig tiny = IndexerConfig.tiny();
     IndexerConfig.Timing timing = tiny.timing();
     Tiering never = new Tiering(100, 1 << 20, 1 << 30);
@@ -172,6 +174,6 @@ class FixtureMaker {
             usual.transactorRuns(),
             usual.feed(),
             NodeConfig.defaults().relay()),
-        PeerConfig.defaults());
+        PeerConfig.defaults().withDatabase(identity));
   }
 }

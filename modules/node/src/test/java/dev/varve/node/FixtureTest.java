@@ -79,7 +79,7 @@ class FixtureTest {
     PublicKey newKey =
         PublicKey.parse(Files.readString(dir.resolve("db").resolve(KeyFiles.PUBLIC)));
     Export newer;
-    try (Connection varve = Embedded.open(dir.resolve("db"))) {
+    try (Connection varve = Fixture.openByName(dir.resolve("db"))) {
       varve.transact("[{:claim/number \"C-1\" :is/long 77}]");
       newer =
           varve.export(Basis.NEWEST, ExportRequest.history(old.entity()).since(old.checkpoint()));
@@ -99,7 +99,7 @@ class FixtureTest {
 
   private static void checkAnswers(Path fixture, Path database) throws IOException {
     long t = checkpoint(fixture).size();
-    try (Connection varve = Embedded.open(database)) {
+    try (Connection varve = Fixture.openByName(database)) {
       assertThat(Fixture.answers(varve, t))
           .isEqualTo(Files.readAllLines(fixture.resolve("answers.edn")));
       Set<ValueType> used = EnumSet.noneOf(ValueType.class);

@@ -3,17 +3,13 @@ package dev.varve.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.varve.api.Basis;
 import dev.varve.api.Connection;
-import dev.varve.api.Database;
 import dev.varve.api.HistoryRequest;
-import dev.varve.api.Sender;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,19 +40,19 @@ class RestoredIdsTest {
     for (int generation = 1; generation <= 3; generation++) {
       Path backup = dir.resolve("backup-" + generation);
       Fixture.backUp(parent, backup);
-      try (Connection varve = Embedded.open(parent)) {
+      try (Connection varve = Fixture.openByName(parent)) {
         lost.addAll(write(varve, "lost" + generation));
       }
       parent = dir.resolve(Integer.toString(generation));
       Embedded.restore(backup, parent);
       for (String round : List.of("a", "b")) {
-        try (Connection varve = Embedded.open(parent)) {
+        try (Connection varve = Fixture.openByName(parent)) {
           kept.addAll(write(varve, round + generation));
           check(varve, kept, lost);
         }
       }
     }
-    try (Connection varve = Embedded.open(parent)) {
+    try (Connection varve = Fixture.openByName(parent)) {
       assertThat(
               varve
                   .db()
@@ -83,7 +79,7 @@ class RestoredIdsTest {
     for (int generation = 1; generation <= 5; generation++) {
       Path backup = dir.resolve("backup-" + generation);
       Fixture.backUp(parent, backup);
-      try (Connection varve = Embedded.open(parent)) {
+      try (Connection varve = Fixture.openByName(parent)) {
         Map<String, Long> lost =
             varve
                 .transact("[{:db/id \"c\" :claim/number \"C\"} {:db/id \"i\" :db/ident :x/y}]")
@@ -107,7 +103,7 @@ class RestoredIdsTest {
     List<Long> next = new ArrayList<>();
     List<Long> kept = new ArrayList<>();
     for (String round : List.of("a", "b")) {
-      try (Connection varve = Embedded.open(dir.resolve("db"))) {
+      try (Connection varve = Fixture.openByName(dir.resolve("db"))) {
         if (kept.isEmpty()) {
           long note = (Long) varve.db().query("[:find (max ?n) . :where [_ :claim/notes ?n]]");
           long claim = (Long) varve.db().query("[:find (max ?c) . :where [?c :claim/number]]");
@@ -135,33 +131,13 @@ class RestoredIdsTest {
     assertThat(kept).doesNotHaveDuplicates();
   }
 
-  @Test
-  void noIdNeedsTheIdentityIfTheParentIsKnownToHaveLostNothing() throws IOException {
-    try (Connection varve = Embedded.open(dir.resolve("old"))) {
-      varve.transact(SCHEMA);
-    }
-    Fixture.backUp(dir.resolve("old"), dir.resolve("backup"));
-    Embedded.restore(dir.resolve("backup"), dir.resolve("moved"), 1);
-    try (Connection varve = Embedded.open(dir.resolve("moved"))) {
-      List<Long> ids = write(varve, "moved");
-      assertThat(varve.db().pullMany("[*]", ids)).doesNotContainNull();
-    }
-  }
-
   private static void check(Connection varve, List<Long> kept, List<Long> lost) {
     assertThat(kept).doesNotHaveDuplicates().doesNotContainAnyElementsOf(lost);
-    Database own = varve.db(Basis.NEWEST.of(varve.info().id()));
-    assertThat(own.pullMany("[*]", kept)).doesNotContainNull();
-    assertThat(own.pullMany("[*]", lost)).containsOnlyNulls();
+    assertThat(varve.db().pullMany("[*]", kept)).doesNotContainNull();
     assertThat(varve.db().pullMany("[*]", lost)).containsOnlyNulls();
     for (long e : lost) {
       TxRequest write = TxRequest.of(List.of(List.of("db/add", e, "db/doc", "x")));
-      Sender sender = new Sender(null, null, varve.info().id(), Duration.ZERO);
-      assertThatThrownBy(() -> varve.transactFor(sender, write, Duration.ofMinutes(1)).join())
-          .hasMessageContaining("has never existed");
-      assertThatThrownBy(() -> varve.transact(write))
-          .hasMessageContaining(
-              Ids.isOrdinary(e) ? "has never existed" : "may be one that was lost");
+      assertThatThrownBy(() -> varve.transact(write)).hasMessageContaining("has never existed");
     }
     List<Long> named = kept.stream().filter(Ids::isOrdinary).toList();
     varve.transact(named.stream().map(e -> List.of("db/retract", e, "db/doc")).toList());

@@ -30,7 +30,7 @@ class RestoredImportTest {
     assertThatThrownBy(() -> Embedded.open(dir.resolve("db"), early))
         .hasMessageContaining("a clock that is not behind its restore");
     for (long t = 1; t <= 2; t++) {
-      try (Connection varve = Embedded.open(dir.resolve("db"))) {
+      try (Connection varve = Fixture.openByName(dir.resolve("db"))) {
         Instant before = Instant.now();
         TxResult saved = varve.transact("[{:db/doc \"today\"}]");
         assertThat(saved.instant()).isAfter(before.minus(Duration.ofHours(1)));

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * peer's basis is waited for, never clamped. A transaction is given by its number or its entity.
  *
  * @param sync whether to cover everything that was acknowledged before the call
- * @param database the identity that the caller's numbers come from. Without it, a restored database
- *     refuses those that its parent may have given to other transactions
+ * @param database the identity that the caller's numbers come from. Without it, that in the
+ *     connection's settings counts
  */
 public record Basis(
     @Nullable Long asOfT,

@@ -15,15 +15,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * A peer: one application's link to one database, with its caches. Thread-safe, and meant to live
  * as long as the application. Failures are {@link dev.varve.model.VarveException}s.
+ *
+ * <p>After a restore or a recovery, a call fails with {@code LOST_HISTORY} unless it or the
+ * connection's settings name the database, or it only reads as of the earliest fork or before.
  */
 public interface Connection extends AutoCloseable {
   /** Returns the identity of the database. */
   DatabaseInfo info();
 
-  /** Returns a number that this connection has given, such as a write's, in the form to keep. */
-  default Bookmark bookmark(long t) {
-    return new Bookmark(info().id(), t);
-  }
+  /**
+   * Returns a number that this connection has given, such as a write's, in the form to keep.
+   *
+   * @throws dev.varve.model.VarveException {@code LOST_HISTORY} if it lies past a fork, and this
+   *     connection has not named the database
+   */
+  Bookmark bookmark(long t);
 
   /**
    * Returns the database at this peer's newest basis, which includes this connection's acknowledged
@@ -129,9 +135,7 @@ public interface Connection extends AutoCloseable {
    */
   Subscription subscribe(Bookmark after, Consumer<Transaction> listener);
 
-  /**
-   * As {@link #subscribe(Bookmark, Consumer)}. After a restore, a number past the fork is refused.
-   */
+  /** As {@link #subscribe(Bookmark, Consumer)}, with a number of this connection's database. */
   Subscription subscribe(long afterT, Consumer<Transaction> listener);
 
   /** Returns the signed checkpoint of the log up to a basis. It needs an indexer, active or not. */

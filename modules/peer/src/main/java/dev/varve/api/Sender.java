@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param client whom this process authenticated, recorded as part of the author
  * @param adminToken the secret of a token with the admin role, to change existing attributes
- * @param database the one that the request's transaction numbers come from, if that is known
+ * @param database the one that the request's ids and numbers come from. Without it, that in the
+ *     connection's settings counts
  * @param age how long ago the client may have sent it. If its key was refused since, it fails as
  *     {@code UNAVAILABLE}
  * @param attempt the client's count, if the request came by a way that may deliver it late or

@@ -4,7 +4,6 @@ import dev.varve.api.Basis;
 import dev.varve.db.Db;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
-import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
@@ -13,11 +12,11 @@ import dev.varve.model.Position;
 import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
-import dev.varve.storage.RefReader;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Waits until a peer may answer at a basis, and refuses the bases that a restore has lost. */
 final class Bases {
@@ -30,12 +29,13 @@ final class Bases {
   private final WriterClient writer;
   private final AtomicLong ownT = new AtomicLong();
 
-  Bases(Host host, DatabaseInfo database, RefReader refs, Following follower, WriterClient writer) {
-    this.numbering =
-        new Numbering(
-            database,
-            () -> TimeLimit.usual(host).read(() -> host.await(ParentEnd.peek(refs))),
-            () -> follower.view().db().schema());
+  Bases(
+      Host host,
+      DatabaseInfo database,
+      Numbering numbering,
+      Following follower,
+      WriterClient writer) {
+    this.numbering = numbering;
     this.host = host;
     this.database = database;
     this.follower = follower;
@@ -49,7 +49,6 @@ final class Bases {
 
   /** Returns a view that has reached everything the basis asks for. It is not cut yet. */
   Follower.View reach(Basis basis) {
-    checkIdentity(basis);
     long t =
         Math.max(
             basis.minT(),
@@ -98,7 +97,7 @@ final class Bases {
    * end, it has this peer's own writes.
    */
   Follower.View reachLog(long afterT, long lastT) {
-    Basis basis = Basis.NEWEST.of(database.id()).raisedTo(afterT);
+    Basis basis = Basis.NEWEST.raisedTo(afterT);
     return reach(Ids.isPossible(lastT) ? basis.asOf(Math.max(lastT, 0)) : basis);
   }
 
@@ -148,19 +147,18 @@ final class Bases {
             + (held.live() ? "" : " while the database is importing"));
   }
 
-  private void checkIdentity(Basis basis) {
-    UUID given = basis.database();
-    numbering.checked(basis.minT(), given);
-    numbering.checked(basis.asOfT() == null ? 0 : basis.asOfT(), given);
-    if (given == null || given.equals(database.id())) {
-      return;
-    }
-    DatabaseInfo.Fork fork = numbering.forkFrom(given);
-    boolean byDate =
-        basis.asOfInstant() != null
-            && Instants.toMicros(basis.asOfInstant()) <= fork.settledMicros();
-    if (basis.asOfT() == null && !byDate) {
-      throw numbering.lostPast(fork);
+  /**
+   * Refuses a basis that the named database does not share with this one, before any wait for it.
+   * The newest value needs no name until it is read, since it may yet be cut at an earlier moment.
+   */
+  void checkShared(Basis basis, @Nullable UUID named) {
+    numbering.checked(basis.minT(), named);
+    if (basis.asOfT() != null) {
+      numbering.checked(basis.asOfT(), named);
+    } else if (basis.asOfInstant() != null) {
+      numbering.checkDate(basis.asOfInstant(), named);
+    } else if (named != null) {
+      numbering.requireOwn(named);
     }
   }
 

@@ -3,42 +3,27 @@ package dev.varve.peer;
 import dev.varve.api.Bookmark;
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
-import dev.varve.api.Query;
-import dev.varve.index.root.ParentEnd;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
-import dev.varve.model.Schema;
+import dev.varve.model.Instants;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
-import dev.varve.model.text.Edn;
-import dev.varve.query.Datalog;
-import dev.varve.query.GivenNumbers;
-import dev.varve.query.Watch;
-import dev.varve.tx.Doubt;
-import dev.varve.tx.NamedIds;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
+import java.time.Instant;
 import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
 import java.util.UUID;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a caller's transaction number unless it surely means the transaction that has it here.
- * After a restore, the numbers past the fork were given twice: by the parent, and by this database.
- * So may the ids of entities that were created with an ident since.
+ * Decides how much of the history a request may touch, from the database that it names. Past a
+ * fork, transaction numbers and entity ids may have been given twice: by an ancestor, and by this
+ * database. So only a request that names this one may write, or read past a fork. One that names
+ * none counts as the first ancestor's.
+ *
+ * <p>What a request holds plays no part, since any number in it may be an id or an amount.
  */
 public final class Numbering {
-  /** A number further than this past a fork is a value of the caller's, and no transaction. */
-  private static final long MOST_LOST = 1L << 34;
-
   private record Checked(ImportItem item, UnaryOperator<TxRequest> check) implements ImportItem {
     @Override
     public TxRequest request() {
@@ -57,42 +42,58 @@ public final class Numbering {
   }
 
   private final DatabaseInfo database;
-  private final LongSupplier fetchParentEnd;
-  private final Supplier<Schema> schema;
-  private volatile long parentEnd = ParentEnd.UNKNOWN;
-  private volatile boolean hasFetchedParentEnd;
+  private final @Nullable UUID configured;
 
   /**
-   * Takes ways to read the {@link ParentEnd} and the newest schema, which only a restored database
-   * uses.
+   * Takes the identity in the application's settings, if it has one, and refuses any but this
+   * database's.
    */
-  public Numbering(DatabaseInfo database, LongSupplier fetchParentEnd, Supplier<Schema> schema) {
-    this.schema = schema;
+  public Numbering(DatabaseInfo database, @Nullable UUID configured) {
     this.database = database;
-    this.fetchParentEnd = fetchParentEnd;
+    this.configured = configured;
+    if (configured != null) {
+      requireOwn(configured);
+    }
   }
 
-  Bookmark bookmark(long t) {
+  /** Returns the database that a call names: the one that it gives, or else the configured one. */
+  @Nullable UUID named(@Nullable UUID given) {
+    return given != null ? given : configured;
+  }
+
+  /** Returns the newest identity that a caller has shown that it knows, in a call or a setting. */
+  @Nullable UUID known(@Nullable UUID given) {
+    return configured != null ? configured : given;
+  }
+
+  /**
+   * Returns the identity for a caller's bookmarks. A bookmark names a database when it comes back,
+   * so it never holds a newer one than the caller knows.
+   */
+  UUID forBookmarks(@Nullable UUID given) {
+    DatabaseInfo.Fork fork = forkFrom(known(given));
+    return fork == null ? database.id() : fork.parent();
+  }
+
+  /** Returns a number of this database's, for the peer's own use. */
+  Bookmark own(long t) {
     return new Bookmark(database.id(), t);
   }
 
-  /**
-   * Returns the number of a transaction that a caller gave by its number or its entity.
-   *
-   * @param from the database that the caller has it from, if the caller said
-   */
-  long checked(long transaction, @Nullable UUID from) {
+  /** Refuses a write, or a read with no end, unless it is meant for this database. */
+  public void requireOwn(@Nullable UUID named) {
+    DatabaseInfo.Fork fork = forkFrom(named);
+    if (fork != null) {
+      throw refusal(named, fork);
+    }
+  }
+
+  /** Returns the number of a transaction that a caller gave by its number or its entity. */
+  long checked(long transaction, @Nullable UUID named) {
     long t = Ids.number(transaction);
-    boolean possible = Ids.isPossible(t);
-    if (from == null) {
-      if (possible && !database.forks().isEmpty()) {
-        checkBare(t, database.forks().getFirst());
-      }
-    } else if (!from.equals(database.id())) {
-      DatabaseInfo.Fork fork = forkFrom(from);
-      if (possible && t > fork.t()) {
-        throw lostPast(fork);
-      }
+    DatabaseInfo.Fork fork = forkFrom(named);
+    if (fork != null && t > fork.t()) {
+      throw refusal(named, fork);
     }
     return t;
   }
@@ -101,17 +102,15 @@ public final class Numbering {
     return checked(bookmark.t(), bookmark.database());
   }
 
-  /** Refuses the size of a checkpoint that is not of this log, if a parent may have signed it. */
-  void checkForeign(long size) {
-    DatabaseInfo.Fork first = database.forks().getFirst();
-    if (size > first.t() && size <= parentEnd()) {
-      throw lostPast(first);
-    }
+  /** Returns a write as it is sent. */
+  TxRequest checked(TxRequest request, @Nullable UUID given) {
+    requireOwn(named(given));
+    return withoutBookmarks(request);
   }
 
-  /** Returns an import whose transactions are each checked as a write is, when they are made. */
-  public Import checked(Import job, @Nullable UUID from) {
-    checkOwn(from);
+  /** Returns an import as it is sent. */
+  Import checked(Import job) {
+    requireOwn(configured);
     Iterator<ImportItem> items =
         new Iterator<>() {
           @Override
@@ -121,176 +120,58 @@ public final class Numbering {
 
           @Override
           public ImportItem next() {
-            return new Checked(job.items().next(), request -> checked(request, from));
+            return new Checked(job.items().next(), Numbering.this::withoutBookmarks);
           }
         };
     return new Import(job.name(), items, job.from(), job.listener(), job.ordered());
   }
 
-  /** A write may hold entity ids, which mean nothing in another database, a parent included. */
-  private void checkOwn(@Nullable UUID from) {
-    if (from != null && !from.equals(database.id())) {
-      boolean parent = database.forkFrom(from) != null;
-      throw new VarveException(
-          parent ? ErrorCode.LOST_HISTORY : ErrorCode.INVALID,
-          "db: this is database "
-              + database.id()
-              + (parent ? ", restored from " : ", not ")
-              + from);
+  void checkDate(Instant date, @Nullable UUID named) {
+    DatabaseInfo.Fork fork = forkFrom(named);
+    if (fork != null && Instants.toMicros(date) > fork.settledMicros()) {
+      throw refusal(named, fork);
     }
   }
 
-  /** Checks the transactions that a write names, and returns it with bookmarks as numbers. */
-  TxRequest checked(TxRequest request, @Nullable UUID from) {
-    checkOwn(from);
-    checkNamed(from, true, ids -> ids.operations(request.data()));
-    return withDoubt(withCheckedTransactions(request, from), from);
+  /** Checks the bookmarks in a request's guards, and puts their numbers in their place. */
+  TxRequest withoutBookmarks(TxRequest request) {
+    return request.withEachUnchangedSince(
+        given -> given instanceof Bookmark bookmark ? (Object) checked(bookmark) : given);
   }
 
-  /** As for a write, but a speculation is a read, and may start from an ancestor's past. */
-  TxRequest checkedSpeculation(TxRequest request, @Nullable UUID from) {
-    checkNamed(from, ids -> ids.operations(request.data()));
-    return withDoubt(withCheckedTransactions(request, from), from);
-  }
-
-  /** Leaves the arguments of functions to be checked where they run. */
-  private TxRequest withDoubt(TxRequest request, @Nullable UUID from) {
-    if (from != null || database.forks().isEmpty() || !Doubt.concerns(request)) {
-      return request;
-    }
-    // An end that is unknown errs towards refusing, and is not worth a read for every write.
-    long end = hasFetchedParentEnd ? parentEnd : parentEnd();
-    long forkT = database.forks().getFirst().t();
-    return end > forkT ? new Doubt(forkT, end).on(request) : request;
-  }
-
-  private TxRequest withCheckedTransactions(TxRequest request, @Nullable UUID from) {
-    checkEntities(request.data(), from);
-    return request.withEachUnchangedSince(given ->
-        switch (given) {
-          case Bookmark bookmark -> checked(bookmark);
-          case Number number -> {
-            checked(number.longValue(), from);
-            yield number;
-          }
-          default -> given;
-        });
-  }
-
-  /** Checks an entity that a read starts from. */
-  void checkEntity(@Nullable Object given, @Nullable UUID from) {
-    checkEntities(given, from);
-    checkNamed(from, ids -> ids.entity(given));
-  }
-
-  /** Checks the ids of entities with idents that a search finds in a read's request. */
-  void checkNamed(@Nullable UUID from, Consumer<NamedIds> search) {
-    checkNamed(from, false, search);
-  }
-
-  /** With an ancestor's identity a call reaches only the past that both share. */
-  private void checkNamed(@Nullable UUID from, boolean writing, Consumer<NamedIds> search) {
-    if (from != null || database.forks().isEmpty()) {
-      return;
-    }
-    long forkT = database.forks().getFirst().t();
-    search.accept(
-        new NamedIds(
-            schema.get(), forkT, writing, e -> new Doubt(forkT, parentEnd()).checkNamed(e)));
-  }
-
-  /** Checks the transactions that a caller's data names by their entities. */
-  void checkEntities(@Nullable Object given, @Nullable UUID from) {
-    if (database.forks().isEmpty() || database.id().equals(from)) {
-      return;
-    }
-    switch (given) {
-      case Number number -> {
-        long e = number.longValue();
-        if (Ids.isTransaction(e) && Ids.t(e) - database.forks().getFirst().t() < MOST_LOST) {
-          checked(e, from);
-        }
-      }
-      case Collection<?> items -> items.forEach(item -> checkEntities(item, from));
-      case Object[] items -> checkEntities(Arrays.asList(items), from);
-      case Map<?, ?> map -> checkEntities(List.of(map.keySet(), map.values()), from);
-      case null, default -> {}
-    }
-  }
-
-  /** As {@link #checkEntities}, for a range that leaves out its end. */
-  void checkRange(@Nullable Object start, @Nullable Object end, @Nullable UUID from) {
-    checkEntities(start, from);
-    checkEntities(end instanceof Number after ? Long.valueOf(after.longValue() - 1) : end, from);
-  }
-
-  /**
-   * As {@link #checkEntities}, for a query and its rules, which may be text, and for the numbers
-   * that it takes for transactions. Returns a watch that checks those which it computes.
-   */
-  Watch checkQuery(Query query, @Nullable UUID from) {
-    if (database.forks().isEmpty() || database.id().equals(from)) {
-      return Watch.NONE;
-    }
-    List<String> inputs = Datalog.readInputs(query.query());
-    List<@Nullable Object> arguments = new ArrayList<>(query.args());
-    if (arguments.size() < inputs.size() && inputs.contains("$")) {
-      arguments.add(Math.min(inputs.indexOf("$"), arguments.size()), null);
-    }
-    if (arguments.size() != inputs.size()) {
-      return Watch.NONE; // Running it says so.
-    }
-    GivenNumbers given = GivenNumbers.in(query.query(), arguments);
-    checkEntities(given.transactions(), from);
-    checkNamed(from, ids -> given.entities(ids.schema()).forEach(ids::possible));
-    checkEntities(arguments, from);
-    checkEntities(read(query.query()), from);
-    if (inputs.contains("%")) {
-      checkEntities(read(arguments.get(inputs.indexOf("%"))), from);
-    }
-    return given.watch(
-        schema.get(),
-        value -> checkEntities(value, from),
-        value -> checkNamed(from, ids -> ids.possible(value)));
-  }
-
-  private static @Nullable Object read(@Nullable Object textOrData) {
-    return textOrData instanceof String edn ? Edn.parseAll(edn) : textOrData;
-  }
-
-  /** Returns where this history left an ancestor's, and refuses any other database. */
-  DatabaseInfo.Fork forkFrom(UUID ancestor) {
-    DatabaseInfo.Fork fork = database.forkFrom(ancestor);
-    if (fork == null) {
-      throw VarveException.invalid(
-          "the request is for database " + ancestor + ", and this is " + database.id());
-    }
-    return fork;
-  }
-
-  VarveException lostPast(DatabaseInfo.Fork fork) {
-    return new VarveException(
-        ErrorCode.LOST_HISTORY,
-        "database %s was restored as %s, which shares its history only up to transaction %d"
-            .formatted(fork.parent(), database.id(), fork.t()));
-  }
-
-  /** A cursor holds a basis, so a restored database signs its own with its identity. */
+  /** A cursor holds a basis, so a forked database signs its own with its identity. */
   String cursor(String bare) {
     return database.forks().isEmpty() ? bare : bare + "@" + database.id();
   }
 
-  private long parentEnd() {
-    if (parentEnd == ParentEnd.UNKNOWN) {
-      parentEnd = fetchParentEnd.getAsLong();
-      hasFetchedParentEnd = true;
+  /** Returns where this history left the named one, or null if they are the same. */
+  private DatabaseInfo.@Nullable Fork forkFrom(@Nullable UUID named) {
+    if (named == null) {
+      return database.forks().isEmpty() ? null : database.forks().getFirst();
     }
-    return parentEnd;
+    if (named.equals(database.id())) {
+      return null;
+    }
+    DatabaseInfo.Fork fork = database.forkFrom(named);
+    if (fork == null) {
+      throw VarveException.invalid(
+          "db: the request is for database " + named + ", and this is " + database.id());
+    }
+    return fork;
   }
 
-  private void checkBare(long t, DatabaseInfo.Fork first) {
-    if (t > first.t()) {
-      new Doubt(first.t(), parentEnd()).checkTransaction(t);
-    }
+  private VarveException refusal(@Nullable UUID named, DatabaseInfo.Fork fork) {
+    String cause =
+        named == null
+            ? "this database was restored or recovered, so a request must name it, unless it only reads as of transaction %d or earlier"
+                .formatted(fork.t())
+            : "database %s was restored or recovered as this one, which shares its history only up to transaction %d"
+                .formatted(named, fork.t());
+    return new VarveException(
+        ErrorCode.LOST_HISTORY,
+        cause
+            + ". Discard the ids and numbers that the old database gave after that. Then name database "
+            + database.id()
+            + ": with \"db\" over HTTP, with --db or VARVE_DB for a command, or in Varve.connect or Embedded.open");
   }
 }

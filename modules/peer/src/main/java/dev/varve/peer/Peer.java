@@ -79,6 +79,7 @@ public final class Peer implements Connection {
   private final Following follower;
   private final Freshness freshness;
   private final WriterClient writer;
+  private final Numbering numbering;
   private final Bases bases;
   private final PeerDatabase.Shared shared;
   private final Runnable onClose;
@@ -108,10 +109,16 @@ public final class Peer implements Connection {
         throw e;
       }
     }
+    try {
+      this.numbering = new Numbering(info, config.database());
+    } catch (VarveException e) {
+      follower.close();
+      throw e;
+    }
     this.freshness = Freshness.start(host, tail, follower::position);
     this.writer = new WriterClient(host, cluster, this::acknowledged);
     this.exports = new Exports(host, cluster, stored);
-    this.bases = new Bases(host, info, tail, follower, writer);
+    this.bases = new Bases(host, info, numbering, follower, writer);
     this.shared =
         new PeerDatabase.Shared(
             host,
@@ -154,6 +161,11 @@ public final class Peer implements Connection {
   }
 
   @Override
+  public Bookmark bookmark(long t) {
+    return new Bookmark(numbering.forBookmarks(null), numbering.checked(t, numbering.named(null)));
+  }
+
+  @Override
   public Database db() {
     return db(Basis.NEWEST);
   }
@@ -161,8 +173,9 @@ public final class Peer implements Connection {
   @Override
   public Database db(Basis basis) {
     requireOpen();
-    Database reached =
-        PeerDatabase.of(shared.withNumbersFrom(basis.database()), bases.reach(basis));
+    UUID named = numbering.named(basis.database());
+    bases.checkShared(basis, named);
+    Database reached = PeerDatabase.of(shared.withNumbersFrom(named), bases.reach(basis));
     if (basis.asOfT() != null) {
       return reached.asOf(basis.asOfT());
     }
@@ -173,13 +186,13 @@ public final class Peer implements Connection {
   public CompletableFuture<TxResult> transactFor(
       Sender sender, TxRequest request, Duration timeout) {
     requireOpen();
-    return writer.transactFor(sender, bases.numbering.checked(request, sender.database()), timeout);
+    return writer.transactFor(sender, numbering.checked(request, sender.database()), timeout);
   }
 
   @Override
   public TxResult transact(TxRequest request) {
     requireOpen();
-    return writer.transactAndWait(bases.numbering.checked(request, null), Basis.DEFAULT_TIMEOUT);
+    return writer.transactAndWait(numbering.checked(request, null), Basis.DEFAULT_TIMEOUT);
   }
 
   @Override
@@ -194,9 +207,8 @@ public final class Peer implements Connection {
   public Import.Progress importAll(Import job) {
     requireOpen();
     Import heard =
-        bases
-            .numbering
-            .checked(job, null)
+        numbering
+            .checked(job)
             .withListener(progress -> {
               bases.acknowledged(progress.t());
               job.listener().accept(progress);
@@ -210,15 +222,17 @@ public final class Peer implements Connection {
   @Override
   public Iterable<Transaction> log(@Nullable UUID database, long fromT, long toT) {
     requireOpen();
-    long afterT = bases.numbering.checked(Math.max(Ids.number(fromT), 1) - 1, database);
-    long lastT = bases.numbering.checked(toT, database);
+    UUID named = numbering.named(database);
+    long afterT = numbering.checked(Math.max(Ids.number(fromT), 1) - 1, named);
+    // A reader that knows of a fork may go on from a place before it.
+    long lastT = numbering.checked(toT, toT == Long.MAX_VALUE ? numbering.known(database) : named);
     Db newest = bases.reachLog(afterT, lastT).db();
     return () ->
         new LogIterator(
             host,
             stored,
             logFetches,
-            info.id(),
+            numbering.forBookmarks(database),
             newest.schema(),
             afterT,
             Math.min(lastT, newest.t()));
@@ -232,13 +246,15 @@ public final class Peer implements Connection {
 
   @Override
   public Subscription subscribe(long afterT, Consumer<Transaction> listener) {
-    return subscribe(bookmark(bases.numbering.checked(Math.max(afterT, 0), null)), listener);
+    numbering.requireOwn(numbering.named(null));
+    return subscribe(bookmark(Math.max(afterT, 0)), listener);
   }
 
   @Override
   public Subscription subscribe(Bookmark after, Consumer<Transaction> listener) {
     requireOpen();
-    return new LogSubscription(host, this, follower, bases.numbering.checked(after), listener);
+    numbering.requireOwn(numbering.known(after.database()));
+    return new LogSubscription(host, this, follower, numbering.checked(after), listener);
   }
 
   @Override
@@ -252,36 +268,31 @@ public final class Peer implements Connection {
   }
 
   private Export gather(Basis basis, ExportRequest request) {
-    bases.numbering.checkEntity(request.entity(), basis.database());
-    request.transactions().forEach(t -> bases.numbering.checked(t, basis.database()));
-    long named = Objects.requireNonNullElse(request.since(), 0L);
+    long highest = Objects.requireNonNullElse(request.since(), 0L);
     for (long t : request.transactions()) {
-      named = Math.max(named, t);
+      highest = Math.max(highest, t);
     }
+    numbering.checked(highest, numbering.named(basis.database()));
     // An auditor is told that the log is too short only if it is, and not if this peer lags.
     boolean isCut = basis.asOfT() != null || basis.asOfInstant() != null;
-    long t = db(isCut || named <= follower.position().t() ? basis : basis.synced()).t();
-    checkSince(basis, request, t, isCut);
+    long t = db(isCut || highest <= follower.position().t() ? basis : basis.synced()).t();
+    checkSince(request, t);
     return exports.export(follower.view().db().asOf(t), request);
   }
 
-  /** A checkpoint's size is a number like any other, unless its hash shows it to be of this log. */
-  private void checkSince(Basis basis, ExportRequest request, long t, boolean isCut) {
+  /** Refuses a checkpoint from past a fork whose hash shows it to be of another history. */
+  private void checkSince(ExportRequest request, long t) {
     Long since = request.since();
     Hash root = request.sinceRoot();
-    if (since == null || since < 0) {
+    if (since == null || root == null || info.forks().isEmpty()) {
       return;
     }
-    boolean needsNoIdentity = false;
-    if (root != null && !info().forks().isEmpty()) {
-      // Past a cut, the size is refused as too large, whoever's it is.
-      needsNoIdentity = since > t ? isCut : root.equals(exports.root(since));
-      if (!needsNoIdentity && since <= t) {
-        bases.numbering.checkForeign(since);
-      }
-    }
-    if (!needsNoIdentity || basis.database() != null) {
-      bases.numbering.checked(since, basis.database());
+    long forkT = info.forks().getFirst().t();
+    if (since > forkT && since <= t && !root.equals(exports.root(since))) {
+      throw new VarveException(
+          ErrorCode.LOST_HISTORY,
+          "the checkpoint of %d transactions is not of this history, which was restored or recovered at transaction %d"
+              .formatted(since, forkT));
     }
   }
 

@@ -33,7 +33,6 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.query.Datalog;
 import dev.varve.query.Source;
-import dev.varve.query.Watch;
 import dev.varve.runtime.Host;
 import dev.varve.tx.EncodedRequest;
 import dev.varve.tx.KeyIsSaved;
@@ -41,7 +40,6 @@ import dev.varve.tx.TxRules;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -83,11 +81,7 @@ final class PeerDatabase implements Database {
    *
    * @param imagined its last transactions, which were not saved
    */
-  record Lineage(Bookmark end, List<Frame> imagined, long sinceT) {
-    long savedT() {
-      return end.t() - imagined.size();
-    }
-  }
+  record Lineage(Bookmark end, List<Frame> imagined, long sinceT) {}
 
   private static final long NOT_SINCE = -1;
 
@@ -134,12 +128,15 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(long t) {
-    return time.read(() -> cutAt(db().asOf(numbering().checked(t, shared.numbersFrom()))));
+    return time.read(() -> cutAt(unchecked().asOf(numbering().checked(t, shared.numbersFrom()))));
   }
 
   @Override
   public Database asOf(Bookmark bookmark) {
-    return cutAt(db().asOf(numbering().checked(bookmark)));
+    Cut earlier = new Cut(unchecked().asOf(numbering().checked(bookmark)));
+    Shared named =
+        shared.numbersFrom() == null ? shared.withNumbersFrom(bookmark.database()) : shared;
+    return new PeerDatabase(named, time, origin, earlier, sinceT, history);
   }
 
   @Override
@@ -148,22 +145,24 @@ final class PeerDatabase implements Database {
       throw VarveException.invalid(
           "a transaction that was not saved has no bookmark: its number would name a real one");
     }
-    return number();
+    return new Bookmark(numbering().forBookmarks(shared.numbersFrom()), t());
   }
 
   private Bookmark number() {
-    return numbering().bookmark(t());
+    return numbering().own(t());
   }
 
   @Override
   public Database asOf(Instant instant) {
     return time.read(() -> {
+      numbering().checkDate(instant, shared.numbersFrom());
       long micros = Instants.toMicros(instant);
       if (micros > origin.position().settledMicros()) {
         throw Bases.notReady(origin.position(), new Position(0, micros, false));
       }
       shared.bases().checkNotLost(instant, origin.db());
-      long savedT = lineage().savedT();
+      Db db = unchecked();
+      long savedT = db.t() - imagined(db).size();
       if (savedT < origin.db().t()) {
         long t = shared.host().await(origin.db().tAt(micros));
         if (t > savedT) {
@@ -172,7 +171,7 @@ final class PeerDatabase implements Database {
                   .formatted(Instants.format(instant), savedT, t));
         }
       }
-      return new PeerDatabase(shared, time, origin, new Cut(db(), micros), sinceT, history);
+      return new PeerDatabase(shared, time, origin, new Cut(db, micros), sinceT, history);
     });
   }
 
@@ -210,7 +209,7 @@ final class PeerDatabase implements Database {
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
     return time.read(() -> {
-      numbering().checkEntity(entity, shared.numbersFrom());
+      requireReadable();
       PullPattern parsed = shared.patterns().parse(pattern);
       List<Scan> lookups = cut.isKnown() ? List.of() : Lookups.scans(origin.db(), List.of(entity));
       long e = cut.db(shared.host(), lookups).resolve(entity);
@@ -260,7 +259,7 @@ final class PeerDatabase implements Database {
   @Override
   public List<@Nullable Map<Keyword, Object>> pullMany(Object pattern, List<?> entities) {
     return time.read(() -> {
-      entities.forEach(entity -> numbering().checkEntity(entity, shared.numbersFrom()));
+      requireReadable();
       PullPattern parsed = shared.patterns().parse(pattern);
       boolean prefetches = entities.size() > 1 || !cut.isKnown();
       List<Scan> lookups = prefetches ? Lookups.scans(origin.db(), entities) : List.of();
@@ -279,7 +278,6 @@ final class PeerDatabase implements Database {
   @Override
   public @Nullable Entity entity(Object entity) {
     return time.read(() -> {
-      numbering().checkEntity(entity, shared.numbersFrom());
       Db db = present("read an entity");
       long e = db.resolve(entity);
       return e == Ids.NONE || !db.exists(e) ? null : new PeerEntity(db, lineage(), time, e);
@@ -289,10 +287,6 @@ final class PeerDatabase implements Database {
   @Override
   public Iterable<Fact> datoms(Index index, Object... components) {
     return time.read(() -> {
-      numbering().checkEntities(Arrays.asList(components), shared.numbersFrom());
-      numbering()
-          .checkNamed(
-              shared.numbersFrom(), ids -> ids.components(index, Arrays.asList(components)));
       return facts(Scans.of(visible(), index, components));
     });
   }
@@ -300,8 +294,6 @@ final class PeerDatabase implements Database {
   @Override
   public Iterable<Fact> indexRange(Object attribute, @Nullable Object start, @Nullable Object end) {
     return time.read(() -> {
-      numbering().checkRange(start, end, shared.numbersFrom());
-      numbering().checkNamed(shared.numbersFrom(), ids -> ids.values(attribute, start, end));
       return facts(Scans.range(visible(), attribute, start, end));
     });
   }
@@ -309,8 +301,6 @@ final class PeerDatabase implements Database {
   @Override
   public HistoryRequest.Page history(HistoryRequest request) {
     return time.read(() -> {
-      numbering().checkEntity(request.entity(), shared.numbersFrom());
-      numbering().checkEntity(request.attribute(), shared.numbersFrom());
       long afterT = numbering().checked(request.fromT() - 1, shared.numbersFrom());
       if (request.cursor() == null) {
         reached(afterT);
@@ -326,7 +316,6 @@ final class PeerDatabase implements Database {
   @Override
   public List<Change> diff(Object entity, Database earlier) {
     return time.read(() -> {
-      numbering().checkEntity(entity, shared.numbersFrom());
       long fromT = numbering().checked(((PeerDatabase) earlier).number());
       if (fromT > t()) {
         throw VarveException.invalid(
@@ -344,26 +333,20 @@ final class PeerDatabase implements Database {
   @Override
   public QueryResult query(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .read(() -> {
-          Watch watch = numbering().checkQuery(query, shared.numbersFrom());
-          return Queries.run(shared.datalog(), this, query, watch);
-        });
+        .read(() -> Queries.run(shared.datalog(), this, query));
   }
 
   @Override
   public QueryResult stream(Query query) {
     return new TimeLimit(shared.host(), query.timeout())
-        .read(() -> {
-          Watch watch = numbering().checkQuery(query, shared.numbersFrom());
-          return Queries.stream(shared.datalog(), this, query, watch);
-        });
+        .read(() -> Queries.stream(shared.datalog(), this, query));
   }
 
   @Override
   public Speculation with(TxRequest request) {
     return time.read(() -> {
       Db db = db();
-      TxRequest checked = numbering().checkedSpeculation(request, shared.numbersFrom());
+      TxRequest checked = numbering().withoutBookmarks(request);
       try (Allowance allowance = db.allowance()) {
         Frame frame =
             shared
@@ -413,7 +396,7 @@ final class PeerDatabase implements Database {
     }
     Basis reaching =
         Basis.NEWEST
-            .atLeast(numbering().bookmark(t))
+            .atLeast(numbering().own(t))
             .within(Duration.ofNanos(Math.max(0, shared.host().timeLeftNs())));
     Db basis =
         (t <= db.t() || cursor.unsaved() ? db : of(shared, shared.bases().reach(reaching)).db())
@@ -463,10 +446,22 @@ final class PeerDatabase implements Database {
 
   @Override
   public String toString() {
-    return "database as of " + t();
+    return "database as of " + unchecked().t();
   }
 
   Db db() {
+    requireReadable();
+    return unchecked();
+  }
+
+  /** Any other value was checked as it was cut. */
+  private void requireReadable() {
+    if (cut.isNewest()) {
+      numbering().requireOwn(shared.numbersFrom());
+    }
+  }
+
+  private Db unchecked() {
     return cut.isKnown()
         ? cut.db(shared.host(), List.of())
         : time.read(() -> cut.db(shared.host(), List.of()));

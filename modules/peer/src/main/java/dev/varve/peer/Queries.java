@@ -5,7 +5,6 @@ import dev.varve.api.QueryResult;
 import dev.varve.model.VarveException;
 import dev.varve.query.Answer;
 import dev.varve.query.Datalog;
-import dev.varve.query.Watch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -24,34 +23,35 @@ final class Queries {
 
   private Queries() {}
 
-  static QueryResult run(Datalog datalog, PeerDatabase asked, Query query, Watch watch) {
+  static QueryResult run(Datalog datalog, PeerDatabase asked, Query query) {
     Cursor cursor = query.cursor() == null ? null : Cursor.parse(query.cursor(), PLACE, "a query");
     long skip = cursor == null ? 0 : Long.parseLong(cursor.place().group());
     PeerDatabase main = cursor == null ? asked : asked.at(cursor);
-
+    long t = main.t();
     Answer answer =
         datalog.run(
             query.query(),
             arguments(datalog, asked, cursor, query),
-            new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes(), watch));
+            new Datalog.Limits(skip, query.limit(), query.timeout(), query.maxBytes()));
     return new Result(
-        main.t(),
+        t,
         answer,
         answer.hasMore()
             ? main.numbering().cursor(Cursor.bare(main.db(), Long.toString(skip + answer.size())))
             : null);
   }
 
-  static QueryResult stream(Datalog datalog, PeerDatabase db, Query query, Watch watch) {
+  static QueryResult stream(Datalog datalog, PeerDatabase db, Query query) {
     if (query.cursor() != null) {
       throw VarveException.invalid("a streamed answer has no pages, so it takes no cursor");
     }
+    long t = db.t();
     Answer answer =
         datalog.stream(
             query.query(),
             arguments(datalog, db, null, query),
-            new Datalog.Limits(0, query.limit(), query.timeout(), query.maxBytes(), watch));
-    return new Result(db.t(), answer, null);
+            new Datalog.Limits(0, query.limit(), query.timeout(), query.maxBytes()));
+    return new Result(t, answer, null);
   }
 
   private static List<@Nullable Object> arguments(

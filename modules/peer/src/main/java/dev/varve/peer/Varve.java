@@ -12,6 +12,8 @@ import dev.varve.runtime.Revocations;
 import dev.varve.runtime.SystemHost;
 import dev.varve.storage.access.AccessWatch;
 import java.nio.file.Path;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Connects an application to a cluster. */
 public final class Varve {
@@ -19,9 +21,15 @@ public final class Varve {
 
   /** Connects to the cluster that {@code varve up} or {@code varve init} made in a directory. */
   public static Connection connect(Path clusterDirectory) {
+    return connect(clusterDirectory, (UUID) null);
+  }
+
+  /** As {@link #connect(Path)}, and {@linkplain PeerConfig#withDatabase names the database}. */
+  public static Connection connect(Path clusterDirectory, @Nullable UUID database) {
     return connect(
         clusterDirectory.resolve("cluster.json"),
-        clusterDirectory.resolve("credentials").resolve("peer.pem"));
+        clusterDirectory.resolve("credentials").resolve("peer.pem"),
+        PeerConfig.defaults().withDatabase(database));
   }
 
   /**
@@ -34,9 +42,11 @@ public final class Varve {
   /**
    * Connects, and returns once this peer can read. That needs one storage node with the log and the
    * segments' nodes, but no writer. The connection has one identity for life, so a recovery closes
-   * it: its calls then fail with lost-history, and the application must connect again.
+   * it: its calls then fail with lost-history, and the application must connect again and
+   * {@linkplain PeerConfig#withDatabase name} the new one.
    *
-   * @throws VarveException unavailable, if storage did not answer in time
+   * @throws VarveException unavailable, if storage did not answer in time. If the settings name
+   *     another database, lost-history for an ancestor of this one, and otherwise invalid
    */
   public static Connection connect(Path clusterFile, Path credentials, PeerConfig config) {
     Cluster cluster = ClusterFile.read(clusterFile);

@@ -139,20 +139,6 @@ final class CallStep implements Step {
       failures.accept(row, new VarveException(ErrorCode.INVALID, call.text() + ": " + cause, e));
       return;
     }
-    try {
-      Object value = Given.plain(result);
-      if (binding != null && value != null && !context.watch().equals(Watch.NONE)) {
-        context
-            .watch()
-            .check(
-                call.text(),
-                call.args().stream().<@Nullable Object>map(term -> term.in(row)).toList(),
-                value);
-      }
-    } catch (VarveException e) {
-      failures.accept(row, e);
-      return;
-    }
     pass(row, result, out);
   }
 

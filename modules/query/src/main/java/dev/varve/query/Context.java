@@ -8,8 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of a query is given: its named arguments, its budget and its clauses. */
-record Context(
-    Map<Symbol, Object> named, Budget budget, Steering steering, TypedBodies bodies, Watch watch) {
+record Context(Map<Symbol, Object> named, Budget budget, Steering steering, TypedBodies bodies) {
   Givers givers() {
     return bodies.givers();
   }

@@ -34,11 +34,7 @@ public final class Datalog {
    * @param skip rows to pass over, after the query's own {@code :offset}
    * @param rows the most rows, or fewer if the query has a lower {@code :limit}
    */
-  public record Limits(long skip, long rows, Duration timeout, long maxBytes, Watch watch) {
-    public Limits(long skip, long rows, Duration timeout, long maxBytes) {
-      this(skip, rows, timeout, maxBytes, Watch.NONE);
-    }
-  }
+  public record Limits(long skip, long rows, Duration timeout, long maxBytes) {}
 
   private record Text(String query, @Nullable String rules) {}
 
@@ -156,8 +152,7 @@ public final class Datalog {
 
   private Answer run(
       Program written, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
-    Context context =
-        new Context(arguments.named(), budget, steering, new TypedBodies(), limits.watch());
+    Context context = new Context(arguments.named(), budget, steering, new TypedBodies());
     Find find = written.find();
     Map<Term, List<Given>> given = arguments.values();
     Checks.run(context, written, given);

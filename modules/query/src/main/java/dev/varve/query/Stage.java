@@ -51,9 +51,7 @@ final class Stage implements Rows.Sink {
     }
 
     Plan forPart(Budget budget, Rows.Sink partEnd) {
-      Context own =
-          new Context(
-              context.named(), budget, context.steering(), context.bodies(), context.watch());
+      Context own = new Context(context.named(), budget, context.steering(), context.bodies());
       return new Plan(own, null, wanted, partEnd, false, null, Pulled.NOTHING, 0);
     }
 

@@ -251,8 +251,7 @@ final class Api {
     Moments moments = new Moments(peer.get(), request);
     Database db = moments.at(request.moment("asOf"));
     if (from instanceof Instant) {
-      // The number that a date comes to is this database's own.
-      db = db.since(peer.get().bookmark(moments.firstT(from) - 1));
+      db = db.since(moments.firstT(from) - 1);
     }
     HistoryRequest.Page page =
         db.history(

@@ -7,6 +7,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 
 /** The calls that say how nodes are doing. */
@@ -29,9 +30,19 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
         Access.READ,
         () ->
             new Reply()
-                .with("db", node.database())
+                .with("db", currentDatabase())
                 .with("nodes", node.survey().get().stream().map(Monitor::describe).toList())
                 .build());
+  }
+
+  /** A recovery changes the identity, and leaves the cluster file as it was. */
+  private UUID currentDatabase() {
+    try {
+      return peer.get().info().id();
+    } catch (VarveException _) {
+      // A peer that cannot open the database still reports on the nodes.
+      return node.database();
+    }
   }
 
   private Object health() {
@@ -45,6 +56,7 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
             .with("pid", ProcessHandle.current().pid());
     if (node.role() == Role.PEER) {
       requireCurrent(peer.get().status());
+      reply.with("currentDb", peer.get().info().id());
     }
     Figure.read(node.metrics(), reply);
     if (troubles.isEmpty()) {

@@ -1,15 +1,13 @@
 package dev.varve.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.varve.api.Basis;
 import dev.varve.api.Connection;
-import dev.varve.api.Import;
-import dev.varve.api.ImportItem;
+import dev.varve.api.Database;
 import dev.varve.db.Db;
 import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
-import dev.varve.model.TxRequest;
 import dev.varve.node.Embedded;
 import dev.varve.tx.TxFunction;
 import java.io.IOException;
@@ -22,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An entity that was given an ident after a fork may have an id that the parent gave too. */
 public class RestoredIdentsTest {
@@ -57,16 +54,11 @@ public class RestoredIdentsTest {
         case "scan" ->
             List.of(Map.of("x/rate", before.scan(Scan.refsTo(given, Scan.ANY)).next().t()));
         case "call" -> List.of(List.of("x/setRate", given, 4));
-        case "pick" -> {
-          long picked = before.resolve(List.of("x/key", given));
-          yield List.of(List.of("db/unchangedSince", picked, before.facts(picked).getFirst().t()));
-        }
-        case "undo" ->
+        default ->
             before.facts(own, before.attribute("db/doc").id()).stream()
                 .filter(fact -> fact.t() == given)
                 .map(fact -> List.of("db/retract", own, "db/doc", fact.v()))
                 .toList();
-        default -> List.of(List.of("db/unchangedSince", own, before.t()));
       };
     }
   }
@@ -78,11 +70,11 @@ public class RestoredIdentsTest {
   private static TestServer http;
   private static long code;
   private static long attribute;
+  private static long documented;
 
   @BeforeAll
   static void restoreAndName() throws IOException {
-    Embedded.restore(BACKUP, dir.resolve("db"));
-    varve = Embedded.open(dir.resolve("db"));
+    varve = Embedded.open(dir.resolve("db"), Embedded.restore(BACKUP, dir.resolve("db")).id());
     varve.transact(
         """
         [{:db/ident :x/key :db/valueType :long :db/cardinality :one :db/unique :identity}
@@ -99,6 +91,9 @@ public class RestoredIdentsTest {
     code = varve.db().schema().entity(Keyword.of("code/a"));
     attribute = varve.db().schema().entity(Keyword.of("x/rate"));
     varve.transact("[{:x/key %d :x/code :code/a :x/sole :code/a}]".formatted(code));
+    documented = varve.transact("[[:db/add :code/a :db/doc \"after the fork\"]]").t();
+    varve.close();
+    varve = Embedded.open(dir.resolve("db"));
     http = new TestServer(dir, varve, ServerConfig.defaults());
   }
 
@@ -152,93 +147,24 @@ public class RestoredIdentsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "pull 'entity': ':code/a', 'pattern': ['*']",
-        "pull 'entity': 128, 'pattern': ['*']",
-        "pull 'entity': ['x/key', #E], 'pattern': ['*']",
-        "datoms 'index': 'avet', 'components': ['x/key', #E]",
-        "query 'query': '[:find ?e :where [?e :x/rate ?r] [(< ?r #E)]]'",
-        "query 'query': '[:find ?e :in $ ?a ?v :where [?e ?a ?v]]', 'args': [':x/rate', #E]",
-        "query 'query': '[:find ?c :where [[:x/key #E] :x/code ?c]]'",
-        "query 'query': '[:find ?r :where [?e :x/key] [(get-else $ ?e :x/rate #E) ?r]]'",
-        "transact 'data': [['db/add', ':code/a', 'x/rate', #E], ['db/add', 128, 'db/doc', 'old']]",
-        "transact 'data': [{'x/sums': [#E, #A], 'x/code': ['x/key', #E], 'x/pairs': [#E, ':code/a']}]"
-      })
-  void aNameAnOlderIdOrAnEqualAmountDoesNot(String call) {
-    http.ok(path(call), body(call) + "}");
-  }
-
-  @Test
-  void aWriteNeedsItEvenIfThisPeerHasNotSeenTheEntityYet() {
-    assertThatThrownBy(() -> varve.transact(List.of(Map.of("x/code", code + 1))))
-        .hasMessageContaining("may be one that was lost");
-  }
-
-  @Test
-  void aFunctionTakesAnEqualAmountWithoutIt() {
-    http.ok("transact", "{'data': [['x/setRate', ':code/a', " + code + "]]}");
-  }
-
-  @Test
-  void aFunctionNeedsItForSuchAnId() {
-    String call = "{'key': 'rate', 'data': [['x/setRate', " + code + ", 2]]";
+  @ValueSource(strings = {"guard", "asOf", "undo"})
+  void soDoesANumberThatAFunctionUsesOrOnlyCompares(String use) {
+    long t = use.equals("undo") ? documented : own().t();
+    String call = "{'key': '%s', 'data': [['x/use', '%1$s', %2$d]]".formatted(use, t);
     assertThat(http.post("transact", call + "}").outcome()).isEqualTo("410 lost-history");
     http.ok("transact", call + ", 'db': '" + varve.info().id() + "'}");
-    long t = varve.db().t();
-    http.ok("transact", call + "}");
-    assertThat(varve.db().t()).isEqualTo(t);
   }
 
+  /** The fixture's own restore skipped no ids, and its notes were made after that. */
   @Test
-  void aFunctionNeedsItForANumberInAGuardOrInARead() {
-    for (String use : List.of("guard", "asOf")) {
-      String call = "{'data': [['x/use', '%s', %d]]".formatted(use, varve.db().t());
-      assertThat(http.post("transact", call + "}").outcome()).isEqualTo("410 lost-history");
-      http.ok("transact", call + ", 'db': '" + varve.info().id() + "'}");
-    }
-  }
-
-  @Test
-  @ExpectedToFail("W84: a lost number that a function only compares means the new one")
-  void aFunctionNeedsItForANumberThatItOnlyCompares() {
-    long t = varve.transact("[[:db/add :code/a :db/doc \"after the fork\"]]").t();
-    assertThat(http.post("transact", "{'data': [['x/use', 'undo', " + t + "]]}").outcome())
-        .isEqualTo("410 lost-history");
-  }
-
-  @Test
-  void aFunctionMayPickItsGuardByANumericKey() {
-    varve.transact(List.of(Map.of("x/key", varve.info().forks().getFirst().t())));
-    varve.transact("[{:x/key 77777}]");
-    http.ok("transact", "{'data': [['x/use', 'pick', 77777]]}");
-  }
-
-  @Test
-  void aFunctionMayUseNumbersOfItsOwn() {
-    http.ok("transact", "{'data': [['x/use', 'own', 1]]}");
-  }
-
-  @Test
-  void anImportedFunctionNeedsItToo() {
-    ImportItem item = () -> TxRequest.of(List.of(List.of("x/setRate", code, 2)));
-    assertThatThrownBy(() -> varve.importAll(Import.of("rates", List.of(item).iterator())))
-        .hasMessageContaining("may be one that was lost");
-  }
-
-  /** The fixture's own restore was by such a release, and its notes were made after that. */
-  @Test
-  @ExpectedToFail("C49: a restore by release 0.3.0 or earlier gave ordinary ids again")
-  void anOrdinaryIdThatAnOldRestoreGaveAgainNeedsItToo() {
-    Object note = varve.db().query("[:find (min ?n) . :where [_ :claim/notes ?n]]");
+  void soDoesAnOrdinaryIdThatAnOldRestoreGaveAgain() {
+    Object note = own().query("[:find (min ?n) . :where [_ :claim/notes ?n]]");
     assertThat(http.post("pull", "{'entity': " + note + ", 'pattern': ['*']}").outcome())
         .isEqualTo("410 lost-history");
   }
 
-  @Test
-  void soDoesEachOfManyThatArePulled() {
-    assertThatThrownBy(() -> varve.db().pullMany("[*]", List.of(1L, code)))
-        .hasMessageContaining("may be one that was lost");
+  private static Database own() {
+    return varve.db(Basis.NEWEST.of(varve.info().id()));
   }
 
   private static String path(String call) {

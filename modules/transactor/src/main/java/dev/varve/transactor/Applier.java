@@ -533,7 +533,6 @@ final class Applier implements AutoCloseable {
         || e.getCause() instanceof ClassNotFoundException
         || e.code() == ErrorCode.OVERLOADED
         || e.code() == ErrorCode.UNAUTHORIZED
-        || e.code() == ErrorCode.LOST_HISTORY
         || e.code() == ErrorCode.INTERNAL) {
       return e;
     }

@@ -3,7 +3,6 @@ package dev.varve.transactor;
 import dev.varve.db.Db;
 import dev.varve.db.LiveDb;
 import dev.varve.model.BuiltIns;
-import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Scan;
 import dev.varve.model.TxRequest;
@@ -234,8 +233,7 @@ final class Preparation {
    * long, would only hold up the serial stage, so that refuses the attempt.
    */
   static void failed(Attempt attempt, VarveException e) {
-    boolean isJudgement = TxRules.isVerdict(e) || e.code() == ErrorCode.LOST_HISTORY;
-    if (attempt.refusal == null && (!isJudgement || TxRules.isOverrun(e))) {
+    if (attempt.refusal == null && (!TxRules.isVerdict(e) || TxRules.isOverrun(e))) {
       attempt.refusal = e;
     }
   }

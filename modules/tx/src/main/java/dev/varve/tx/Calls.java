@@ -8,7 +8,6 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,6 @@ final class Calls {
   private final Extensions extensions;
   private final Minder minder;
   private volatile @Nullable Current current;
-  private volatile @Nullable DoubtedCall doubted;
   private volatile boolean stopped;
   private long returnedBytes;
 
@@ -41,18 +39,6 @@ final class Calls {
 
   @Nullable Current current() {
     return current;
-  }
-
-  /** Checks reads and results against a caller's arguments, from now on. */
-  void doubt(DoubtedCall call) {
-    doubted = call;
-  }
-
-  void checkResult(List<Object> operations) {
-    DoubtedCall call = doubted;
-    if (call != null) {
-      call.checkResult(operations);
-    }
   }
 
   /** Bounds what a plan holds, which is long before the size of its frame is known. */
@@ -119,9 +105,6 @@ final class Calls {
                 // It may call back into the extension, whose failures are not those of a read.
                 return InvocationHandler.invokeDefault(proxy, method, arguments);
               }
-              if (type == Db.class && arguments != null) {
-                checkRead(method.getName(), arguments);
-              }
               try {
                 return switch (method.invoke(target, arguments)) {
                   case Db other -> watched(other);
@@ -135,18 +118,6 @@ final class Calls {
                 throw thrown;
               }
             }));
-  }
-
-  private void checkRead(String method, @Nullable Object[] arguments) {
-    DoubtedCall call = doubted;
-    try {
-      if (call != null) {
-        call.checkRead(method, arguments);
-      }
-    } catch (VarveException e) {
-      trouble = trouble == null && isTrouble(e) ? e : trouble;
-      throw e;
-    }
   }
 
   private static boolean isTrouble(Throwable thrown) {

@@ -10,7 +10,6 @@ import dev.varve.model.VarveException;
 import dev.varve.model.codec.ByteWriter;
 import dev.varve.model.codec.Codec;
 import dev.varve.model.codec.ValueCodec;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
@@ -30,13 +29,10 @@ import org.jspecify.annotations.Nullable;
  * digest, and the ids that it allocates, do not depend on who sent it or in what order a map or a
  * set happened to iterate. It travels as bytes, so that network threads need not decode it.
  *
- * @param body the request without its key. A {@link Doubt} stands before it, after an empty
- *     request, so that a writer which does not know of doubts refuses it
+ * @param body the request without its key
  */
 public record EncodedRequest(@Nullable String key, byte[] body) {
   private static final Codec<TxRequest> CODEC = Codec.of(TxRequest.class);
-  private static final byte[] EMPTY = CODEC.encode(TxRequest.of(List.of()));
-  private static final int DOUBT_BYTES = EMPTY.length + 2 * Long.BYTES;
   private static final Comparator<Object> KEY_ORDER =
       Comparator.comparing(EncodedRequest::spelling).thenComparing(key -> key.getClass().getName());
 
@@ -47,7 +43,7 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
     checkText("the reason", request.reason(), Limits.REASON_LENGTH);
     List<Object> data = new ArrayList<>(request.data().size());
     int[] collections = {0};
-    for (Object operation : Doubt.operations(request)) {
+    for (Object operation : request.data()) {
       try {
         data.add(canonical(operation, 0, collections));
       } catch (VarveException e) {
@@ -56,22 +52,12 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
     }
     byte[] body = CODEC.encode(new TxRequest(data, null, request.user(), request.reason()));
     Limits.check("the size of the request in bytes", body.length, Limits.TRANSACTION_BYTES);
-    Doubt doubt = Doubt.of(request);
-    if (doubt != null) {
-      ByteBuffer doubted = ByteBuffer.allocate(DOUBT_BYTES + body.length).put(EMPTY);
-      body = doubted.putLong(doubt.forkT()).putLong(doubt.parentEnd()).put(body).array();
-    }
     return new EncodedRequest(request.key(), body);
   }
 
   public TxRequest decode() {
     try {
-      if (!isDoubted()) {
-        return CODEC.decode(body).withKey(key);
-      }
-      ByteBuffer doubt = ByteBuffer.wrap(body).position(EMPTY.length);
-      return new Doubt(doubt.getLong(), doubt.getLong())
-          .on(CODEC.decode(Arrays.copyOfRange(body, DOUBT_BYTES, body.length)).withKey(key));
+      return CODEC.decode(body).withKey(key);
     } catch (VarveException e) {
       throw new VarveException(
           ErrorCode.INVALID, "the request does not parse: " + e.getMessage(), e);
@@ -82,13 +68,7 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
    * Returns the digest of the data, user and reason, which the frame keeps to recognise a retry.
    */
   public long digest() {
-    int start = isDoubted() ? DOUBT_BYTES : 0;
-    return Hashing.xxh3_64().hashBytesToLong(body, start, body.length - start);
-  }
-
-  private boolean isDoubted() {
-    return body.length > DOUBT_BYTES
-        && Arrays.equals(body, 0, EMPTY.length, EMPTY, 0, EMPTY.length);
+    return Hashing.xxh3_64().hashBytesToLong(body);
   }
 
   private static void checkText(String what, @Nullable String text, int limit) {

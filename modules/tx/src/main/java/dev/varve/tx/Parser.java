@@ -43,7 +43,6 @@ final class Parser {
   private final @Nullable Calls minded;
   private final Plan plan;
   private final ValueReader reader;
-  private @Nullable Doubt doubt;
   private int callDepth;
   private int calls;
 
@@ -71,8 +70,7 @@ final class Parser {
   }
 
   void request(TxRequest request) {
-    doubt = Doubt.of(request);
-    operations(Doubt.operations(request), Place.DATA);
+    operations(request.data(), Place.DATA);
   }
 
   private void operations(List<?> data, Place parent) {
@@ -149,11 +147,7 @@ final class Parser {
     calls++;
     Limits.check(place + ": the depth of function calls", ++callDepth, Limits.CALL_DEPTH);
     Calls caller = Objects.requireNonNull(minded);
-    if (doubt != null && callDepth == 1) {
-      caller.doubt(new DoubtedCall(doubt, db.schema(), op));
-    }
     List<Object> result = caller.extensions().call(caller, db, op, place);
-    caller.checkResult(result);
     operations(result, place.reading());
     callDepth--;
   }
