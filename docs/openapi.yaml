@@ -338,7 +338,7 @@ components:
     T: { type: integer, format: int64, minimum: 0, description: A transaction number. }
     Instant: { type: string, format: date-time }
     Moment: { type: [integer, string], description: "A transaction's number or entity id, or an instant with an offset." }
-    Db: { type: string, format: uuid, description: The identity of the database. A restored or recovered one needs it with a number past its fork. }
+    Db: { type: string, format: uuid, description: The identity of the database. A restored or recovered one needs it in every write and in every read that ends after its earliest fork. }
     Entity: { type: [integer, string, array], description: "An id, an ident with its colon or a lookup ref." }
     Value: { description: Written as its attribute's type decides. }
     With: { type: array, description: Operations to apply first without saving them. }
@@ -647,6 +647,7 @@ components:
         name: { type: string }
         role: { enum: [storage, transactor, indexer, relay, peer] }
         db: { $ref: "#/components/schemas/Db" }
+        currentDb: { type: string, format: uuid, description: "On a peer, the identity that requests name. After a recovery it differs from db, which is the cluster file's." }
         pid: { type: integer, format: int64 }
         t: { $ref: "#/components/schemas/T" }
         indexedT: { $ref: "#/components/schemas/T" }

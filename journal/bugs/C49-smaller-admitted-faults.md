@@ -1,5 +1,4 @@
-# C49: smaller admitted faults, and failures that nobody has explained
-Status: open
+# C49: smaller admitted faults
 
 ## Found by
 
@@ -7,11 +6,11 @@ The project's own journal and manual admitted them, and a model that tested admi
 
 ## How it showed
 
-Each is a row below. Only the first is known to be open. Where a row says "not reproduced", the first sighting has no proved cause.
+Each is a row below. The sightings that have no proved cause are [listed apart](../unexplained-failures.md).
 
 | Fault | Now |
 | --- | --- |
-| A database that 0.3.0 or earlier restored has reused its parent's entity ids | Reproduced. Fixed for the ids that it has not given yet, and open for those that it has: [see below](#ids-that-an-early-restore-gave-again) |
+| A database that 0.3.0 or earlier restored has reused its parent's entity ids | Reproduced. Fixed for the ids that it has not given yet, and an assumption for those that it has: [see below](#ids-that-an-early-restore-gave-again) |
 | In an upgrade from 0.2.0, peers refuse exports until an indexer is upgraded | Dismissed, by reading: an indexer of 0.2.0 cannot sign a whole history, so a refusal is the only true answer. It ends with the upgrade's last step |
 | `member replace` can start a second process for a node that is just starting | Dismissed, by reading: the second process exits at the lock on the pid file, and the command goes on with the first. `CommandsTest.replacesALostStorageNode` runs it again once the first has that lock |
 | Mutually recursive rules that are asked backwards are `too-large` | Fixed, as C67 (`BackwardRecursionTest`) |
@@ -25,16 +24,8 @@ Each is a row below. Only the first is known to be open. Where a row says "not r
 | A diff of an unindexed giant can be refused | Reproduced and fixed, as C86. `UnindexedGiantTest` |
 | A killed relay's file can stay in `/dev/shm` | Dismissed, by reading: it is as the manual says. The file keeps its permissions, and the next relay, a peer that was reading it or `varve down` removes it. Peers must be able to open it by name |
 | 25 peers and a relay, all at their limits, need 32.9 GiB | True, by arithmetic. The manual's sizing was wrong and is corrected: 36 GiB, or `--cache 6g`. The default is unchanged, since a smaller cache would not hold the standard load's open claims |
-| Reads of 3 to 6 s beside a full storage disk, from C48 | Dismissed: not reproduced. With one of three disks full and writes going on, none of 1,640 reads failed, and the slowest took 0.18 s. Both sightings were on shared cores, where the clients stalled too |
-| A call had not returned after 80 s | Cannot be told, as no thread dump was taken. Both candidates are closed: the harness's client now has a limit, and since C7 every read in Java has one. Not seen again in `DeadlineTest` |
-| A saturated writer all but stopped for 6 s | Dismissed: not reproduced. A whole cluster at 5672bfd0 was saturated for two minutes on two cores, with 2,048 writes outstanding. All 108,576 were saved, and the longest gap between replies was 0.28 s. That is far below the rate at which it was seen, and its cause was never found |
-| Commits stopped four times for 0.12 to 0.44 s | Dismissed: it breaks no promise. That same run had 12 gaps of 0.12 to 0.28 s, and the writer logged slow requests that had waited to be prepared or for the log. Its machine was overloaded, so that does not explain those on four machines |
-| An export within the limit was `too-large` twice, and then passed | Dismissed: not reproduced. Two claims of 33 MB were each exported six times, straight after they were written, at 5672bfd0 and at 27db993, and all 24 were sent. C86 gave the same message for a large entity that was not indexed, and is the likely cause |
-| A write of 31 MB failed on a slow link, on a loaded machine | Dismissed: not reproduced. At 5672bfd0 the check `slow_link_reader` held on two cores beside six busy loops: the write was saved, and the far peer was past it in 19 s. C13 is the likely cause |
 | Simulated recoveries of 8 to 32 s | Reproduced, and dismissed: it is within the 30 s that the simulation allows. Of 304 recoveries in seeds 1 to 150, one took 8 to 16 s, in seed 14. Block reads that the storm had swallowed timed out for 3 s after it, and the writer had worked off its queue after 5 s. A flush waited until 8.5 s for swallowed puts, which is probably what the last write waited for. TCP would have resent them |
-| 130 MiB of a peer's resident memory | Dismissed: not reproduced, and peers stayed within 768 MiB with it. On two cores, after twelve exports of 33 MB, a peer at 5672bfd0 held 468 MiB. About 45 lay outside the JVM's accounts: 24 in the code of native libraries, and the rest in native allocations, of which a trim gave back 5 |
 | TLS `close_notify` drops the replies of writes that commit | Dismissed: it repeats (of 200 pipelined writes 158 were saved and 157 acknowledged, under TLS 1.2 and 1.3, and all 200 with a plain half-close), but TLS 1.2 requires it and BoringSSL's engine does the same in 1.3. The manual says not to send it early, and silence is an unknown outcome |
-| A writer with a heap of 1 GB ran out of memory just after a takeover, once | Not reproduced. Two transactors of 1 GB went through four pauses of the writer, under 200 clients that changed 200 claims of 2 MB or 6,000 notes, and neither ran out. Its cause was never traced, and may have been C1's |
 | A late attempt through a peer of 0.2.0 commits once 8,192 refusals have passed | Unchanged by W18's fix, which covers peers that send `attempt`. Such a peer shows no date |
 | A merge of large runs starts again at each change of indexer | Dismissed, by reading: it costs time and breaks no promise. indexer.md states it, the runs that it merges stay in use, and flushes do not wait for it |
 | A split query could keep a lane for good | Fixed |
@@ -46,10 +37,8 @@ Such a database has a fork and no ranges of ids. It went on giving ids that its 
 Now the first transactor to start draws the ranges, as a restore does, so no further id is given twice. `RestoredIdsTest.aDatabaseThatWasRestoredWithNoSkipGivesNoMoreIdsAgain` shows that.
 It costs what any restore's ranges do: new components of older entities go into a second family.
 
-No fix exists for an id that was given twice before then. One program has it from the parent and another from this database, and without `db` both send the same bytes. Any answer is wrong for the first,
-and any refusal stops the second. Nor can the refusal be narrowed: the backup cannot say which ids the parent gave after it, so every id from the fork to the upgrade is in doubt.
-To move those entities to new ids would change past answers and signed transactions. With `db` each program gets its right answer already.
-`RestoredIdentsTest.anOrdinaryIdThatAnOldRestoreGaveAgainNeedsItToo` is expected to fail.
+An id that was given twice before then is safe too, now that [a request must name a forked database](../forks.md). Without `db`, or with the parent's, it is `lost-history`:
+`RestoredIdentsTest.soDoesAnOrdinaryIdThatAnOldRestoreGaveAgain`. Sent with the new `db`, the parent's id names the new entity. No fix exists for that, and the promises state it as an assumption.
 
 ## Cause
 

@@ -1,5 +1,4 @@
 # W123: an id that another history gave beyond a restore's skip names another entity
-Status: open
 
 ## Found by
 
@@ -16,6 +15,10 @@ An id has 32 bits for its family and none for its database. A restore starts at 
 
 ## Fix
 
+A request that names no database reads only up to the earliest fork, where no history had given the id. One that names the other restore is `invalid`. [Naming a forked database](../forks.md) has the design, its cost, and the case that no fix can cover.
+
+## Before that
+
 None exists that keeps the ids' format and the manual. A restore has only the backup to go by, so whatever it skips, a parent may have gone further, and two restores differ only by chance.
 Once both histories have given an id, a program that has it from one and a program that has it from the other send the same bytes. Any answer is wrong for the first, and any refusal stops the second.
 
@@ -26,8 +29,8 @@ A parent could refuse to pass the skip, but it does not know which of its backup
 
 ## Cost
 
-None.
+After a fork, callers must name the database.
 
 ## Tests
 
-`BackupTest.anIdThatAnotherHistoryGaveFarBeyondTheBackupNamesNothing` is expected to fail.
+`BackupTest.anIdThatAnotherHistoryGaveFarBeyondTheBackupIsRefused`.

@@ -1,5 +1,4 @@
 # W127: a lost transaction number that a query computes from a stored one means the new one
-Status: open
 
 ## Found by
 
@@ -15,6 +14,10 @@ It answered with the author of the new transaction 4. The number 4 itself, or `(
 Only what a query computes from its caller's values alone is checked (W13, W119). A result that a stored value goes into counts as this history's.
 
 ## Fix
+
+A query that names no database runs only on a value that ends at the earliest fork or before. Whatever number it computes, it finds no later transaction there. [Naming a forked database](../forks.md) has the design, its cost, and the case that no fix can cover.
+
+## Before that
 
 None is exact. One caller noted in the parent that its transaction came three after that attribute's. Another asks what came three after it here.
 Both send the same bytes to the same database, so any answer is wrong for the first, and any refusal stops the second. With `db` each gets its right answer already.
@@ -35,8 +38,8 @@ To tell those apart, each row would have to carry where each of its numbers came
 
 ## Cost
 
-None.
+After a fork, callers must name the database.
 
 ## Tests
 
-`RestoredNumbersTest.aQueryNeedsItForADistanceThatEndsPastTheFork` is expected to fail.
+`RestoredNumbersTest.aQueryNeedsItForADistanceThatEndsPastTheFork`.

@@ -1,5 +1,4 @@
 # A lost id or number among a function's arguments meant the new one
-Status: open
 
 ## Found by
 
@@ -14,6 +13,10 @@ In a restored database, `[x/setRate ID 2]` with no `db` changed the entity that 
 The peer checks ids and numbers by their places, and only the function knows what its arguments are. The writer runs it, and was not told whether the caller gave `db`.
 
 ## Fix
+
+A write to a forked database is refused unless it names that database, whatever it holds. [Naming a forked database](../forks.md) has the design, its cost, and the case that no fix can cover.
+
+## Before that
 
 A peer puts a `Doubt` on a request that gives numbers to a function without `db`: a write, an imported one or a speculation. `DoubtedCall` then refuses an argument
 that may have been lost once the function reads by it, or returns it as an entity, an attribute or a guard. The refusal is not kept, since the same request with `db` is right.
@@ -36,9 +39,8 @@ The renumbered run alone would refuse any function that stores a transaction's n
 
 ## Cost
 
-Such a request is 20 bytes longer, and a transactor of an earlier release refuses it. Transactors are upgraded before peers anyway. An amount is refused too if it equals
-a doubtful id or number that the function uses of its own accord. Speed was not measured.
+After a fork, callers must name the database.
 
 ## Tests
 
-`RestoredIdentsTest`, `DoubtTest`. `aFunctionNeedsItForANumberThatItOnlyCompares` is expected to fail.
+`RestoredIdentsTest.soDoesANumberThatAFunctionUsesOrOnlyCompares`.

@@ -7,6 +7,7 @@ import dev.varve.bench.LocalCluster;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.PublicKey;
 import dev.varve.peer.Varve;
+import dev.varve.runtime.ClusterFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -74,7 +75,9 @@ public final class WideBench implements Callable<Integer> {
           restored.varve("up");
           Cases.Call giant = Cases.pull(Book.GIANT, "[*]", Marks.of(0, claims));
           Way way = new Way.Command(restored, dir.resolve("request.json"));
-          check("restore", giant.marks(), Marks.in(way.call(giant.name(), giant.fields())));
+          Map<String, Object> fields = new LinkedHashMap<>(giant.fields());
+          fields.put("db", ClusterFile.read(restored.dir().resolve("cluster.json")).database());
+          check("restore", giant.marks(), Marks.in(way.call(giant.name(), fields)));
         }
       }
     }
