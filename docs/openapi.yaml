@@ -626,6 +626,7 @@ components:
       properties:
         name: { type: string }
         role: { enum: [storage, transactor, indexer, relay, peer] }
+        zone: { type: string, description: The node's zone. It is "default" in a cluster without zones. }
         up: { type: boolean }
         problem: { type: string, description: Why the node is not up. }
         t: { $ref: "#/components/schemas/T" }
@@ -639,6 +640,9 @@ components:
         member: { type: boolean }
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }
+        segmentsInOneZone: { type: integer, format: int64 }
+        logInOneZone: { type: boolean }
+        keeperListFormat: { type: integer, format: int64 }
     Health:
       type: object
       required: [status, name, role, db, pid]
@@ -660,6 +664,9 @@ components:
         member: { type: boolean }
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }
+        segmentsInOneZone: { type: integer, format: int64 }
+        logInOneZone: { type: boolean }
+        keeperListFormat: { type: integer, format: int64 }
     Error:
       type: object
       required: [error]

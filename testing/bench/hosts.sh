@@ -24,7 +24,7 @@ if [[ ${1:?pack or an address} == pack ]]; then
   rm -rf "$bundle/conf"
   cp -r "$home/conf" "$here"/{hosts.sh,failover.sh,flags.sh,density.py} "$bundle"
   cp "$hosts" "$bundle/hosts"
-  [[ -d $bundle/cluster ]] || "$home/bin/varve" init --dir "$bundle/cluster" --importing \
+  [[ -d $bundle/cluster ]] || "$home/bin/varve" init --dir "$bundle/cluster" --importing --one-zone \
     --storage "$(listed log)" --segments "$(listed segments)" --transactors "$(listed transactor)" \
     --indexers "$(listed indexer)" --relays "$(listed peers)" >/dev/null
   exit

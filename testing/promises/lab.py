@@ -88,7 +88,7 @@ class Lab:
         roles = {"storage": storage, "transactors": transactors, "indexers": indexers}
         roles |= {"relays": relays, "peers": [*relays, *alone]}
         flags = [f"--{role}={','.join(hosts)}" for role, hosts in roles.items()]
-        cli("init", "--dir", self.dir, *flags, *["--importing"] * options.importing)
+        cli("init", "--dir", self.dir, "--one-zone", *flags, *["--importing"] * options.importing)
         self.token = (self.dir / "token").read_text().strip()
         self.authority = self.dir / "credentials" / "authority.crt"
         self.tls = ssl.create_default_context(cafile=self.authority)

@@ -82,6 +82,7 @@ final class CopyCheck {
   void run(List<SegmentId> needed) {
     // A holder that cannot be reached has been reported once, and is not blamed for each file.
     int copies = source.copies() - (holders.size() - reachable.size());
+    source.zoneProblems().forEach(findings::add);
     inspect(_ -> true, true);
     List<SegmentId> lacking = lacking(needed, copies);
     for (int waits = 0; !lacking.isEmpty() && source.isRunning() && waits < MAX_WAITS; waits++) {
@@ -95,7 +96,9 @@ final class CopyCheck {
           SegmentFolder.fileName(id)
               + (have.isEmpty()
                   ? " is missing"
-                  : " should have " + source.copies() + " copies, and is only on " + have));
+                  : have.size() >= copies
+                      ? " would be lost with one zone, since it is only on " + have
+                      : " should have " + source.copies() + " copies, and is only on " + have));
     }
     seen.forEach(this::compare);
   }
@@ -143,9 +146,20 @@ final class CopyCheck {
   /** Those that have been merged away meanwhile are needed no more. */
   private List<SegmentId> lacking(List<SegmentId> needed, int copies) {
     Set<SegmentId.Job> listed = Source.jobs(source.catalog());
+    Map<String, String> zones = source.zones();
     return needed.stream()
-        .filter(id -> listed.contains(id.job()) && copiesOf(id).size() < copies)
+        .filter(id ->
+            listed.contains(id.job()) && (copiesOf(id).size() < copies || isInOneZone(id, zones)))
         .toList();
+  }
+
+  private boolean isInOneZone(SegmentId id, Map<String, String> zones) {
+    return copiesOf(id).keySet().stream()
+            .filter(zones::containsKey)
+            .map(zones::get)
+            .distinct()
+            .count()
+        == 1;
   }
 
   private Map<String, SegmentFolder.Copy> copiesOf(SegmentId id) {

@@ -8,6 +8,7 @@ import dev.varve.quorum.LogStatus;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.SegmentId;
@@ -26,10 +27,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * Says whether a running cluster can lose one storage node, disk and all. Each answer comes from
- * asking the other nodes there and then, and never counts on the node in question.
+ * Says whether a running cluster can lose one storage node or one zone, disks and all. Each answer
+ * comes from asking the other nodes there and then, and never counts on the nodes in question.
  */
 public final class Margin {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
@@ -65,14 +67,30 @@ public final class Margin {
 
   /** Returns a sentence for each reason why a storage node must stay, or none. Blocks. */
   public List<String> objections(String node) {
+    return objectionsTo(Set.of(node));
+  }
+
+  /** The same for all the storage nodes of a zone at once. */
+  public List<String> objectionsToZone(String zone) {
+    return objectionsTo(
+        cluster.nodes(Role.STORAGE).stream()
+            .filter(node -> node.zone().equals(zone))
+            .map(Cluster.Node::name)
+            .collect(Collectors.toSet()));
+  }
+
+  private List<String> objectionsTo(Set<String> going) {
     List<String> objections = new ArrayList<>();
     try {
-      objections.addAll(ofLog(node));
+      objections.addAll(ofLog(going));
       Keepers keepers = keepers();
-      objections.addAll(ofSegments(keepers, node, Question.MAY_FAIL));
+      if (going.size() > 1) {
+        objections.addAll(ZoneCheck.unapplied(cluster, keepers));
+      }
+      objections.addAll(ofSegments(keepers, going, Question.MAY_FAIL));
       // Reading takes long, so it comes last.
       if (objections.isEmpty() && keepers.copies() <= 2) {
-        objections.addAll(ofSegments(keepers, node, Question.MAY_BE_WIPED));
+        objections.addAll(ofSegments(keepers, going, Question.MAY_BE_WIPED));
       }
     } catch (VarveException e) {
       objections.add("the copies cannot be counted: " + e.getMessage());
@@ -84,7 +102,7 @@ public final class Margin {
   public void checkHoldsNoLastCopy(String node) {
     List<String> objections;
     try {
-      objections = ofSegments(keepers(), node, Question.MAY_BE_STRUCK_OFF);
+      objections = ofSegments(keepers(), Set.of(node), Question.MAY_BE_STRUCK_OFF);
     } catch (VarveException e) {
       objections = List.of("the copies cannot be counted: " + e.getMessage());
     }
@@ -102,7 +120,7 @@ public final class Margin {
   }
 
   /** The other members must make a quorum that votes, and has everything committed so far. */
-  private List<String> ofLog(String node) {
+  private List<String> ofLog(Set<String> going) {
     LogStatus status = host.await(quorum.status());
     long committedT = status.committedT();
     for (int look = 1; ; look++) {
@@ -114,8 +132,8 @@ public final class Margin {
           unfit.put(member.name(), "is behind");
         }
       }
-      unfit.remove(node);
-      if (status.group().isQuorum(name -> !name.equals(node) && !unfit.containsKey(name))) {
+      going.forEach(unfit::remove);
+      if (status.group().isQuorum(name -> !going.contains(name) && !unfit.containsKey(name))) {
         return List.of();
       }
       if (look == LOOKS || unfit.isEmpty()) {
@@ -132,11 +150,11 @@ public final class Margin {
    * Every segment that the catalog lists, or may come to list, must have enough copies on the other
    * keepers.
    */
-  private List<String> ofSegments(Keepers keepers, String node, Question question) {
+  private List<String> ofSegments(Keepers keepers, Set<String> going, Question question) {
     boolean striking = question == Question.MAY_BE_STRUCK_OFF;
     List<Keeper> others =
         keepers.all().stream()
-            .filter(k -> !k.name().equals(node) && (striking || !k.draining()))
+            .filter(k -> !going.contains(k.name()) && (striking || !k.draining()))
             .toList();
     int needed = striking ? 1 : Math.max(1, keepers.copies() - 1);
     Set<SegmentId> wanting = new LinkedHashSet<>(source.outlastCollection(source::segmentsOf));

@@ -14,6 +14,7 @@ import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.segments.KeeperAdmin;
 import dev.varve.storage.Block;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.RefReader;
@@ -75,6 +76,9 @@ public final class Restore {
     RefReader.Ref existing = patiently(admin, () -> admin.await(quorum.refs().read(Catalog.REF)));
     if (existing.version() > 0) {
       return finishedEarlier(Catalog.decode(existing).root().database());
+    }
+    if (cluster.hasZones()) {
+      patiently(admin, new KeeperAdmin(admin, cluster, quorum.refs())::applyZones);
     }
     putSegments(admin, new SegmentClient(admin, cluster, quorum.refs()), progress);
     long restoredMicros = patiently(admin, () -> fillLog(admin, quorum));

@@ -125,6 +125,16 @@ public final class RunningSource extends Source {
   }
 
   @Override
+  Map<String, String> zones() {
+    return keepers().zones();
+  }
+
+  @Override
+  List<String> zoneProblems() {
+    return ZoneCheck.problems(cluster, GroupView.of(host, cluster).group(), keepers());
+  }
+
+  @Override
   List<Block> readAll(SegmentId id) {
     List<Block> blocks = host.await(client.readAll(id));
     host.await(fetches.turn(bytes(blocks)));

@@ -21,6 +21,7 @@ import dev.varve.storage.SegmentReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -75,6 +76,16 @@ public abstract sealed class Source permits RunningSource, StoppedSource, Backup
 
   /** Returns how many copies a segment should have. */
   abstract int copies();
+
+  /** Returns the zone of each keeper that has one. */
+  Map<String, String> zones() {
+    return Map.of();
+  }
+
+  /** Returns a sentence for each way in which the layout leaves data to one zone. */
+  List<String> zoneProblems() {
+    return List.of();
+  }
 
   abstract List<Block> readAll(SegmentId id);
 

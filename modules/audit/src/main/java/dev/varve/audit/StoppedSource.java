@@ -59,7 +59,8 @@ public final class StoppedSource extends Source {
 
   private final StoppedLog log;
   private final List<Folder> folders;
-  private final int copies;
+  private final Cluster cluster;
+  private final Keepers keepers;
 
   /** Takes the disks of the storage nodes, by name. */
   public static StoppedSource of(Host host, Cluster cluster, Map<String, ? extends Disk> disks)
@@ -74,10 +75,11 @@ public final class StoppedSource extends Source {
                 new SegmentFolder(disk, SegmentFolder.OF_NODE, cluster.database()),
                 log)));
     return new StoppedSource(
-        host, log, folders, Keepers.of(cluster, host.await(log.peek(Keepers.REF))).copies());
+        host, log, folders, cluster, Keepers.of(cluster, host.await(log.peek(Keepers.REF))));
   }
 
-  private StoppedSource(Host host, StoppedLog log, List<Folder> folders, int copies) {
+  private StoppedSource(
+      Host host, StoppedLog log, List<Folder> folders, Cluster cluster, Keepers keepers) {
     super(
         host,
         log,
@@ -92,7 +94,8 @@ public final class StoppedSource extends Source {
                     .toList()));
     this.log = log;
     this.folders = folders;
-    this.copies = copies;
+    this.cluster = cluster;
+    this.keepers = keepers;
   }
 
   private static <T> T anyCopy(List<Folder> folders, Function<SegmentFolder, T> read) {
@@ -150,7 +153,17 @@ public final class StoppedSource extends Source {
 
   @Override
   int copies() {
-    return copies;
+    return keepers.copies();
+  }
+
+  @Override
+  Map<String, String> zones() {
+    return keepers.zones();
+  }
+
+  @Override
+  List<String> zoneProblems() {
+    return ZoneCheck.problems(cluster, log.group(), keepers);
   }
 
   @Override

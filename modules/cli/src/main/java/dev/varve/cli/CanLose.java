@@ -8,8 +8,10 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,15 +19,19 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "can-lose",
-    description = "Say whether a node may be stopped or wiped now. Exits with 0 only if it may.")
+    description =
+        "Say whether a node or a zone may be stopped or wiped now. Exits with 0 only if it may.")
 final class CanLose implements Callable<Integer> {
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   @Mixin private final DirOption dirOption = new DirOption();
 
-  @Parameters(paramLabel = "NAME", description = "The node.")
-  private String name = "";
+  @Parameters(paramLabel = "NAME", arity = "0..1", description = "The node.")
+  private @Nullable String name;
+
+  @Option(names = "--zone", description = "Ask about all the nodes of a zone at once.")
+  private @Nullable String zone;
 
   @Option(names = "--wait", description = "Ask again until it may.")
   private boolean wait;
@@ -33,15 +39,25 @@ final class CanLose implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     ClusterDir dir = dirOption.get();
-    Cluster.Node node = dir.node(name);
+    List<Cluster.Node> going = going(dir);
     try (Host host = dir.admin()) {
       Margin margin = new Margin(host, dir.cluster());
       List<String> told = List.of();
       while (true) {
-        List<String> objections =
-            node.role() == Role.STORAGE ? margin.objections(name) : lackOfStandby(dir, host, node);
+        List<String> objections = new ArrayList<>();
+        if (going.stream().anyMatch(node -> node.role() == Role.STORAGE)) {
+          objections.addAll(
+              zone != null
+                  ? margin.objectionsToZone(zone)
+                  : margin.objections(going.getFirst().name()));
+        }
+        going.stream()
+            .map(Cluster.Node::role)
+            .distinct()
+            .forEach(role -> objections.addAll(lackOfStandby(dir, host, role, going)));
         if (objections.isEmpty()) {
-          Console.print("Yes: " + name + " may be taken away now");
+          Console.print(
+              "Yes: " + (zone != null ? "the zone " + zone : name) + " may be taken away now");
           return 0;
         }
         if (!wait) {
@@ -57,19 +73,39 @@ final class CanLose implements Callable<Integer> {
     }
   }
 
+  private List<Cluster.Node> going(ClusterDir dir) {
+    if ((name == null) == (zone == null)) {
+      throw VarveException.invalid("give either a node's name or --zone");
+    }
+    if (name != null) {
+      return List.of(dir.node(name));
+    }
+    List<Cluster.Node> nodes =
+        dir.nodes().stream().filter(node -> node.zone().equals(zone)).toList();
+    if (nodes.isEmpty()) {
+      throw VarveException.invalid(
+          "the cluster has no zone named "
+              + zone
+              + ": it has "
+              + Zones.zonesOf(dir.nodes(), _ -> true));
+    }
+    return nodes;
+  }
+
   /** Only storage has data, but writes need a transactor and an indexer. */
-  private static List<String> lackOfStandby(ClusterDir dir, Host host, Cluster.Node node) {
+  private static List<String> lackOfStandby(
+      ClusterDir dir, Host host, Role role, List<Cluster.Node> going) {
     List<Cluster.Node> others =
         dir.nodes().stream()
-            .filter(other -> other.role() == node.role() && !other.equals(node))
+            .filter(other -> other.role() == role && !going.contains(other))
             .toList();
-    boolean needed = node.role() == Role.TRANSACTOR || node.role() == Role.INDEXER;
+    boolean needed = role == Role.TRANSACTOR || role == Role.INDEXER;
     return needed
             && new Client(dir)
                 .health(others).stream()
                     .noneMatch(other ->
                         other.isUp() && !other.isFailing() && isAccepted(host, other.node()))
-        ? List.of("no other " + node.role().label() + " is up, with credentials that hold")
+        ? List.of("no other " + role.label() + " is up, with credentials that hold")
         : List.of();
   }
 

@@ -9,14 +9,17 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.server.Server;
 import dev.varve.storage.Refs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,7 +56,10 @@ final class Deploy {
 
   @Command(
       name = "init",
-      description = "Write the cluster file, credentials and admin token for a list of hosts.")
+      description = {
+        "Write the cluster file, credentials and admin token for a list of hosts.",
+        "Give each host with its zone, as in --storage s1@a,s2@b,s3@c, or pass --one-zone."
+      })
   static final class Init implements Callable<Integer> {
     @Mixin private final DirOption dirOption = new DirOption();
 
@@ -62,7 +68,8 @@ final class Deploy {
         required = true,
         split = ",",
         paramLabel = "HOST",
-        description = "Storage nodes. The first three, or five if there are as many, keep the log.")
+        description =
+            "Storage nodes. Three keep the log, or five if there are as many: the first of each zone, in turns.")
     private List<String> storage = new ArrayList<>();
 
     @Option(
@@ -91,6 +98,11 @@ final class Deploy {
             "Each host's first port, or 0 for ports that are free here. A node takes two. Default: 7400.")
     private int port = Ports.USUAL;
 
+    @Option(
+        names = "--one-zone",
+        description = "All hosts are in one zone, whose loss only a backup survives.")
+    private boolean oneZone;
+
     /** Off for the reasons given at {@link Up#importing}. */
     @Option(names = "--importing", description = "As for \"varve up\".")
     private boolean importing;
@@ -105,18 +117,19 @@ final class Deploy {
       }
       Ports free = new Ports(port, List.of());
       List<Cluster.Node> nodes = new ArrayList<>();
-      peers.forEach(host -> nodes.add(Layout.next(nodes, Role.PEER, on(host, free))));
-      transactors.forEach(host -> nodes.add(Layout.next(nodes, Role.TRANSACTOR, on(host, free))));
-      indexers.forEach(host -> nodes.add(Layout.next(nodes, Role.INDEXER, on(host, free))));
-      relays.forEach(host -> nodes.add(Layout.next(nodes, Role.RELAY, on(host, free))));
+      peers.forEach(host -> add(nodes, Role.PEER, host, free, false, false));
+      transactors.forEach(host -> add(nodes, Role.TRANSACTOR, host, free, false, false));
+      indexers.forEach(host -> add(nodes, Role.INDEXER, host, free, false, false));
+      relays.forEach(host -> add(nodes, Role.RELAY, host, free, false, false));
+      Set<Integer> members =
+          Layout.logPlaces(storage.stream().map(host -> Zones.Place.parse(host).zone()).toList());
       for (int i = 0; i < storage.size(); i++) {
-        boolean log = i < Layout.logMembers(storage.size());
-        nodes.add(
-            Layout.next(
-                nodes, Role.STORAGE, on(storage.get(i), free), log, segments.isEmpty() || !log));
+        boolean log = members.contains(i);
+        add(nodes, Role.STORAGE, storage.get(i), free, log, segments.isEmpty() || !log);
       }
-      segments.forEach(
-          host -> nodes.add(Layout.next(nodes, Role.STORAGE, on(host, free), false, true)));
+      segments.forEach(host -> add(nodes, Role.STORAGE, host, free, false, true));
+      checkZonesAreStated(nodes);
+      Zones.checkFounders(nodes);
       dir.initialise(Layout.sorted(nodes), importing);
       Console.note(
           "Copy cluster.json and each node's own credentials to its host, with"
@@ -130,6 +143,28 @@ final class Deploy {
               .toList());
       Console.note("Once storage is up, run here: varve create --dir " + dir.root());
       return 0;
+    }
+
+    private void add(
+        List<Cluster.Node> nodes, Role role, String host, Ports free, boolean log, boolean keeps) {
+      Zones.Place place = Zones.Place.parse(host);
+      nodes.add(Layout.next(nodes, role, on(place.name(), free), log, keeps).in(place.zone()));
+    }
+
+    private void checkZonesAreStated(List<Cluster.Node> nodes) {
+      boolean zoned = nodes.stream().anyMatch(Cluster.Node::hasZone);
+      if (zoned && oneZone) {
+        throw VarveException.invalid("give the hosts zones or pass --one-zone, but not both");
+      }
+      Stream<String> machines =
+          nodes.stream()
+              .filter(node -> node.role() == Role.STORAGE && !Server.isLoopback(node.address()))
+              .map(node -> node.address().host());
+      if (!zoned && !oneZone && machines.distinct().count() > 1) {
+        throw VarveException.invalid(
+            "say which zone each host is in, as in --storage s1@a,s2@b,s3@c, so that copies go to"
+                + " different zones. If all are in one, pass --one-zone");
+      }
     }
 
     private Supplier<Address> on(String host, Ports free) {

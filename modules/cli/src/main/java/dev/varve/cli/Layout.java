@@ -3,9 +3,12 @@ package dev.varve.cli;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Names the nodes of a new cluster. */
 final class Layout {
@@ -44,6 +47,25 @@ final class Layout {
    */
   static int logMembers(int storageNodes) {
     return storageNodes >= 5 ? 5 : Math.min(storageNodes, 3);
+  }
+
+  /**
+   * Returns the places of the storage nodes that keep the log: the first of each zone, then the
+   * second of each, and so on. Three do if one zone would have most of five.
+   */
+  static Set<Integer> logPlaces(List<String> zones) {
+    List<Integer> dealt =
+        IntStream.range(0, zones.size())
+            .boxed()
+            .sorted(
+                Comparator.comparingInt(
+                    i -> Collections.frequency(zones.subList(0, i), zones.get(i))))
+            .limit(logMembers(zones.size()))
+            .toList();
+    List<String> taken = dealt.stream().map(zones::get).toList();
+    boolean lopsided =
+        Set.copyOf(taken).size() > 1 && Collections.frequency(taken, taken.getLast()) > 2;
+    return Set.copyOf(lopsided ? dealt.subList(0, 3) : dealt);
   }
 
   static List<Cluster.Node> sorted(List<Cluster.Node> nodes) {

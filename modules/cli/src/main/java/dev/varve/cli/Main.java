@@ -52,6 +52,7 @@ public final class Main {
           Tokens.class,
           Handover.class,
           Members.class,
+          ZonesCommand.class,
           CanLose.class,
           Recover.class,
           Deploy.Init.class,

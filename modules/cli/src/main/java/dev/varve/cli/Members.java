@@ -13,6 +13,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.segments.KeeperAdmin;
 import dev.varve.server.Server;
+import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.tail.Group;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +21,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,7 +49,7 @@ final class Members {
   /** The start of the setting that marks a node which an unfinished addition has named. */
   private static final String ADDING = "adding.";
 
-  private static final String SPREAD =
+  static final String SPREAD =
       "Copy cluster.json to every host and application, for their next start.";
 
   /** The node that joins. */
@@ -60,6 +63,11 @@ final class Members {
         description =
             "Its address on another machine; HTTP takes the next port. Default: start it here.")
     private @Nullable Address address;
+
+    @Option(
+        names = "--zone",
+        description = "Its zone. Needed if the cluster has zones, unless its host has one already.")
+    private @Nullable String zone;
 
     boolean mayBe(Cluster.Node node) {
       return name != null
@@ -149,6 +157,7 @@ final class Members {
         .filter(earlier -> dir.setting(ADDING + earlier.name()) != null && newcomer.mayBe(earlier))
         .findFirst()
         .ifPresent(earlier -> newcomer.name = earlier.name());
+    checkZones(dir, null, newcomer, log);
     Cluster.Node node = ready(dir, newcomer, null);
     try (Admin admin = Admin.of(dir)) {
       admin.keepers().add(node.name(), node.address());
@@ -170,6 +179,7 @@ final class Members {
       throws IOException, InterruptedException {
     Cluster.Node old = leaver(option.get(), name);
     checkMayLeave(option.get(), old);
+    checkZones(option.get(), old, null, false);
     leave(option.get(), old, null);
   }
 
@@ -186,6 +196,7 @@ final class Members {
     }
     checkMayLeave(option.get(), old);
     chooseHeir(option.get(), old, newcomer);
+    checkZones(option.get(), old, newcomer, false);
     leave(option.get(), old, ready(option.get(), newcomer, old));
   }
 
@@ -220,6 +231,74 @@ final class Members {
     try (Admin admin = Admin.of(dir)) {
       return admin.onDuty().contains(name);
     }
+  }
+
+  /** Refuses a change after which the loss of one zone could lose data. */
+  private static void checkZones(
+      ClusterDir dir, Cluster.@Nullable Node old, @Nullable Newcomer newcomer, boolean joinsLog) {
+    String zone = newcomer == null ? null : zoneOf(dir, newcomer, old);
+    if (!dir.cluster().hasZones()) {
+      return;
+    }
+    String name =
+        newcomer != null && newcomer.name != null
+            ? newcomer.name
+            : Layout.nextName(dir.cluster().nodes(), Role.STORAGE);
+    checkIsCurrent(dir);
+    try (Admin admin = Admin.of(dir)) {
+      Map<String, String> members = new TreeMap<>();
+      admin
+          .host()
+          .await(admin.quorum().steadyGroup())
+          .members()
+          .forEach(member -> members.put(member.name(), dir.cluster().zoneOf(member.name())));
+      if ((old != null && members.remove(old.name()) != null) || joinsLog) {
+        if (zone != null) {
+          members.put(name, zone);
+        }
+        Zones.checkLog(members);
+      }
+      Keepers keepers = admin.keepers().list();
+      if (old != null && keepers.hasZones()) {
+        KeeperAdmin.checkZones(
+            keepers.next(
+                keepers.all().stream()
+                    .map(k ->
+                        !k.name().equals(old.name()) ? k : zone == null ? k.drained() : k.in(zone))
+                    .toList()));
+      }
+    }
+  }
+
+  private static String zoneOf(ClusterDir dir, Newcomer newcomer, Cluster.@Nullable Node old) {
+    if (!dir.cluster().hasZones()) {
+      if (newcomer.zone != null) {
+        throw VarveException.invalid("this cluster has no zones: \"varve zones\" gives it some");
+      }
+      return Cluster.ONE_ZONE;
+    }
+    Address address = newcomer.address;
+    boolean here = address == null || Server.isLoopback(address);
+    for (Cluster.Node node : dir.nodes()) {
+      if (node.name().equals(newcomer.name)
+          || (address != null && !here && node.address().host().equals(address.host()))) {
+        if (newcomer.zone != null && !newcomer.zone.equals(node.zone())) {
+          throw VarveException.invalid(
+              "%s on %s is in the zone %s: \"varve zones\" changes that"
+                  .formatted(node.name(), node.address().host(), node.zone()));
+        }
+        return node.zone();
+      }
+    }
+    if (newcomer.zone != null) {
+      return Zones.checkName(newcomer.zone);
+    }
+    if (old != null && here) {
+      return old.zone();
+    }
+    throw VarveException.invalid(
+        "give the new node's --zone. The others are in "
+            + String.join(", ", Zones.zonesOf(dir.nodes(), _ -> true)));
   }
 
   /** Refuses before anything has changed what would otherwise be refused halfway. */
@@ -318,7 +397,7 @@ final class Members {
   }
 
   /** An older copy of the folder would give a newcomer the name of a member. */
-  private static void checkIsCurrent(ClusterDir dir) {
+  static void checkIsCurrent(ClusterDir dir) {
     try (Admin admin = Admin.of(dir)) {
       Set<String> unlisted = admin.onDuty();
       dir.cluster().nodes().forEach(node -> unlisted.remove(node.name()));
@@ -359,7 +438,9 @@ final class Members {
     }
     dir.checkNewName(name);
     checkIsCurrent(dir);
-    Cluster.Node node = new Cluster.Node(name, Role.STORAGE, address, http, false, false);
+    Cluster.Node node =
+        new Cluster.Node(
+            name, Role.STORAGE, address, http, false, false, zoneOf(dir, newcomer, old));
     nodes.add(node);
     dir.update(Layout.sorted(nodes));
     return node;

@@ -28,6 +28,7 @@ import dev.varve.server.ServerConfig;
 import dev.varve.server.TokenFile;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
+import dev.varve.storage.segment.Keepers;
 import dev.varve.tx.Isolation;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -285,6 +286,11 @@ class RunNode implements Callable<Integer> {
 
     Revocations revoked = Revocations.awaitingCluster(file);
     Host host = keep(SystemHost.start(self, cluster, listen, dataDir, credentials, revoked, era));
+    host.metrics()
+        .gauge(
+            "keeper_list_format",
+            "The newest format of the keeper list that this node reads",
+            () -> Keepers.ZONED_FORMAT);
     Cluster current = beside.withoutLeavers(cluster);
     AccessWatch access = AccessWatch.start(host, current, revoked);
     access.revoke(revokedEarlier.get());

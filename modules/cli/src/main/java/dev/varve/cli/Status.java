@@ -67,8 +67,10 @@ final class Status implements Callable<Integer> {
                     status.get("indexedT"),
                     status.get("unindexedFacts"),
                     writer == null ? ". No transactor is writing." : ""));
+    boolean zoned = dir.cluster().hasZones();
     List<List<String>> table =
-        new ArrayList<>(List.of(List.of("NAME", "ROLE", "PID", "STATE", "URL")));
+        new ArrayList<>(
+            List.of(List.of("NAME", "ROLE", "PID", "STATE", "URL", zoned ? "ZONE" : "")));
     for (int i = 0; i < nodes.size(); i++) {
       Client.Health health = nodes.get(i);
       Object pid = rows.get(i).get("pid");
@@ -78,7 +80,8 @@ final class Status implements Callable<Integer> {
               health.node().role().label(),
               Objects.toString(pid, "-"),
               health.equals(writer) ? "writing" : state(health, pid != null),
-              Server.url(health.node().http())));
+              Server.url(health.node().http()),
+              zoned ? health.node().zone() : ""));
     }
     Console.table(table);
     nodes.stream().filter(Client.Health::isFailing).forEach(node -> Console.print(node.problem()));
@@ -132,6 +135,7 @@ final class Status implements Callable<Integer> {
     Map<String, @Nullable Object> row = new LinkedHashMap<>();
     row.put("name", node.name());
     row.put("role", node.role().label());
+    row.put("zone", node.zone());
     row.put("pid", pid != null ? pid : health.number("pid"));
     row.put("up", health.isUp());
     row.put("active", active);

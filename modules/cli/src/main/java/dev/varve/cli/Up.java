@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,6 +44,12 @@ final class Up implements Callable<Integer> {
 
   @Option(names = "--peers", paramLabel = "N", description = "Peers. Default: 2.")
   @Nullable Integer peers;
+
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Deal a new cluster's nodes round so many zones: 1, or 3 or more. Default: 1.")
+  @Nullable Integer zones;
 
   @Option(
       names = "--index-after",
@@ -135,8 +142,22 @@ final class Up implements Callable<Integer> {
 
   void initialise(ClusterDir dir) throws IOException {
     checkPositive("--storage", storage);
-    dir.initialise(
-        resized(List.of(), new Ports(port == null ? Ports.USUAL : port, List.of())), importing);
+    if (zones != null && zones != 1 && (zones < Zones.FEWEST || zones > stores())) {
+      throw VarveException.invalid("--zones must be 1, or at least 3 with a storage node for each");
+    }
+    List<Cluster.Node> nodes =
+        resized(
+            List.of(),
+            new Ports(port == null ? Ports.USUAL : port, List.of()),
+            zones == null || zones == 1
+                ? List.of(Cluster.ONE_ZONE)
+                : IntStream.rangeClosed(1, zones).mapToObj(n -> "zone-" + n).toList());
+    Zones.checkFounders(nodes);
+    dir.initialise(nodes, importing);
+  }
+
+  private int stores() {
+    return storage == null ? 3 : storage;
   }
 
   private static void start(ClusterDir dir, LocalNodes local)
@@ -177,9 +198,16 @@ final class Up implements Callable<Integer> {
               + dir.nodes(Role.STORAGE).size()
               + " storage nodes: \"varve member\" adds and removes them");
     }
+    List<String> zoneNames = Zones.zonesOf(dir.nodes(), _ -> true);
+    if (zones != null && zones != zoneNames.size()) {
+      throw VarveException.invalid(
+          "this cluster has "
+              + Console.count(zoneNames.size(), "zone")
+              + ": \"varve zones\" changes that");
+    }
     int lowest = listed.stream().mapToInt(node -> node.http().port()).min().orElse(Ports.USUAL);
     Ports ports = new Ports(lowest, listed);
-    List<Cluster.Node> nodes = resized(listed, ports);
+    List<Cluster.Node> nodes = resized(listed, ports, zoneNames);
     if (cold) {
       boolean move = port != null && port != 0 && port != lowest;
       return move
@@ -195,17 +223,25 @@ final class Up implements Callable<Integer> {
     return nodes;
   }
 
-  private List<Cluster.Node> resized(List<Cluster.Node> listed, Ports ports) {
+  private List<Cluster.Node> resized(
+      List<Cluster.Node> listed, Ports ports, List<String> zoneNames) {
     List<Cluster.Node> nodes = new ArrayList<>(listed);
     resize(nodes, Role.PEER, peers, 2, ports);
     resize(nodes, Role.TRANSACTOR, transactors, 2, ports);
     resize(nodes, Role.INDEXER, null, INDEXERS, ports);
     if (listed.isEmpty()) {
       nodes.add(Layout.next(nodes, Role.RELAY, ports::take));
-      int stores = storage == null ? 3 : storage;
+      int stores = stores();
       for (int i = 0; i < stores; i++) {
         nodes.add(
             Layout.next(nodes, Role.STORAGE, ports::take, i < Layout.logMembers(stores), true));
+      }
+    }
+    for (int i = 0; i < nodes.size(); i++) {
+      Cluster.Node node = nodes.get(i);
+      if (!listed.contains(node)) {
+        nodes.set(
+            i, node.in(zoneNames.get(count(nodes.subList(0, i), node.role()) % zoneNames.size())));
       }
     }
     return Layout.sorted(nodes);
@@ -235,7 +271,7 @@ final class Up implements Callable<Integer> {
   }
 
   private static Cluster.Node at(Cluster.Node node, Address http, Address address) {
-    return new Cluster.Node(node.name(), node.role(), address, http, node.log(), node.segments());
+    return node.at(address, http);
   }
 
   private static int count(List<Cluster.Node> nodes, Role role) {

@@ -26,7 +26,10 @@ import java.util.stream.Stream;
  *
  * <p>Neither step drops a copy of a transaction until the stretch that now holds it has all its
  * copies, or two if waiting for a keeper would fill the other disks, and keepers have read them.
- * The grace period is only a kindness to readers, who can also go on from a newer root, so it is
+ * Trimming asks that only of the stretches that take over from the tail, so an old one whose keeper
+ * is down holds nothing up.
+ *
+ * <p>The grace period is only a kindness to readers, who can also go on from a newer root, so it is
  * kept in memory. Jobs that are dead when a term begins get only a little of it: a whole one for
  * each term would let them fill the disks while indexers keep failing.
  */
@@ -64,26 +67,26 @@ final class Collector {
     Catalog catalog = term.catalog();
     delete(term.takeAbandoned(catalog));
     checked.retainAll(new HashSet<>(catalog.log().stretches()));
-    long copiedT = copiedT(catalog.log());
+    copied.retainAll(new HashSet<>(catalog.log().stretches()));
     if (host.nowNs() - nextSweepNs >= 0) {
       long graceNs = swept ? grace.toNanos() : inherited(grace).toNanos();
       long nowNs = host.nowNs();
       nextSweepNs = nowNs + Math.min(graceNs, grace.toNanos() / SWEEPS_PER_GRACE);
-      sweep(catalog, copiedT, nowNs, graceNs);
+      sweep(catalog, nowNs, graceNs);
       swept = true;
     }
-    if (copiedT > trimmedT) {
-      trim(catalog.log(), copiedT);
+    if (catalog.log().lastT() > trimmedT) {
+      trim(catalog.log());
     }
   }
 
-  private void trim(SealedLog sealed, long copiedT) {
+  private void trim(SealedLog sealed) {
     List<Stretch> takingOver =
-        sealed.stretches().reversed().stream()
-            .filter(stretch -> stretch.afterT() < copiedT)
-            .takeWhile(this::endsInTail)
-            .toList();
-    if (!areSound(takingOver.stream())) {
+        sealed.stretches().reversed().stream().takeWhile(this::endsInTail).toList().reversed();
+    long copiedT = copiedT(takingOver, sealed.lastT());
+    store.standInFor(uncopied(takingOver));
+    if (copiedT <= trimmedT
+        || !areSound(takingOver.stream().filter(stretch -> stretch.afterT() < copiedT))) {
       return;
     }
     long t = Math.min(copiedT, term.peek().log().lastT());
@@ -114,24 +117,32 @@ final class Collector {
     return true;
   }
 
-  /** Returns the t up to which every stretch has all the copies that it can be given. */
-  private long copiedT(SealedLog sealed) {
-    copied.retainAll(new HashSet<>(sealed.stretches()));
-    for (Stretch stretch : sealed.stretches()) {
+  /**
+   * Returns the t up to which these stretches have all the copies that they can be given.
+   *
+   * @param lastT the answer if all of them have
+   */
+  private long copiedT(List<Stretch> stretches, long lastT) {
+    for (Stretch stretch : stretches) {
       if (!copied.contains(stretch) && !host.await(store.fullyCopied(stretch.segments()))) {
-        List<SegmentId> rest =
-            sealed.stretches().stream()
-                .filter(other -> !copied.contains(other))
-                .flatMap(other -> other.segments().stream())
-                .toList();
-        return host.await(store.mustDoWithTwoCopies(rest)) ? sealed.lastT() : stretch.afterT();
+        return host.await(store.mustDoWithTwoCopies(uncopied(stretches)))
+            ? lastT
+            : stretch.afterT();
       }
       copied.add(stretch);
     }
-    return sealed.lastT();
+    return lastT;
   }
 
-  private void sweep(Catalog catalog, long copiedT, long nowNs, long graceNs) {
+  private List<SegmentId> uncopied(List<Stretch> stretches) {
+    return stretches.stream()
+        .filter(stretch -> !copied.contains(stretch))
+        .flatMap(stretch -> stretch.segments().stream())
+        .toList();
+  }
+
+  private void sweep(Catalog catalog, long nowNs, long graceNs) {
+    long copiedT = copiedT(catalog.log().stretches(), catalog.log().lastT());
     List<SegmentId.Job> dead = catalog.dead(host.await(store.jobs()));
     deaths.keySet().retainAll(new HashSet<>(dead));
     List<SegmentId.Job> runs = new ArrayList<>();

@@ -16,10 +16,12 @@ import dev.varve.relay.RelayConfig;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.segments.KeeperAdmin;
 import dev.varve.segments.SegmentNode;
 import dev.varve.storage.Refs;
 import dev.varve.storage.access.RevokedTokens;
 import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.transactor.Transactor;
 import java.time.Duration;
@@ -91,6 +93,9 @@ public final class Nodes {
     long deadlineNs = admin.nowNs() + CREATE_TIMEOUT.toNanos();
     while (true) {
       try {
+        if (cluster.hasZones()) {
+          new KeeperAdmin(admin, cluster, refs).applyZones();
+        }
         admin.await(Catalog.create(refs, new DatabaseInfo(cluster.database()), importing));
         return;
       } catch (VarveException e) {
@@ -113,6 +118,12 @@ public final class Nodes {
     SegmentNode segments =
         SegmentNode.start(
             host, cluster, new QuorumClient(host, cluster, config.log()).refs(), config.segments());
+    GroupView view = GroupView.of(host, cluster);
+    host.metrics()
+        .gauge(
+            "log_in_one_zone",
+            "1 while one zone holds a majority of the log group; 0 without zones",
+            () -> view.group().zoneWithMajority(cluster).isPresent() ? 1 : 0);
     return () -> {
       segments.close();
       log.close();

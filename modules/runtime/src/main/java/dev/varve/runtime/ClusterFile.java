@@ -29,6 +29,7 @@ public final class ClusterFile {
   private record Entry(
       @Nullable String name,
       @Nullable String role,
+      @Nullable String zone,
       @Nullable String address,
       @Nullable String http,
       @Nullable Boolean log,
@@ -90,7 +91,8 @@ public final class ClusterFile {
         Address.parse(required(entry.address(), "the \"address\" of " + name)),
         Address.parse(required(entry.http(), "the \"http\" address of " + name)),
         storage && !Objects.equals(entry.log(), false),
-        storage && !Objects.equals(entry.segments(), false));
+        storage && !Objects.equals(entry.segments(), false),
+        Objects.requireNonNullElse(entry.zone(), Cluster.ONE_ZONE));
   }
 
   private static Entry entry(Cluster.Node node) {
@@ -98,6 +100,7 @@ public final class ClusterFile {
     return new Entry(
         node.name(),
         node.role().label(),
+        node.hasZone() ? node.zone() : null,
         node.address().toString(),
         node.http().toString(),
         storage ? node.log() : null,

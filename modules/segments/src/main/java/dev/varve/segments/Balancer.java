@@ -1,6 +1,7 @@
 package dev.varve.segments;
 
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Loop;
 import dev.varve.runtime.Metrics;
@@ -65,6 +66,7 @@ final class Balancer implements AutoCloseable {
 
   Balancer(
       Host host,
+      Cluster cluster,
       SegmentConfig config,
       Refs refs,
       Shelf shelf,
@@ -86,6 +88,18 @@ final class Balancer implements AutoCloseable {
         "segments_misplaced",
         "Segments held or owned here that may lack a copy; at least 1 while that is unknown",
         this::misplaced);
+    metrics.gauge(
+        "segments_in_one_zone",
+        "Segments held here of which no other zone is known to have a copy; 0 without zones",
+        () -> inOneZone(cluster));
+  }
+
+  /** Zones that were only written into the cluster file protect nothing. */
+  private int inOneZone(Cluster cluster) {
+    Keepers keepers = shelf.keepers();
+    return keepers != null && !keepers.hasZones() && cluster.hasZones()
+        ? shelf.segments().size()
+        : shortfall.inOneZone();
   }
 
   private int misplaced() {
@@ -141,6 +155,7 @@ final class Balancer implements AutoCloseable {
         makeDuePasses(keepers, me, doubts);
       } else if (keepers != null) {
         shortfall.checked(withNoneLacking(shortfall.arrivals().keySet()));
+        shortfall.checkedZones(shortfall.unconfirmed(), List.of());
         shortfall.checked(withNoneLacking(shortfall.unconfirmed()));
         shortfall.clear(doubts, keepers.version());
       }
@@ -227,10 +242,26 @@ final class Balancer implements AutoCloseable {
       }
       lackingOwners.put(id, lacking);
     }
+    if (offer) {
+      shortfall.checkedZones(
+          ids, keepers.hasZones() ? inNoOtherZone(me, held, replies) : List.of());
+    }
     if (!deleted.isEmpty()) {
       host.await(shelf.delete(List.copyOf(deleted), now -> era < now));
     }
     return lackingOwners;
+  }
+
+  private static List<SegmentId> inNoOtherZone(
+      Keeper me, List<SegmentId> held, Map<Keeper, Map<SegmentId, Holding>> replies) {
+    Set<SegmentId> onlyHere = new LinkedHashSet<>(held);
+    replies.forEach((keeper, holdings) ->
+        holdings.forEach((id, holding) -> {
+          if (holding != Holding.LACKING && !keeper.zone().equals(me.zone())) {
+            onlyHere.remove(id);
+          }
+        }));
+    return List.copyOf(onlyHere);
   }
 
   /**
@@ -286,11 +317,7 @@ final class Balancer implements AutoCloseable {
   private Set<Keeper> targets(Keepers keepers, long shard) {
     Set<Keeper> targets = new LinkedHashSet<>(keepers.owners(shard));
     if (targets.stream().anyMatch(this::longSilent)) {
-      keepers
-          .takers(shard)
-          .filter(keeper -> !longSilent(keeper))
-          .limit(keepers.copies())
-          .forEach(targets::add);
+      targets.addAll(keepers.ownersAmong(shard, keeper -> !longSilent(keeper)));
     }
     return targets;
   }

@@ -37,6 +37,11 @@ public final class KeeperAdmin {
     return Keepers.of(cluster, host.await(refs.read(Keepers.REF)));
   }
 
+  /** Gives every keeper the zone that the cluster file gives it. */
+  public Keepers applyZones() {
+    return change(members -> members.replaceAll((name, keeper) -> keeper.in(cluster.zoneOf(name))));
+  }
+
   /** Makes a running storage node a keeper. For a listed one, sets its address and ends a drain. */
   public Keepers add(String name, Address place) {
     return add(name, place, name);
@@ -63,7 +68,9 @@ public final class KeeperAdmin {
           throw VarveException.invalid(address + " is the address of " + other.name());
         }
       }
-      members.put(name, new Keeper(name, address, false));
+      Keeper old = members.get(name);
+      members.put(
+          name, new Keeper(name, address, false, old != null ? old.zone() : cluster.zoneOf(name)));
     });
   }
 
@@ -72,8 +79,7 @@ public final class KeeperAdmin {
    */
   public Keepers drain(String name) {
     listed(name);
-    return change(members ->
-        members.computeIfPresent(name, (_, old) -> new Keeper(name, old.address(), true)));
+    return change(members -> members.computeIfPresent(name, (_, old) -> old.drained()));
   }
 
   /** Strikes off a keeper that is lost. The others make up its copies from theirs. */
@@ -125,6 +131,24 @@ public final class KeeperAdmin {
             .handle((_, failure) -> failure == null));
   }
 
+  /** Refuses a list with which no put could reach two zones. */
+  public static void checkZones(Keepers list) {
+    if (!list.hasZones()) {
+      return;
+    }
+    List<Keeper> staying = list.all().stream().filter(keeper -> !keeper.draining()).toList();
+    if (!staying.stream().allMatch(Keeper::hasZone)) {
+      throw VarveException.invalid(
+          "some keepers would have a zone and others none: give every node its zone with \"varve zones\"");
+    }
+    if (!list.areSafe(staying)) {
+      throw VarveException.invalid(
+          "every keeper would be in the zone "
+              + staying.getFirst().zone()
+              + ": add one in another zone first");
+    }
+  }
+
   private Keepers change(Consumer<Map<String, Keeper>> edit) {
     while (true) {
       Keepers current = list();
@@ -135,6 +159,7 @@ public final class KeeperAdmin {
       if (next.all().equals(current.all())) {
         return current;
       }
+      checkZones(next);
       if (host.await(refs.compareAndSet(Keepers.REF, current.version(), next.toRef().bytes()))) {
         return next;
       }

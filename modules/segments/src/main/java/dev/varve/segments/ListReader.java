@@ -5,8 +5,9 @@ import dev.varve.runtime.Host;
 import dev.varve.storage.Refs;
 import dev.varve.storage.segment.Keepers;
 import dev.varve.storage.segment.Keepers.Keeper;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +17,8 @@ import org.slf4j.LoggerFactory;
  * Reads the keeper list from a quorum, and mends it if a recovery has put it back.
  *
  * <p>Everybody takes only a higher version, and segments have moved by the lists that were lost. So
- * the ref is written forward until it is past the lost version, with the keepers that it lacks.
+ * the ref is written forward until it is past the lost version, with the keepers and zones that it
+ * lacks.
  */
 final class ListReader {
   private static final Logger LOG = LoggerFactory.getLogger(ListReader.class);
@@ -62,12 +64,7 @@ final class ListReader {
   private Keepers writePast(Keepers found, long lostVersion, List<Keeper> wanted) {
     Keepers current = found;
     while (true) {
-      List<Keeper> members = new ArrayList<>(current.all());
-      for (Keeper keeper : wanted) {
-        if (current.named(keeper.name()).isEmpty()) {
-          members.add(keeper);
-        }
-      }
+      List<Keeper> members = merged(current, wanted);
       if (current.version() > lostVersion && members.equals(current.all())) {
         return current;
       }
@@ -75,6 +72,20 @@ final class ListReader {
       host.await(refs.compareAndSet(Keepers.REF, current.version(), next));
       current = host.await(committed());
     }
+  }
+
+  /** A keeper that is left without a zone had gone before the others got theirs, so it drains. */
+  private static List<Keeper> merged(Keepers current, List<Keeper> wanted) {
+    Map<String, Keeper> members = new LinkedHashMap<>();
+    current.all().forEach(keeper -> members.put(keeper.name(), keeper));
+    for (Keeper keeper : wanted) {
+      members.merge(
+          keeper.name(), keeper, (now, lost) -> now.hasZone() ? now : now.in(lost.zone()));
+    }
+    boolean zoned = members.values().stream().anyMatch(Keeper::hasZone);
+    return members.values().stream()
+        .map(keeper -> zoned && !keeper.hasZone() ? keeper.drained() : keeper)
+        .toList();
   }
 
   private CompletableFuture<Keepers> committed() {

@@ -81,7 +81,7 @@ public final class SegmentNode implements AutoCloseable {
     shelf = new Shelf(host, database, config);
     mender = new Mender(host, database, config, shelf, client);
     server = new BlockServer(host, config, shelf, mender::damaged);
-    balancer = new Balancer(host, config, refs, shelf, mender, client);
+    balancer = new Balancer(host, cluster, config, refs, shelf, mender, client);
     scrubber = new Scrubber(host, database, config, shelf, mender);
     preloader = new Preloader(host, config, shelf);
     loop = host.newLoop("segment-node");
@@ -95,6 +95,7 @@ public final class SegmentNode implements AutoCloseable {
     SegmentNode node = new SegmentNode(host, cluster, refs, config);
     node.serve(SegmentProtocol.READ, node::read);
     node.serve(SegmentProtocol.PUT, node::put);
+    node.serve(SegmentProtocol.PUT_SPARE, node::putSpare);
     node.serve(SegmentProtocol.SURVEY, node::survey);
     node.serve(SegmentProtocol.CHECK, node::check);
     node.serve(SegmentProtocol.JOBS, _ -> host.spawn(node::jobs));
@@ -228,9 +229,15 @@ public final class SegmentNode implements AutoCloseable {
         });
   }
 
-  /** Catches up first with a caller that has seen a newer list. */
+  /**
+   * Catches up first with a caller that has seen a newer list. The founding list has no zones, so a
+   * node that knows of some does not act on it without asking.
+   */
   private CompletableFuture<Unit> reach(long keepersVersion) {
-    return keepersVersion > shelf.keepersVersion() ? confirmKeepers(keepersVersion) : Unit.done();
+    long held = shelf.keepersVersion();
+    return keepersVersion > held || (held == 0 && cluster.hasZones())
+        ? confirmKeepers(keepersVersion)
+        : Unit.done();
   }
 
   private RefReader.Ref keepersFor(long callersVersion) {
@@ -270,6 +277,15 @@ public final class SegmentNode implements AutoCloseable {
       }
       return new Receipt(keepersFor(put.keepersVersion()), failure.getMessage());
     });
+  }
+
+  private CompletableFuture<Receipt> putSpare(Put put) {
+    return host.spawn(() -> host.disk().room())
+        .thenCompose(room ->
+            room.freeBytes() < room.totalBytes() / 2
+                ? CompletableFuture.completedFuture(
+                    new Receipt(keepersFor(put.keepersVersion()), "half of its disk is used"))
+                : put(put));
   }
 
   private CompletableFuture<Unit> store(Put put) {

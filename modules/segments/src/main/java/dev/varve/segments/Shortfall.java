@@ -1,9 +1,12 @@
 package dev.varve.segments;
 
 import dev.varve.storage.SegmentId;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The segments on this node that may lack a copy elsewhere. Thread-safe.
@@ -15,6 +18,7 @@ import java.util.Map;
 final class Shortfall {
   private final Map<SegmentId, Long> arrivedNs = new LinkedHashMap<>();
   private final Map<SegmentId, List<String>> unconfirmed = new LinkedHashMap<>();
+  private final Set<SegmentId> inOneZone = new HashSet<>();
   private long doubts = 1;
   private long clearedDoubts;
   private long clearedVersion;
@@ -42,6 +46,16 @@ final class Shortfall {
         unconfirmed.put(id, owners);
       }
     });
+  }
+
+  /** Takes the segments of a pass, and those of them that no other zone was seen to have. */
+  synchronized void checkedZones(Collection<SegmentId> ids, List<SegmentId> onlyHere) {
+    ids.forEach(inOneZone::remove);
+    inOneZone.addAll(onlyHere);
+  }
+
+  synchronized int inOneZone() {
+    return inOneZone.size();
   }
 
   synchronized void doubt() {

@@ -110,6 +110,15 @@ final class SegmentWorld {
     admin.add(name, address(name));
   }
 
+  /** Deals the founders round the zones z0, z1 and so on, as an operator would online. */
+  void giveZones(int zones) {
+    List<Cluster.Node> nodes =
+        IntStream.range(0, cluster.nodes().size())
+            .mapToObj(i -> cluster.nodes().get(i).in("z" + i % zones))
+            .toList();
+    new KeeperAdmin(indexer, new Cluster(cluster.database(), nodes), refs).applyZones();
+  }
+
   /** Returns a client that can learn of a newer keeper list only from the keepers. */
   SegmentClient staleReader(String name) {
     return new SegmentClient(

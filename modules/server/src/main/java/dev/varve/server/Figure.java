@@ -15,7 +15,10 @@ enum Figure {
   PEER_LAG("peerLag", "feed_peer_lag", false),
   MEMBER("member", "log_member", true),
   VOTING("voting", "log_voting", true),
-  MISPLACED_SEGMENTS("misplacedSegments", "segments_misplaced", false);
+  MISPLACED_SEGMENTS("misplacedSegments", "segments_misplaced", false),
+  SEGMENTS_IN_ONE_ZONE("segmentsInOneZone", "segments_in_one_zone", false),
+  LOG_IN_ONE_ZONE("logInOneZone", "log_in_one_zone", true),
+  KEEPER_LIST_FORMAT("keeperListFormat", "keeper_list_format", false);
 
   private final String field;
   private final String gauge;

@@ -88,6 +88,7 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
         new Reply()
             .with("name", sighting.node().name())
             .with("role", sighting.node().role().label())
+            .with("zone", sighting.node().zone())
             .with("up", sighting.problem() == null)
             .withOptional("problem", sighting.problem());
     return Figure.copy(sighting.health(), reply).build();

@@ -8,9 +8,9 @@ import java.util.concurrent.CompletableFuture;
 public interface SegmentStore extends SegmentReader {
   /**
    * Stores a segment of a few MB on all its nodes. Completes once two have synced it, or the only
-   * one. Repair makes up the rest. Storing the same blocks again is harmless. Fails with {@code
-   * UNAVAILABLE} if too few nodes take it, and may fail with {@code GONE} if its job has been
-   * deleted.
+   * one. If there are zones, "two" means in two zones, here and below. Repair makes up the rest.
+   * Storing the same blocks again is harmless. Fails with {@code UNAVAILABLE} if too few nodes take
+   * it, and may fail with {@code GONE} if its job has been deleted.
    *
    * @param blocks in key order, numbered from 0
    */
@@ -18,9 +18,13 @@ public interface SegmentStore extends SegmentReader {
 
   /**
    * Tells whether each of these segments has all its synced copies: three, or one on every node if
-   * there are fewer. Another node may stand in for one that is down.
+   * there are fewer. Another node may stand in for one that is down. While a whole zone is down,
+   * two copies will do.
    */
   CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids);
+
+  /** Asks stand-ins to fetch these segments now, in place of the nodes that are down. */
+  default void standInFor(List<SegmentId> ids) {}
 
   /**
    * Tells whether segments have two copies each, and must do with those: a keeper is down, and

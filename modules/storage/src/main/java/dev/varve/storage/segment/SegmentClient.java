@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Segments on a cluster's keepers. Thread-safe. It has no threads or standing timers, so it needs
@@ -84,7 +85,24 @@ public final class SegmentClient implements SegmentStore {
   @Override
   public CompletableFuture<Boolean> fullyCopied(List<SegmentId> ids) {
     Keepers keepers = roster.keepers();
-    return haveCopies(keepers, ids, keepers.copies());
+    return haveCopies(keepers, ids, keepers.copiesAmong(this::isUp));
+  }
+
+  @Override
+  public void standInFor(List<SegmentId> ids) {
+    Keepers keepers = roster.keepers();
+    Map<Keeper, List<SegmentId>> offers = new LinkedHashMap<>();
+    for (SegmentId id : ids) {
+      List<Keeper> owners = keepers.owners(id.shard());
+      keepers.ownersAmong(id.shard(), this::isUp).stream()
+          .filter(keeper -> !owners.contains(keeper))
+          .forEach(keeper -> offers.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(id));
+    }
+    offers.forEach((keeper, offered) -> survey(keeper, keepers.version(), true, offered));
+  }
+
+  private boolean isUp(Keeper keeper) {
+    return !roster.health(keeper).down();
   }
 
   @Override
@@ -119,7 +137,7 @@ public final class SegmentClient implements SegmentStore {
     return haveCopies(
         keepers,
         ids,
-        Math.min(2, keepers.copies()),
+        keepers.safeDomains(),
         (keeper, wanted) -> check(keeper, keepers.version(), wanted));
   }
 
@@ -136,20 +154,22 @@ public final class SegmentClient implements SegmentStore {
               Keeper, List<SegmentId>, CompletableFuture<Map<SegmentId, SegmentProtocol.Holding>>>
           ask) {
     Map<Keeper, List<SegmentId>> asks = new LinkedHashMap<>();
-    Map<SegmentId, Integer> lacking = new HashMap<>();
+    Map<SegmentId, List<Keeper>> lacking = new HashMap<>();
     for (SegmentId id : new LinkedHashSet<>(ids)) {
-      lacking.put(id, copies);
+      lacking.put(id, new ArrayList<>());
       keepers
           .takers(id.shard())
           .forEach(keeper -> asks.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(id));
     }
+    Predicate<List<Keeper>> enough =
+        holders -> holders.size() >= copies && keepers.areSafe(holders);
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     List<CompletableFuture<?>> surveys = new ArrayList<>();
     asks.forEach((keeper, wanted) ->
         surveys.add(
             ask.apply(keeper, wanted)
                 .thenAccept(holdings -> {
-                  if (countCopies(holdings, lacking)) {
+                  if (countCopies(keeper, holdings, lacking, enough)) {
                     result.complete(true);
                   }
                 })));
@@ -158,11 +178,19 @@ public final class SegmentClient implements SegmentStore {
   }
 
   private static boolean countCopies(
-      Map<SegmentId, SegmentProtocol.Holding> holdings, Map<SegmentId, Integer> lacking) {
+      Keeper keeper,
+      Map<SegmentId, SegmentProtocol.Holding> holdings,
+      Map<SegmentId, List<Keeper>> lacking,
+      Predicate<List<Keeper>> enough) {
     synchronized (lacking) {
       holdings.forEach((id, holding) -> {
         if (holding == SegmentProtocol.Holding.SOUND) {
-          lacking.computeIfPresent(id, (_, copies) -> copies == 1 ? null : copies - 1);
+          lacking.computeIfPresent(
+              id,
+              (_, holders) -> {
+                holders.add(keeper);
+                return enough.test(holders) ? null : holders;
+              });
         }
       });
       return lacking.isEmpty();

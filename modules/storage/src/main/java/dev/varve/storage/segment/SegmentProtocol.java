@@ -25,6 +25,10 @@ public final class SegmentProtocol {
   public static final Rpc<Read, Answers> READ =
       Rpc.open("segments.read", Read.class, Answers.class);
   public static final Rpc<Put, Receipt> PUT = internal("put", Put.class, Receipt.class);
+
+  /** As {@link #PUT}, of a second copy in one zone. It is refused once half the disk is used. */
+  public static final Rpc<Put, Receipt> PUT_SPARE = internal("put-spare", Put.class, Receipt.class);
+
   public static final Rpc<Survey, Holdings> SURVEY =
       internal("survey", Survey.class, Holdings.class);
 

@@ -8,10 +8,9 @@ import dev.varve.runtime.Unit;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.segment.Keepers.Keeper;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,9 +22,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One put. It sends to the shard's owners, and to the next keeper in the ranking for each that is
  * down or refuses, so three copies exist even then. Repair later moves a stand-in's copy home.
+ *
+ * <p>It completes once two failure domains have a synced copy. A stand-in comes from a zone that
+ * has no copy while there is one to try. Otherwise its copy is a spare, which a put can do without.
  */
 final class Upload {
-  private static final int CONFIRMATIONS = 2;
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
 
   private final Host host;
@@ -55,11 +56,11 @@ final class Upload {
     private final long sentNs = host.nowNs();
     private final Keepers keepers = roster.keepers();
     private final SegmentProtocol.Put put;
-    private final int needed = Math.min(CONFIRMATIONS, keepers.copies());
-    private final Deque<Keeper> untried = new ArrayDeque<>();
+    private final int needed = keepers.safeDomains();
+    private final List<Keeper> untried = new ArrayList<>();
     private final List<Keeper> pending = new ArrayList<>();
     private final CompletableFuture<Unit> allAnswered = new CompletableFuture<>();
-    private int confirmed;
+    private final List<Keeper> confirmed = new ArrayList<>();
     private boolean refused;
     private boolean slow;
     private boolean abandoned;
@@ -77,11 +78,15 @@ final class Upload {
       allAnswered.thenRun(timer::cancel);
       step(() -> {
         // Megabytes are queued for a keeper that is down only if the put cannot do without it.
-        Stream.concat(up.stream(), up.size() < needed ? takers.stream() : Stream.empty())
+        Stream.concat(up.stream(), keepers.areSafe(up) ? Stream.empty() : takers.stream())
             .distinct()
             .sorted(Comparator.comparing(keeper -> refusals.containsKey(keeper.name())))
-            .limit(2L * keepers.copies())
-            .forEach(untried::add);
+            .forEachOrdered(keeper -> {
+              if (untried.stream().filter(k -> k.zone().equals(keeper.zone())).count()
+                  < 2L * keepers.copies()) {
+                untried.add(keeper);
+              }
+            });
         return keepers.copies();
       });
     }
@@ -89,14 +94,17 @@ final class Upload {
     private int widen() {
       slow = true;
       pending.forEach(keeper -> roster.health(keeper).late(sentNs));
-      return needed - confirmed;
+      return needed - keepers.domainsOf(confirmed);
     }
 
-    private int answered(Keeper keeper, @Nullable String refusal) {
+    private int answered(Keeper keeper, boolean spare, @Nullable String refusal) {
       pending.remove(keeper);
       if (refusal == null) {
-        confirmed++;
+        confirmed.add(keeper);
         refusals.remove(keeper.name());
+        return 0;
+      }
+      if (spare) {
         return 0;
       }
       refused = true;
@@ -107,48 +115,81 @@ final class Upload {
       return 1;
     }
 
+    /** Takes the first keeper of the failure domain that is furthest from having a copy. */
+    private Keeper takeNext() {
+      Keeper next =
+          Collections.min(
+              untried,
+              Comparator.comparingLong((Keeper keeper) -> sharing(keeper, confirmed))
+                  .thenComparingLong(keeper -> sharing(keeper, pending)));
+      untried.remove(next);
+      return next;
+    }
+
+    private long sharing(Keeper keeper, List<Keeper> others) {
+      return others.stream()
+          .map(keepers::failureDomain)
+          .filter(keepers.failureDomain(keeper)::equals)
+          .count();
+    }
+
+    private boolean isSpare(Keeper keeper) {
+      return sharing(keeper, confirmed) + (slow ? 0 : sharing(keeper, pending)) > 0
+          && !keepers.owners(id.shard()).contains(keeper);
+    }
+
     /** Makes a change under the lock, and then sends to as many more keepers as it returns. */
     private void step(IntSupplier change) {
-      List<Keeper> targets = new ArrayList<>();
       List<Runnable> afterwards = new ArrayList<>();
       synchronized (Upload.this) {
         for (int more = change.getAsInt(); more > 0 && !untried.isEmpty(); more--) {
-          targets.add(untried.remove());
+          Keeper target = takeNext();
+          boolean spare = isSpare(target);
+          pending.add(target);
+          afterwards.add(() -> send(target, spare));
         }
-        pending.addAll(targets);
         if (pending.isEmpty()) {
           afterwards.add(() -> allAnswered.complete(Unit.UNIT));
         }
-        if (confirmed >= needed) {
+        if (keepers.areSafe(confirmed)) {
           afterwards.add(() -> result.complete(Unit.UNIT));
         } else if (!abandoned && (pending.isEmpty() || (slow && refused))) {
           // A keeper that refused may accept long before a slow one answers.
           abandoned = true;
           String trouble =
-              "%s needs %d synced copies and has %d: %s".formatted(id, needed, confirmed, refusals);
+              "%s needs %d synced copies%s and has %d: %s"
+                  .formatted(
+                      id,
+                      needed,
+                      keepers.hasZones() ? " in different zones" : "",
+                      keepers.domainsOf(confirmed),
+                      refusals);
           afterwards.add(() -> retry(trouble));
         }
       }
-      targets.forEach(this::send);
       afterwards.forEach(Runnable::run);
     }
 
-    private void send(Keeper keeper) {
+    private void send(Keeper keeper, boolean spare) {
       host.metrics()
           .counter("segment_client_put_bytes", "Bytes of segments sent to keepers")
           .add(put.file().length);
       roster
-          .call(keeper, SegmentProtocol.PUT, put, config.putPatience())
+          .call(
+              keeper,
+              spare ? SegmentProtocol.PUT_SPARE : SegmentProtocol.PUT,
+              put,
+              config.putPatience())
           .whenComplete((receipt, thrown) -> {
             if (thrown == null) {
               roster.learn(receipt.keepers());
-              step(() -> answered(keeper, receipt.refusal()));
+              step(() -> answered(keeper, spare, receipt.refusal()));
               return;
             }
             VarveException failure = VarveException.from(thrown);
             switch (failure.code()) {
               case INVALID, FORBIDDEN, GONE -> result.completeExceptionally(failure);
-              default -> step(() -> answered(keeper, failure.getMessage()));
+              default -> step(() -> answered(keeper, spare, failure.getMessage()));
             }
           });
     }

@@ -5,6 +5,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -104,6 +105,16 @@ public record Group(long generation, List<Member> members, List<Member> next) {
   /** Tells whether the nodes whose names pass a test make a quorum. */
   public boolean isQuorum(Predicate<String> nodes) {
     return isMajority(members, nodes) && (!isChanging() || isMajority(next, nodes));
+  }
+
+  /** Returns the zone, if there is one, whose members could commit with no copy in another. */
+  public Optional<String> zoneWithMajority(Cluster cluster) {
+    return cluster.nodes().stream()
+        .filter(Cluster.Node::hasZone)
+        .map(Cluster.Node::zone)
+        .distinct()
+        .filter(zone -> isQuorum(name -> cluster.zoneOf(name).equals(zone)))
+        .findFirst();
   }
 
   public static boolean isMajority(List<Member> members, Predicate<String> nodes) {
