@@ -5,6 +5,8 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.server.Format;
 import dev.varve.server.Server;
@@ -17,6 +19,7 @@ import java.net.Proxy;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +39,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.HostnameVerifier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a cluster's nodes over HTTP, with its admin token or the one in {@code VARVE_TOKEN}. */
@@ -46,7 +50,7 @@ final class Client {
   private static final Duration HEALTH_PATIENCE = Duration.ofSeconds(2);
   private static final Duration REPLY_MARGIN = Duration.ofSeconds(10);
 
-  /** A peer on loopback may have credentials that name no host. The authority must still vouch. */
+  /** A peer on loopback may have credentials that name no host. Its name is still checked. */
   private static final HostnameVerifier ANY_HOST = (_, _) -> true;
 
   /**
@@ -111,7 +115,7 @@ final class Client {
     }
   }
 
-  /** Nothing was sent, since the other end did not show that it is of this cluster. */
+  /** Nothing was sent, since the other end did not show that it is the peer that was meant. */
   private static final class Unproved extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -341,11 +345,7 @@ final class Client {
       throws IOException {
     boolean withToken = path.startsWith("/v1/");
     // Any program may listen on a stopped peer's port, so a peer proves itself first.
-    boolean proveOnLoopback =
-        withToken
-            && Server.isLoopback(node.http())
-            && trust.knowsAuthority()
-            && !dir.pidFile(node.name()).isHeldWithoutTls();
+    boolean proveOnLoopback = withToken && Server.isLoopback(node.http());
     String url = proveOnLoopback ? "https://" + node.http() : Server.url(node.http());
     HttpURLConnection http =
         (HttpURLConnection) URI.create(url + path).toURL().openConnection(Proxy.NO_PROXY);
@@ -371,6 +371,9 @@ final class Client {
     }
     try {
       http.connect();
+      if (withToken) {
+        requireHolder((HttpsURLConnection) http, node);
+      }
     } catch (SSLException e) {
       throw new Unproved(e);
     }
@@ -407,6 +410,16 @@ final class Client {
         answer.throwIfError();
       }
       throw new IOException("HTTP status " + http.getResponseCode());
+    }
+  }
+
+  private static void requireHolder(HttpsURLConnection https, Cluster.Node node)
+      throws SSLException {
+    Network.Caller holder = Credentials.holder((X509Certificate) https.getServerCertificates()[0]);
+    if (holder.role() != node.role() || !holder.name().equals(node.name())) {
+      https.disconnect();
+      throw new SSLPeerUnverifiedException(
+          "it holds that of %s, and not that of %s".formatted(holder.name(), node.name()));
     }
   }
 

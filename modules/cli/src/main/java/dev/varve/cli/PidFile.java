@@ -19,12 +19,11 @@ import org.jspecify.annotations.Nullable;
  * when the process ends, however it ends, so a recycled pid or a zombie is never taken for the
  * node, and a frozen node still is. One byte's lock keeps out a second process. Another's is taken
  * once the number is written, and is the one that readers test. The byte after that is locked with
- * it, except by releases whose peers speak no HTTPS on loopback.
+ * it, which tells the last release's commands to use HTTPS.
  */
 record PidFile(Path path) {
   private static final int OWNED = 0;
   private static final int WRITTEN = 1;
-  private static final int SPEAKS_TLS = 2;
 
   /** Claims the file for this process, until the result is closed. */
   Closeable claim() throws IOException {
@@ -36,19 +35,6 @@ record PidFile(Path path) {
     file.truncate(0).write(StandardCharsets.US_ASCII.encode(ProcessHandle.current().pid() + "\n"));
     file.lock(WRITTEN, 2, false);
     return file;
-  }
-
-  /** Tells whether the node is running, and on a release that speaks no HTTPS on loopback. */
-  boolean isHeldWithoutTls() {
-    // Two threads' locks on one file would clash.
-    synchronized (PidFile.class) {
-      try (FileChannel file = FileChannel.open(path)) {
-        // A process that is starting cannot take either byte while this one is held.
-        return file.tryLock(SPEAKS_TLS, 1, true) != null && file.tryLock(WRITTEN, 1, true) == null;
-      } catch (IOException _) {
-        return false;
-      }
-    }
   }
 
   /** Returns the node's pid, or null if it is not running. */

@@ -2,7 +2,6 @@ package dev.varve.cli;
 
 import dev.varve.runtime.Revocations;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.Certificate;
@@ -12,7 +11,6 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
@@ -22,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Whom an HTTPS call may reach: those whom the authority has certified and not revoked. */
 final class Trust {
-  private final BooleanSupplier known;
   private final Supplier<Certificate> authority;
   private final Supplier<Revocations> revocations;
   private Set<BigInteger> refused = Set.of();
@@ -30,26 +27,12 @@ final class Trust {
 
   /** Neither is asked for before the first call over HTTPS. */
   Trust(Supplier<Certificate> authority, Supplier<Revocations> revocations) {
-    this(() -> true, authority, revocations);
-  }
-
-  Trust(ClusterDir dir) {
-    this(
-        () -> Files.isReadable(dir.authorityCertificate()),
-        dir::authority,
-        () -> Revocations.beside(dir.clusterFile()));
-  }
-
-  private Trust(
-      BooleanSupplier known, Supplier<Certificate> authority, Supplier<Revocations> revocations) {
-    this.known = known;
     this.authority = authority;
     this.revocations = revocations;
   }
 
-  /** A directory for calls on loopback may have just the cluster file and a token. */
-  boolean knowsAuthority() {
-    return known.getAsBoolean();
+  Trust(ClusterDir dir) {
+    this(dir::authority, () -> Revocations.beside(dir.clusterFile()));
   }
 
   /** Connections and sessions belong to their factory, so a new one leaves them all behind. */

@@ -4,18 +4,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.VarveException;
-import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
-import dev.varve.runtime.Role;
 import dev.varve.server.Format;
-import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.PrintStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,16 +78,10 @@ class CutReplyTest {
   void theCommandFailsOrPrintsTheWholeAnswerOnce(
       BiConsumer<Client, PrintStream> command, String whole, @TempDir Path home)
       throws IOException {
-    try (ServerSocket peer = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      Thread.startVirtualThread(() -> serve(peer));
-      Address http = new Address("127.0.0.1", peer.getLocalPort());
-      Cluster cluster =
-          new Cluster(
-              database,
-              List.of(
-                  new Cluster.Node(
-                      "peer-1", Role.PEER, new Address("127.0.0.1", 1), http, false, false)));
-      ClusterDir dir = new ClusterDir(home);
+    ClusterDir dir = new ClusterDir(home);
+    try (MockPeer peer = new MockPeer("peer-1", database, dir.credentials("peer-1"), () -> reply)) {
+      Cluster cluster = new Cluster(database, List.of(peer.node()));
+      dir.newAuthority(cluster.nodes());
       Files.writeString(dir.adminToken(), "varve_test");
       for (int cut = 0; cut <= whole.length(); cut++) {
         reply = whole.substring(0, cut);
@@ -107,29 +94,6 @@ class CutReplyTest {
           assertThat(cut).as(e.getMessage()).isLessThan(whole.length());
           assertThat(BODY).as(reply).startsWith(printed.toString(US_ASCII));
         }
-      }
-    }
-  }
-
-  private void serve(ServerSocket peer) {
-    String health = sized("{\"name\":\"peer-1\",\"db\":\"%s\"}".formatted(database));
-    while (!peer.isClosed()) {
-      try (Socket call = peer.accept()) {
-        BufferedReader request =
-            new BufferedReader(new InputStreamReader(call.getInputStream(), US_ASCII));
-        boolean isHealth =
-            request
-                .lines()
-                .takeWhile(line -> !line.isEmpty())
-                .toList()
-                .getFirst()
-                .contains("/health");
-        if (!isHealth) {
-          request.readLine();
-        }
-        call.getOutputStream().write((isHealth ? health : reply).getBytes(US_ASCII));
-      } catch (IOException _) {
-        // The test has ended.
       }
     }
   }

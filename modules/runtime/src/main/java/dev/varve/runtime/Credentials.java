@@ -92,7 +92,8 @@ public record Credentials(X509Certificate certificate, X509Certificate authority
     meant.checkReached(holder);
   }
 
-  static Network.Caller holder(X509Certificate certificate) {
+  /** Returns whom a certificate names. */
+  public static Network.Caller holder(X509Certificate certificate) {
     String subject = certificate.getSubjectX500Principal().getName();
     try {
       Map<String, String> fields = new HashMap<>();
