@@ -146,11 +146,15 @@ public final class CertificateAuthority {
     return usage == null || usage[CRL_SIGN];
   }
 
-  /** Signs a certificate revocation list, in DER. Like a certificate, it is valid at any date. */
+  /**
+   * Signs a certificate revocation list, in DER. Like a certificate, it is valid at any date. A
+   * client that has two lists believes the later, so each revocation adds a second to the date.
+   */
   public byte[] revocationList(Set<BigInteger> serials) {
     try {
       X509v2CRLBuilder builder =
-          new X509v2CRLBuilder(subject(own.certificate()), FIRST)
+          new X509v2CRLBuilder(
+                  subject(own.certificate()), Date.from(Instant.ofEpochSecond(serials.size())))
               .setNextUpdate(LAST)
               .addExtension(
                   Extension.cRLNumber, false, new CRLNumber(BigInteger.valueOf(serials.size())))

@@ -24,10 +24,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -41,6 +43,14 @@ class CertificateAuthorityTest {
   @Test
   void newCertificatesHaveWhatStrictClientsDemand() {
     assertStrict(CertificateAuthority.create().issue("peer-1", Role.PEER, List.of("localhost")));
+  }
+
+  @Test
+  void aListWithMoreRevocationsHasALaterDate() throws IOException {
+    CertificateAuthority authority = CertificateAuthority.create();
+    X509CRLHolder before = new X509CRLHolder(authority.revocationList(Set.of()));
+    X509CRLHolder after = new X509CRLHolder(authority.revocationList(Set.of(BigInteger.TEN)));
+    assertThat(after.getThisUpdate()).isAfter(before.getThisUpdate()).isInThePast();
   }
 
   @Test
