@@ -209,6 +209,7 @@ class RunNode implements Callable<Integer> {
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
   private volatile int exitStatus;
   private Era era;
+  private Supplier<@Nullable String> functionTrouble = () -> null;
 
   /** What this process knew before a recovery, which may have lost that too. */
   private Supplier<AccessList> revokedEarlier = () -> AccessList.EMPTY;
@@ -221,7 +222,9 @@ class RunNode implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Logging.forNode();
-    Isolation.use(new Workers());
+    Workers workers = new Workers();
+    Isolation.use(workers);
+    functionTrouble = workers::trouble;
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
     try (Closeable _ = pidFile == null ? null : new PidFile(pidFile).claim()) {
       while (true) {
@@ -291,6 +294,7 @@ class RunNode implements Callable<Integer> {
             "keeper_list_format",
             "The newest format of the keeper list that this node reads",
             () -> Keepers.ZONED_FORMAT);
+    host.metrics().watch(functionTrouble);
     Cluster current = beside.withoutLeavers(cluster);
     AccessWatch access = AccessWatch.start(host, current, revoked);
     access.revoke(revokedEarlier.get());

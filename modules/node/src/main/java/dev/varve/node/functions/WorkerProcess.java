@@ -4,10 +4,8 @@ import dev.varve.db.Db;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -20,17 +18,12 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A node's hold on one {@link Worker}. Thread-safe. */
 final class WorkerProcess {
   /** What a JVM exits with under {@code ExitOnOutOfMemoryError}. */
   static final int OUT_OF_MEMORY = 3;
-
-  /** The node's flags that a function may rely on. The others size it, or open its ports. */
-  private static final Pattern INHERITED =
-      Pattern.compile("-D(?!com\\.sun\\.management).*|--(add|enable)-.*|-[ed]a(:.*)?");
 
   private static final Duration SILENCE = Duration.ofSeconds(2);
   private static final Duration LONGEST_START = Duration.ofSeconds(20);
@@ -48,9 +41,16 @@ final class WorkerProcess {
 
   private volatile boolean retired;
   private volatile long heardNs = System.nanoTime();
-  private volatile boolean hasSpoken;
 
-  private WorkerProcess(Process process, Duration longestSilence, Runnable disturbed) {
+  /** Becomes true when the process first speaks, and false if it ends before that. */
+  final CompletableFuture<Boolean> started;
+
+  private WorkerProcess(
+      Process process,
+      CompletableFuture<Boolean> started,
+      Duration longestSilence,
+      Runnable disturbed) {
+    this.started = started;
     this.longestSilence = longestSilence;
     this.disturbed = disturbed;
     this.process = process;
@@ -59,34 +59,18 @@ final class WorkerProcess {
 
   /** Takes the silence after which it is killed, and what hears of any shorter one. */
   static WorkerProcess start(long heapBytes, Duration longestSilence, Runnable disturbed) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(INHERITED.asMatchPredicate())
-        .forEach(command::add);
-    command.addAll(WorkerHeap.flags(heapBytes));
-    command.addAll(
-        List.of(
-            "-XX:+PerfDisableSharedMem",
-            "-XX:+DisplayVMOutputToStderr",
-            "-Xlog:disable",
-            "-cp",
-            System.getProperty("java.class.path"),
-            Worker.class.getName(),
-            Long.toString(heapBytes)));
-    ProcessBuilder builder =
-        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder
-        .environment()
-        .keySet()
-        .removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
-    builder.environment().putIfAbsent("VARVE_LOG", "INFO");
+    CompletableFuture<Boolean> started = new CompletableFuture<>();
     try {
-      WorkerProcess worker = new WorkerProcess(builder.start(), longestSilence, disturbed);
+      Path options = WorkerCommand.writeOptions();
+      var _ = started.thenRun(() -> options.toFile().delete());
+      WorkerProcess worker =
+          new WorkerProcess(
+              WorkerCommand.of(heapBytes, options).start(), started, longestSilence, disturbed);
       Thread.ofPlatform().name("function-replies").daemon().start(worker::listen);
       Thread.ofPlatform().name("function-watch").daemon().start(worker::watch);
       return worker;
     } catch (IOException e) {
+      started.complete(false);
       throw new VarveException(
           ErrorCode.OVERLOADED, "no process could be started for functions: " + e.getMessage());
     }
@@ -147,10 +131,16 @@ final class WorkerProcess {
     }
   }
 
+  /** Counts silence in its own beats, since time in which this node stood still says nothing. */
   private void watch() {
-    while (ended == null) {
-      Duration patience = hasSpoken ? longestSilence : LONGEST_START;
-      if (System.nanoTime() - heardNs > patience.toNanos() || (retired && waiting.isEmpty())) {
+    long lastHeardNs = heardNs;
+    for (long beats = 0; ended == null; beats++) {
+      if (heardNs != lastHeardNs) {
+        lastHeardNs = heardNs;
+        beats = 0;
+      }
+      Duration patience = started.isDone() ? longestSilence : LONGEST_START;
+      if (beats >= patience.dividedBy(Wire.BEAT) || (retired && waiting.isEmpty())) {
         kill();
       }
       LockSupport.parkNanos(Wire.BEAT.toNanos());
@@ -165,7 +155,7 @@ final class WorkerProcess {
           disturbed.run();
         }
         heardNs = System.nanoTime();
-        hasSpoken = true;
+        started.complete(true);
         CompletableFuture<Wire.Body> heard = waiting.get(message.call());
         if (heard != null) {
           heard.complete(message.body());
@@ -176,6 +166,7 @@ final class WorkerProcess {
       process.onExit().completeOnTimeout(process, 1, TimeUnit.SECONDS).join();
     } finally {
       kill();
+      started.complete(false);
       int status = process.onExit().join().exitValue();
       SortedSet<Long> begun = new TreeSet<>(waiting.keySet());
       LongFunction<Wire.Ended> end = call -> new Wire.Ended(status, begun.headSet(call).size());

@@ -53,6 +53,7 @@ public final class Workers implements Isolation, AutoCloseable {
 
   private final Duration late;
   private volatile @Nullable WorkerProcess shared;
+  private volatile boolean cannotStart;
   private volatile long disturbedNs = System.nanoTime() - Limits.CALL_TIME.toNanos();
 
   /** Starts no process until there is a function or a predicate. */
@@ -130,6 +131,21 @@ public final class Workers implements Isolation, AutoCloseable {
         || (worker != null && worker.takesCalls() && worker.isSilent());
   }
 
+  /**
+   * Says why no function can run, or returns null. It tries again, as a failing node gets no calls.
+   */
+  public @Nullable String trouble() {
+    if (!cannotStart) {
+      return null;
+    }
+    try {
+      shared();
+      return "the process for its functions does not start. Its log has the cause. If its jars were deleted, restart it";
+    } catch (VarveException e) {
+      return e.getMessage();
+    }
+  }
+
   @Override
   public synchronized void close() {
     WorkerProcess worker = shared;
@@ -141,7 +157,13 @@ public final class Workers implements Isolation, AutoCloseable {
   private synchronized WorkerProcess shared() {
     WorkerProcess worker = shared;
     if (worker == null || !worker.takesCalls()) {
-      worker = WorkerProcess.start(heapBytes, SHARED_SILENCE, this::disturbed);
+      try {
+        worker = WorkerProcess.start(heapBytes, SHARED_SILENCE, this::disturbed);
+      } catch (VarveException e) {
+        cannotStart = true;
+        throw e;
+      }
+      var _ = worker.started.thenAccept(spoke -> cannotStart = !spoke);
       shared = worker;
     }
     return worker;
