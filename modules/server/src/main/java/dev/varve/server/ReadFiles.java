@@ -2,6 +2,7 @@ package dev.varve.server;
 
 import dev.varve.model.Instants;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -15,12 +16,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The folder of a {@link ReadLog}. One thread at a time may append, and any may read.
+ * The folder of a {@link ReadLog}. One thread at a time may append, and any may read or sync.
  *
  * <p>Each client has a series of files, with its lines in order of time. A file's name is a number
  * of microseconds since 1970 that is no later than its first line, and then the client's name, if
@@ -31,6 +34,7 @@ import java.util.stream.Stream;
 final class ReadFiles {
   private static final int LARGEST_FILE_BYTES = 8 << 20;
   private static final String SUFFIX = ".jsonl";
+  private static final String OPEN_MARK = ".open";
 
   /** One file. */
   record Part(Path path, Instant start, String client) {
@@ -41,7 +45,10 @@ final class ReadFiles {
           path, Instants.ofMicros(Long.parseLong(words[0])), words.length > 1 ? words[1] : "");
     }
 
-    /** Goes through the lines from the newest back, for as long as the reader wants more. */
+    /**
+     * Goes through the lines from the newest back, for as long as the reader wants more. A crash,
+     * or a write in progress, may have cut the last line short, which is left out.
+     */
     void read(Predicate<String> reader) throws IOException {
       byte[] bytes;
       try {
@@ -49,7 +56,6 @@ final class ReadFiles {
       } catch (NoSuchFileException justDeleted) {
         return;
       }
-      // A crash, or a write in progress, may have cut the last line short.
       for (int end = lineEndBefore(bytes, bytes.length); end >= 0; ) {
         int first = lineEndBefore(bytes, end) + 1;
         if (!reader.test(new String(bytes, first, end - first, StandardCharsets.UTF_8))) {
@@ -74,6 +80,7 @@ final class ReadFiles {
   private final long maxBytes;
   private final long fileBytes;
   private final Map<String, Open> open = new HashMap<>();
+  private final Set<Path> unsynced = ConcurrentHashMap.newKeySet();
   private long bytesSinceTrim;
   private int clients;
 
@@ -105,6 +112,40 @@ final class ReadFiles {
     }
     open.put(client, new Open(file.path(), file.bytes() + lines.length));
     bytesSinceTrim += lines.length;
+    unsynced.add(file.path());
+  }
+
+  /** Makes what has been appended, and the names in the folder, outlast a loss of power. */
+  void sync() throws IOException {
+    List<Path> written = List.copyOf(unsynced);
+    for (Path file : written) {
+      unsynced.remove(file);
+      force(file);
+    }
+    if (!written.isEmpty()) {
+      force(folder);
+    }
+  }
+
+  /** Marks the log as open, and tells whether it had been closed. */
+  boolean open() throws IOException {
+    boolean wasClosed = !Files.exists(folder.resolve(OPEN_MARK));
+    Files.write(folder.resolve(OPEN_MARK), new byte[0]);
+    force(folder);
+    return wasClosed;
+  }
+
+  void close() throws IOException {
+    sync();
+    Files.deleteIfExists(folder.resolve(OPEN_MARK));
+  }
+
+  private static void force(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    } catch (NoSuchFileException _) {
+      // It was the oldest, and has been deleted.
+    }
   }
 
   /** Lists each client's files, newest first. */

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -30,11 +31,12 @@ import org.slf4j.LoggerFactory;
  * One peer's record of who read what over HTTP. Thread-safe.
  *
  * <p>It keeps a line of JSON for each read in {@link ReadFiles}. Lines are written in batches, so
- * that a read waits for no disk.
+ * that a read waits for no disk. A second thread syncs them, so that no batch waits for that.
  */
 public final class ReadLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadLog.class);
   private static final Duration PACE = Duration.ofMillis(100);
+  private static final Duration SYNC_PACE = Duration.ofSeconds(1);
   private static final int MAX_UNWRITTEN_BYTES = 32 << 20;
 
   /** What each client may have unwritten, however much the others have. */
@@ -61,8 +63,7 @@ public final class ReadLog implements AutoCloseable {
   private final ReadFiles files;
   private final LongAdder lost;
   private final ScheduledExecutorService writer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("read-log").factory());
+      Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().name("read-log").factory());
 
   /**
    * Guards appends to the files, and the fields after it. It is taken before this object's lock.
@@ -73,6 +74,8 @@ public final class ReadLog implements AutoCloseable {
 
   /** How much of {@link #lost} the log tells of. It starts below 0 if an earlier life left some. */
   private long lostBefore;
+
+  private boolean crashUnreported;
 
   private Map<String, Batch> unwritten = new HashMap<>();
   private long unwrittenBytes;
@@ -91,11 +94,17 @@ public final class ReadLog implements AutoCloseable {
       Files.delete(Files.createTempFile(folder, "probe", null));
       unreported = new LostReads(folder);
       lostBefore = -unreported.recorded();
+      crashUnreported = !files.open();
     } catch (IOException e) {
       throw VarveException.invalid(
           "cannot keep the read log in " + folder + ": " + e + ". --read-log names another folder");
     }
     writer.scheduleWithFixedDelay(this::flush, 0, PACE.toMillis(), TimeUnit.MILLISECONDS);
+    writer.scheduleWithFixedDelay(this::sync, 0, SYNC_PACE.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  String peer() {
+    return peer;
   }
 
   /** Returns a route that also logs each call, answered or refused, if it shows data. */
@@ -141,19 +150,18 @@ public final class ReadLog implements AutoCloseable {
   ReadPage search(Instant before, Predicate<String> wanted, int limit, BooleanSupplier inTime) {
     flush();
     ReadPage page = new ReadPage(limit);
-    Predicate<String> reader =
-        line -> {
-          Instant at = wanted.test(line) ? instant(line) : before;
-          if (at.isBefore(before)) {
-            page.offer(at, line);
-          }
-          return !at.isBefore(before) || page.reachesBefore(at);
-        };
     try {
       for (List<ReadFiles.Part> series : files.series()) {
         for (ReadFiles.Part file : series) {
           if (file.start().isBefore(before)) {
-            file.read(reader);
+            file.read(line -> {
+              try {
+                return offer(line, wanted, before, page);
+              } catch (VarveException | DateTimeException | IndexOutOfBoundsException _) {
+                page.noteDamage(file.path());
+                return true;
+              }
+            });
             if (!inTime.getAsBoolean() && !file.equals(series.getLast())) {
               page.endAt(file.start());
             }
@@ -172,7 +180,24 @@ public final class ReadLog implements AutoCloseable {
   @Override
   public void close() {
     writer.close();
-    flush();
+    synchronized (disk) {
+      flush();
+      try {
+        if (!crashUnreported) {
+          files.close();
+        }
+      } catch (IOException e) {
+        LOG.error("Cannot close the read log in {}: {}", folder, e.toString());
+      }
+    }
+  }
+
+  private void sync() {
+    try {
+      files.sync();
+    } catch (IOException e) {
+      LOG.error("Cannot sync the read log in {}: {}", folder, e.toString());
+    }
   }
 
   private Reply describe(Route route, Request request) {
@@ -210,9 +235,15 @@ public final class ReadLog implements AutoCloseable {
   private void flush() {
     synchronized (disk) {
       long missing = lost.sum() - lostBefore;
-      if (missing > 0) {
+      if (missing > 0 || crashUnreported) {
         ByteArrayOutputStream gap = new ByteArrayOutputStream();
-        Format.JSON.write(new Reply().with("peer", peer).with("lost", missing).build(), gap);
+        Format.JSON.write(
+            new Reply()
+                .with("peer", peer)
+                .with("lost", missing)
+                .withOptional("crashed", crashUnreported ? true : null)
+                .build(),
+            gap);
         add(NO_CLIENT, gap.toByteArray());
       }
       Map<String, Batch> batches;
@@ -226,8 +257,9 @@ public final class ReadLog implements AutoCloseable {
         try {
           files.append(client, batch.bytes.toByteArray(), batch.firstMicros);
           lostBefore += isGap ? missing : 0;
+          crashUnreported &= !isGap;
         } catch (IOException e) {
-          if (missing == 0 || (!isGap && lost.sum() == 0)) {
+          if (!isGap && (missing == 0 || lost.sum() == 0)) {
             LOG.error("Reads are not being logged in {}: {}", folder, e.toString());
           }
           lost.add(isGap ? 0 : batch.lines);
@@ -235,6 +267,19 @@ public final class ReadLog implements AutoCloseable {
       });
       unreported.record(lost.sum() - lostBefore);
     }
+  }
+
+  /** Tells whether older lines are still wanted. Throws if this one is damaged. */
+  private static boolean offer(
+      String line, Predicate<String> wanted, Instant before, ReadPage page) {
+    if (!line.startsWith(START) || !line.endsWith("}") || line.indexOf('\0') >= 0) {
+      throw VarveException.invalid("the line is damaged");
+    }
+    Instant at = wanted.test(line) ? instant(line) : before;
+    if (at.isBefore(before)) {
+      page.offer(at, line);
+    }
+    return !at.isBefore(before) || page.reachesBefore(at);
   }
 
   private static Instant instant(String line) {

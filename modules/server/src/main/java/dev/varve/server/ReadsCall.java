@@ -24,7 +24,7 @@ public record ReadsCall(ReadLog log, Others others) {
 
   private static final int MAX_ROWS = 10_000;
   private static final int USUAL_ROWS = 200;
-  private static final int MAX_MENTIONS = 10;
+  private static final int MAX_MENTIONS = 200;
 
   /** The cluster's other peers. */
   public interface Others {
@@ -57,18 +57,21 @@ public record ReadsCall(ReadLog log, Others others) {
       asked = others.ask(body, Objects.requireNonNull(request.client().adminSecret()), half);
     }
     ReadPage own = log.search(before, wanted, limit, () -> request.timeLeft().compareTo(half) > 0);
-    List<Map<?, ?>> rows = new ArrayList<>(own.lines().stream().map(ReadRow::parse).toList());
+    List<Map<?, ?>> rows = new ArrayList<>(own.rows());
     Instant next = own.next();
     List<Object> missing = new ArrayList<>();
+    own.damaged().forEach(file -> missing.add(gap(log.peer(), file + " has a damaged line")));
     for (Map.Entry<String, CompletableFuture<Map<?, ?>>> other : asked.entrySet()) {
       try {
         Map<?, ?> reply = other.getValue().join();
         ((List<?>) Objects.requireNonNull(reply.get("result")))
             .forEach(row -> rows.add((Map<?, ?>) row));
+        if (reply.get("missing") instanceof List<?> gaps) {
+          missing.addAll(gaps);
+        }
         next = reply.get("next") instanceof String text ? later(next, Instants.parse(text)) : next;
       } catch (RuntimeException e) {
-        String problem = VarveException.from(e).getMessage();
-        missing.add(new Reply().with("peer", other.getKey()).with("problem", problem).build());
+        missing.add(gap(other.getKey(), VarveException.from(e).getMessage()));
       }
     }
     rows.sort(Comparator.comparing(ReadsCall::at).reversed());
@@ -79,6 +82,10 @@ public record ReadsCall(ReadLog log, Others others) {
         .withOptional("next", end)
         .with("missing", missing)
         .build();
+  }
+
+  private static Object gap(String peer, String problem) {
+    return new Reply().with("peer", peer).with("problem", problem).build();
   }
 
   /** Tests a line as text, so that only those that pass are parsed. */

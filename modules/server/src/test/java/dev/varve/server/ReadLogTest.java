@@ -82,6 +82,34 @@ class ReadLogTest {
   }
 
   @Test
+  void aDamagedLineIsReportedAndHidesNoOther() throws IOException {
+    List.of("C-1", "C-2", "C-3").forEach(this::pull);
+    http.close();
+    Path file = files().getLast();
+    String sound = Files.readString(file);
+    serve();
+    for (String damage : List.of("\0".repeat(40), "C-2\n")) {
+      Files.writeString(file, sound.replace("C-2", damage));
+      Answer found = http.ok("reads", "{'client': 'tester'}", admin);
+      assertThat(found.column("call")).hasSize(2);
+      assertThat(found.at("missing", 0, "problem")).isEqualTo(file + " has a damaged line");
+    }
+  }
+
+  @Test
+  void aLogThatWasNotClosedSaysOnceThatReadsMayBeMissing() throws IOException {
+    Path mark = dir.resolve("reads/.open");
+    assertThat(mark).exists();
+    http.close();
+    Files.createFile(mark);
+    serve();
+    http.close();
+    serve();
+    assertThat(http.ok("reads", "{'client': 'tester'}", admin).column("crashed"))
+        .containsExactly(true);
+  }
+
+  @Test
   void otherPeersAreMergedInOrNamedAsMissing() {
     String old = "2020-01-01T00:00:00.000Z";
     http.others =
