@@ -197,6 +197,23 @@ paths:
             application/edn: { schema: { $ref: "#/components/schemas/ClusterReply" } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/token:
+    get:
+      operationId: token
+      summary: Say whose token was shown.
+      responses:
+        "200":
+          description: The token's name, and whether it has the admin role.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, admin]
+                properties:
+                  name: { type: string }
+                  admin: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/checkpoint:
     get:
       operationId: checkpoint
@@ -248,7 +265,7 @@ paths:
               type: object
               properties:
                 client: { type: string, description: A token's name. }
-                mentions: { type: array, maxItems: 10, items: { type: [string, integer] } }
+                mentions: { type: array, maxItems: 200, items: { type: [string, integer] } }
                 before: { $ref: "#/components/schemas/Instant" }
                 limit: { type: integer, minimum: 1, maximum: 10000, default: 200 }
                 local: { type: boolean }
@@ -280,6 +297,7 @@ paths:
                         t: { $ref: "#/components/schemas/T" }
                         error: { type: string }
                         lost: { type: integer, description: How many reads could not be logged. }
+                        crashed: { type: boolean, description: The peer's last reads before it crashed may be missing. }
                   next: { $ref: "#/components/schemas/Instant" }
                   missing:
                     type: array

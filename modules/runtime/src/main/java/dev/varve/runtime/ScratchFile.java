@@ -33,7 +33,7 @@ public final class ScratchFile implements AutoCloseable {
   private long size;
   private long checkAt;
 
-  ScratchFile() {
+  public ScratchFile() {
     this(ScratchFile::roomOnDisk);
   }
 

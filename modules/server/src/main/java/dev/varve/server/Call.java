@@ -25,6 +25,7 @@ final class Call {
 
   final Route route;
   final Format replyFormat;
+  final boolean takesChunks;
 
   private final QueryStringDecoder uri;
   private final Format bodyFormat;
@@ -44,6 +45,7 @@ final class Call {
       QueryStringDecoder uri,
       Format bodyFormat,
       Format replyFormat,
+      boolean takesChunks,
       @Nullable Client client,
       BodyBudget budget,
       int maxBodyBytes,
@@ -53,6 +55,7 @@ final class Call {
     this.uri = uri;
     this.bodyFormat = bodyFormat;
     this.replyFormat = replyFormat;
+    this.takesChunks = takesChunks;
     this.client = client;
     this.budget = budget;
     this.maxBodyBytes = maxBodyBytes;

@@ -148,15 +148,26 @@ final class Calls {
       throw tooManyStreams();
     }
     try {
-      Response part = first;
-      while (!rows.hasEnded()) {
-        send(call, part, outlet);
-        part = encode(call, rows);
+      if (call.takesChunks || !(rows instanceof CsvReply)) {
+        return sendParts(call, rows, first, outlet);
       }
-      return part;
+      try (ReplyBuffer start = first.body();
+          SpooledReply spooled = new SpooledReply(rows)) {
+        spooled.spool(start, call.replyFormat);
+        return sendParts(call, spooled, encode(call, spooled), outlet);
+      }
     } finally {
       streams.release();
     }
+  }
+
+  private Response sendParts(Call call, StreamedReply rows, Response first, Outlet outlet) {
+    Response part = first;
+    while (!rows.hasEnded()) {
+      send(call, part, outlet);
+      part = encode(call, rows);
+    }
+    return part;
   }
 
   private Response stream(Call call, LongReply reply, Outlet outlet) {

@@ -98,7 +98,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> watchdog;
   private boolean sending;
   private boolean streaming;
-  private boolean streamingCsv;
+  private boolean lengthStated;
   private boolean advancing;
   private boolean resuming;
 
@@ -368,6 +368,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
             uri,
             Format.named(headers.get(HttpHeaderNames.CONTENT_TYPE)),
             replyFormat,
+            version.isKeepAliveDefault(),
             client,
             calls.bodyBudget,
             // Whoever has no token gets no share of the memory.
@@ -518,11 +519,10 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       message = new DefaultLastHttpContent(content);
     } else {
       // Without its last chunk, the stream is a failure even to a client that ignores its lines.
-      message = new DefaultHttpContent(content);
+      // But the error's text must not help to make up a stated length.
+      message = new DefaultHttpContent(lengthStated ? content.clear() : content);
       keepAlive = false;
     }
-    // A line with an error says that a stream has failed, but in CSV it would be one more row.
-    boolean tellsItsEnd = !streamingCsv || response.status().equals(HttpResponseStatus.OK);
     streaming = false;
     sending = true;
     unsentBytes = content.readableBytes();
@@ -532,7 +532,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
         .addListener(sent -> {
           response.body().close();
           unsentBytes = 0;
-          if (resetOnClose && sent.isSuccess() && tellsItsEnd) {
+          if (resetOnClose && sent.isSuccess()) {
             resetOnClose(context, false);
           }
           if (sent.isSuccess() && (keepAlive || moreToCome)) {
@@ -552,7 +552,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
       // HTTP/1.0 has no chunks, so there the connection's end is the body's.
       boolean chunked = version.isKeepAliveDefault();
       keepAlive &= chunked;
-      streamingCsv = part.contentType().equals(CsvReply.MEDIA_TYPE);
+      lengthStated = part.headers().containsKey(SpooledReply.LENGTH);
       if (!chunked) {
         resetOnClose(context, true);
       }
@@ -597,6 +597,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     keepAlive &= !calls.stopping;
     HttpHeaders headers = OWN_HEADERS.newHeaders();
     headers.set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
+    headers.set(HttpHeaderNames.DATE, DateHeader.now());
     if (!keepAlive || !version.isKeepAliveDefault()) {
       headers.set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
     }

@@ -23,6 +23,21 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
             () -> new Route.Document("application/x-pem-file", node.revocationList().get())));
   }
 
+  /** Returns the call that says whose token was shown. */
+  static Route token() {
+    return new Route(
+        "GET",
+        "/v1/token",
+        Route.Kind.MONITOR,
+        Access.READ,
+        List.of(),
+        request ->
+            new Reply()
+                .with("name", request.client().name())
+                .with("admin", request.client().adminSecret() != null)
+                .build());
+  }
+
   /** Returns the call that reports on every listed node. */
   Route cluster() {
     return Route.plain(

@@ -5,11 +5,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,9 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   /** A header of three bytes becomes several objects. */
   private static final int HEAP_PER_HEAD_BYTE = 40;
+
+  /** The start of a target in absolute form, as a proxy may send it. */
+  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
 
   private final BooleanSupplier wanted;
   private boolean decoding;
@@ -91,6 +97,9 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   @Override
   protected HttpMessage createMessage(String[] initialLine) throws Exception {
+    if (!initialLine[1].startsWith("/")) {
+      initialLine[1] = ORIGIN.matcher(initialLine[1]).replaceFirst("/");
+    }
     HttpMessage message = super.createMessage(initialLine);
     unfinished = message;
     return message;
@@ -111,6 +120,19 @@ final class RequestDecoder extends HttpRequestDecoder {
     if (!out.isEmpty()) {
       unfinished = null;
       unfinishedBytes = 0;
+      if (out.getFirst() instanceof HttpMessage head) {
+        refuseOtherCodings(head);
+      }
+    }
+  }
+
+  private static void refuseOtherCodings(HttpMessage head) {
+    if (head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING)
+        && !String.join(",", head.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING))
+            .equalsIgnoreCase("chunked")) {
+      head.setDecoderResult(
+          DecoderResult.failure(
+              new IllegalArgumentException("the only supported Transfer-Encoding is chunked")));
     }
   }
 }

@@ -141,7 +141,7 @@ public final class Server implements AutoCloseable {
           new Api(startup::connection)
               .routes().stream().map(startup::delay).map(reads.log()::watch).toList());
       add(List.of(reads.log().watch(reads.route())));
-      add(List.of(monitor.cluster()));
+      add(List.of(monitor.cluster(), Monitor.token()));
       add(WebConsole.routes());
     }
     add(monitor.routes(loopback));

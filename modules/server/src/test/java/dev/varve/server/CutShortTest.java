@@ -1,14 +1,12 @@
 package dev.varve.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
@@ -16,12 +14,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Over HTTP/1.0 only the way in which the connection ends can say whether CSV is whole. */
+/** Over HTTP/1.0 only a stated length can say whether CSV is whole. */
 class CutShortTest {
   @TempDir Path dir;
 
   @Test
-  void aRowThatFailsResetsTheConnection() throws IOException {
+  void longCsvStatesItsLengthOrFailsBeforeItBegins() throws IOException {
     try (Connection connection = Embedded.open(dir.resolve("db"));
         TestServer http = new TestServer(dir, connection, ServerConfig.defaults())) {
       http.ok("transact", TestServer.SCHEMA);
@@ -38,8 +36,12 @@ class CutShortTest {
           "transact",
           "{'timeoutMs': 60000, 'data': [%s, %s, %s]}".formatted(claims, tooDeep, ends));
 
-      assertThat(csv(http, "")).startsWith("HTTP/1.1 200").contains("\r\n3000,");
-      assertThatThrownBy(() -> csv(http, "{:claim/notes ...}")).isInstanceOf(SocketException.class);
+      String[] whole = csv(http, "").split("\r\n\r\n", 2);
+      assertThat(whole[0])
+          .startsWith("HTTP/1.1 200")
+          .contains("Content-Length: " + whole[1].getBytes(StandardCharsets.UTF_8).length);
+      assertThat(whole[1].lines()).hasSize(3002).last().asString().startsWith("3000,");
+      assertThat(csv(http, "{:claim/notes ...}")).startsWith("HTTP/1.1 413");
     }
   }
 
