@@ -12,8 +12,8 @@
  */
 
 import { parseEdn } from "./edn.js";
+import { token } from "./token.js";
 
-const TOKEN = "varve.token";
 const PAGE_ROWS = 20_000;
 const TIMEOUT_MS = 30_000;
 const PATIENCE_MS = 2 * TIMEOUT_MS;
@@ -43,19 +43,6 @@ export class Refusal extends Error {
   constructor({ code, message }) {
     super(Object.hasOwn(ADVICE, code) ? `${message}. ${ADVICE[code]}` : message);
     this.code = code;
-  }
-}
-
-export function hasToken() {
-  return sessionStorage.getItem(TOKEN) !== null;
-}
-
-/** Keeps a token until the tab closes. @param {string | null} token */
-export function setToken(token) {
-  if (token === null) {
-    sessionStorage.removeItem(TOKEN);
-  } else {
-    sessionStorage.setItem(TOKEN, token);
   }
 }
 
@@ -105,7 +92,7 @@ export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS }
   const request = new Request(path, {
     method: body ? "POST" : "GET",
     headers: {
-      Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`,
+      Authorization: `Bearer ${token()}`,
       Accept: edn ? EDN : "application/json",
     },
     body: body && JSON.stringify({ timeoutMs: TIMEOUT_MS, ...body }),

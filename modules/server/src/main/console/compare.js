@@ -1,9 +1,12 @@
 // An entity at two moments, side by side.
 
+/** @import { Basis, Change } from "./api.js" */
 /** @import { View } from "./entity.js" */
 import { attributeById, call } from "./api.js";
+import { changesCsv } from "./csv.js";
 import { count, form, h, labelled, saveButton, table } from "./dom.js";
 import { elsewhereNotices, holds, tenureBy } from "./holders.js";
+import { zone } from "./place.js";
 import {
   causeCell,
   momentInput,
@@ -12,9 +15,10 @@ import {
   readRows,
   recordRow,
   resolve,
+  Story,
 } from "./record.js";
 import { differences } from "./rows.js";
-import { namedChangesCsv } from "./values.js";
+import { entitiesIn, names } from "./values.js";
 
 /** @type {View["controls"]} */
 function controls({ steps }, params, submit) {
@@ -31,26 +35,30 @@ function controls({ steps }, params, submit) {
 /** @type {View["body"]} */
 async function body({ story, newest, shared, known, name }, params) {
   const { e, steps } = story;
-  const [earlier, later] = await Promise.all([
-    resolve(params.from ?? String(steps[0].first.t), newest, params.from ? params.db : newest.db),
-    resolve(params.to, newest, params.db),
-  ]);
-  if (earlier.t > later.t) {
+  const later = await resolve(params.to, newest, params.db);
+  const earlier = params.from
+    ? await resolve(params.from, newest, params.db)
+    : await resolve(String(Math.min(steps[0].first.t, later.t)), newest, newest.db);
+  if (earlier.t > later.t || typedMs(earlier) > typedMs(later)) {
     throw new Error("The earlier moment comes after the later one. Swap them.");
   }
-  const { rows, before, after } = await readRows(e, earlier, later);
-  const between = steps.filter(({ first }) => first.t > earlier.t && first.t <= later.t).length;
-  const changed = rows.filter((row) => row.changed && (!row.part || row.moved)).length;
-  // By its number, a diff leads from whichever record had that number at the earlier moment.
+  // By its number, a comparison leads from whichever record had that number at the earlier moment.
   const ident = attributeById(later, known && newest.attributes.get(known.ident)?.id);
   const [was, is] = [earlier, later].map(({ t }) => known && tenureBy(known.tenures, t, e));
-  const byNumber = known && ident?.unique && is?.e === e && was?.e !== e && holds(was, earlier.t);
-  const diff = {
-    entity: byNumber ? [ident.ident, known.value] : e,
-    from: earlier.t,
-    to: later.t,
-    db: later.db,
-  };
+  const byNumber =
+    known && was && ident?.unique && is?.e === e && was.e !== e && holds(was, earlier.t);
+  const former = byNumber ? await Story.of(was.e, newest) : story;
+  const { rows, gone, before, after } = await readRows(
+    { ...earlier, e: former.e },
+    { ...later, e },
+  );
+  const between = new Set(
+    [...former.steps, ...steps]
+      .map(({ first }) => first.t)
+      .filter((t) => t > earlier.t && t <= later.t),
+  ).size;
+  const changed = rows.filter((row) => row.changed && (!row.part || row.moved)).length;
+  const entity = byNumber ? [ident.ident, known.sent] : e;
   return h(
     "section",
     {},
@@ -63,8 +71,8 @@ async function body({ story, newest, shared, known, name }, params) {
         `${count(changed, "difference")}, after ${count(between, "transaction")} in between`,
       ),
       pin({ from: earlier, to: later }),
-      saveButton("Differences as CSV", `${name}-t${earlier.t}-t${later.t}.csv`, async () =>
-        namedChangesCsv((await call("v1/diff", diff)).result, later),
+      saveButton("Differences as CSV", `${name}-t${earlier.t}-t${later.t}.csv`, () =>
+        differencesCsv(entity, earlier, later),
       ),
     ),
     elsewhereNotices(shared, e, earlier.t, "the earlier moment"),
@@ -73,15 +81,42 @@ async function body({ story, newest, shared, known, name }, params) {
       "record compared",
       ["Attribute", heading(earlier), heading(later), "Last changed"],
       "only" in params ? differences(rows) : rows,
-      (row) =>
-        recordRow(
+      (row) => {
+        const own = gone.has(row) ? former : story;
+        return recordRow(
           row,
           side(before(row), row.changed && "del"),
           side(after(row), row.changed && "ins"),
-          causeCell(story, row.changed ? story.cause(row, later.t) : undefined, true),
-        ),
+          causeCell(own, row.changed ? own.cause(row, later.t) : undefined, true),
+        );
+      },
       (row) => row.changed,
     ),
+  );
+}
+
+/** A transaction's number has no time to compare. @param {{asOf?: number | string}} moment */
+function typedMs({ asOf }) {
+  if (asOf === undefined) {
+    return Number.POSITIVE_INFINITY;
+  }
+  return typeof asOf === "string" ? Date.parse(asOf) : Number.NaN;
+}
+
+/**
+ * Names records as the page does: in what went as at the earlier moment, and in what came as at the later.
+ * @param {unknown} entity @param {Basis} earlier @param {Basis} later
+ */
+async function differencesCsv(entity, earlier, later) {
+  /** @type {{result: Change[]}} */
+  const { result } = await call("v1/diff", { entity, from: earlier.t, to: later.t, db: later.db });
+  const mentioned = entitiesIn(result, later);
+  const [old, current] = await Promise.all([earlier, later].map((at) => names(mentioned, at)));
+  return changesCsv(
+    result,
+    later.attributes,
+    (e, { added }) => (added ? current : old).get(e)?.text,
+    zone(),
   );
 }
 

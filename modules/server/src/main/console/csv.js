@@ -81,14 +81,15 @@ export function csv(rows) {
 /**
  * Writes records by name where they have one, with their ids in the last two columns.
  * @param {Change[]} changes @param {Map<string, Attribute>} attributes
- * @param {(e: number, t: number) => string | undefined} name @param {string} zone
+ * @param {(e: number, change: Change) => string | undefined} name @param {string} zone
  */
 export function changesCsv(changes, attributes, name, zone) {
   /** @param {Change} change */
-  function typed({ a, v, t }) {
+  function typed(change) {
+    const { a, v } = change;
     const type = attributes.get(a)?.type ?? "";
     if (type === "ref") {
-      return name(Number(v), t) ?? v;
+      return name(Number(v), change) ?? v;
     }
     if (type === "instant") {
       return new Time(String(v), zone);
@@ -104,7 +105,7 @@ export function changesCsv(changes, attributes, name, zone) {
     ...changes.map((change) => {
       const { t, instant, e, a, v, added, author, user, reason } = change;
       return [
-        ...[t, new Time(instant, zone), name(e, t) ?? e, a, typed(change)],
+        ...[t, new Time(instant, zone), name(e, change) ?? e, a, typed(change)],
         ...[added ? "added" : "retracted", author, user, reason],
         ...[e, attributes.get(a)?.type === "ref" ? v : null],
       ];

@@ -4,7 +4,15 @@
 /** @import { SharedValue } from "./holders.js" */
 import { attributeById, basis, parseExactly, parseToSend, send } from "./api.js";
 import { count, h, problem, saveButton } from "./dom.js";
-import { holdersNotice, holds, sharedValues, tenureBy, tenures } from "./holders.js";
+import {
+  formerNotice,
+  holdersNotice,
+  holds,
+  lookupValues,
+  sharedValues,
+  tenureBy,
+  tenures,
+} from "./holders.js";
 import { parseMoment } from "./moments.js";
 import { go, link, zone } from "./place.js";
 import { resolve, Story } from "./record.js";
@@ -21,7 +29,10 @@ import { namedChangesCsv, names, text } from "./values.js";
  * @property {(subject: Subject, params: Record<string, string>) => Promise<Node>} body
  */
 
-const TABS = { timeline: "Timeline", compare: "Compare two dates" };
+const TABS = [
+  { page: "timeline", label: "Timeline", moment: "at" },
+  { page: "compare", label: "Compare two dates", moment: "to" },
+];
 
 /** @param {View} view @param {Record<string, string>} params @param {AbortSignal} left */
 export async function entityPage(view, params, left) {
@@ -50,12 +61,14 @@ export async function entityPage(view, params, left) {
   const shared = await sharedValues(story, newest);
   const { by, is } = params;
   const sought = is && attributeById(newest, Number(by))?.ident;
-  const titled = attributeById(newest, name?.id)?.ident;
+  const sent = is && parseLinked(is);
+  const titled = attributeById(newest, name?.key)?.ident;
   const known = sought
     ? {
         ident: sought,
         value: parseExactly(is, String),
-        tenures: await tenures(sought, parseToSend(is), newest),
+        sent,
+        tenures: await tenures(sought, sent, newest),
       }
     : shared.find(({ ident }) => ident === titled);
   const subject = { story, newest, shared, known, name: title.slice(0, 80) };
@@ -67,8 +80,12 @@ export async function entityPage(view, params, left) {
       go(view.page, { e: then, by, is, ...fields });
     }
   };
+  const mentions = new Set([
+    ...Object.values(name?.values ?? {}),
+    ...(await lookupValues(story, newest)),
+  ]);
   const summary = [
-    name?.attribute,
+    Object.keys(name?.values ?? {}).join(", "),
     `entity ${e}`,
     `${count(story.changes.length, "change")} in ${count(story.steps.length, "transaction")}`,
   ];
@@ -92,19 +109,34 @@ export async function entityPage(view, params, left) {
     h(
       "nav",
       { class: "tabs", "aria-label": "Views" },
-      Object.entries(TABS).map(([page, label]) =>
+      TABS.map(({ page, label, moment }) =>
         h(
           "a",
-          { href: link(page, { e, by, is }), "aria-current": page === view.page && "page" },
+          {
+            href: link(page, { e, by, is, [moment]: params[view.moment] }),
+            "aria-current": page === view.page && "page",
+          },
           label,
         ),
       ),
-      h("a", { href: link("reads", { id: e, name: name?.text }) }, "Who read it"),
+      h("a", { href: link("reads", { id: e, name: [...mentions].join("\n") }) }, "Who read it"),
     ),
     ...shared.map((value) => holdersNotice(value, e)),
+    known && formerNotice(known, e, shown.t),
     view.controls(story, params, submit),
     await view.body(subject, params).catch(problem),
   ];
+}
+
+/** @param {string} json a value in a link */
+function parseLinked(json) {
+  try {
+    return parseToSend(json);
+  } catch (cause) {
+    throw new Error("This link was cut short. Copy all of it, or find the record again.", {
+      cause,
+    });
+  }
 }
 
 /**

@@ -98,13 +98,19 @@ async function search({ q, only, at, db }, unique, newest, left) {
     return null;
   }
   if (found.length === 0) {
-    const advice = ". The whole value must match, capitals included.";
     return h(
       "p",
       { class: "notice" },
-      "Nothing has ever had the value ",
+      "No record has had ",
       h("q", {}, text(q)),
-      advice,
+      only
+        ? ` as its ${only}.`
+        : [
+            " as a unique value or an id. Other values, such as a status, were not searched: use ",
+            h("a", { href: link("query") }, "a query"),
+            " for those.",
+          ],
+      " The whole value must match, capitals included.",
     );
   }
   const known = await names(

@@ -10,7 +10,8 @@ import { asText, FIRST_TRANSACTION, text, when } from "./values.js";
 /**
  * @typedef {{t: number, instant: string}} Moment
  * @typedef {{e: number, from: Moment, until?: Moment}} Tenure
- * @typedef {{ident: string, value: Value, tenures: Tenure[]}} SharedValue
+ * @typedef {{ident: string, value: Value, sent: Value, tenures: Tenure[]}} SharedValue
+ *   `value` is for showing, and `sent` for requests
  */
 
 const QUERY = `[:find ?t ?added ?e ?instant :in $ ?a ?v
@@ -70,11 +71,10 @@ export async function sharedValues({ e, changes }, newest) {
       .map((change) => [change.a, change]),
   );
   const all = await Promise.all(
-    [...latest].map(async ([ident, change]) => ({
-      ident,
-      value: change.v,
-      tenures: await tenures(ident, await asSent(change, newest), newest),
-    })),
+    [...latest].map(async ([ident, change]) => {
+      const sent = await asSent(change, newest);
+      return { ident, value: change.v, sent, tenures: await tenures(ident, sent, newest) };
+    }),
   );
   return all.filter((shared) => shared.tenures.some((tenure) => tenure.e !== e));
 }
@@ -119,6 +119,43 @@ export function holdersNotice({ ident, value, tenures }, shown) {
       ),
     ),
   );
+}
+
+/**
+ * Says that the record on screen had given up the value that it was found by, if it had.
+ * @param {SharedValue} sought @param {number} shown @param {number} t
+ */
+export function formerNotice({ ident, value, tenures }, shown, t) {
+  const last = tenures.findLast(({ e, from }) => e === shown && from.t <= t);
+  return (
+    last?.until &&
+    !holds(last, t) &&
+    h(
+      "p",
+      { class: "notice former" },
+      [h("q", {}, text(asText(value))), " was this record's ", text(ident)],
+      [" until ", when(last.until), "."],
+    )
+  );
+}
+
+/**
+ * Lists every value by which a request could ever have looked a record up.
+ * @param {Story} story @param {Basis} newest
+ */
+export async function lookupValues({ e, changes }, { t, db, attributes }) {
+  /** @type {{result: number[]}} */
+  const { result: everUnique } = await call("v1/query", {
+    query: "[:find [?a ...] :where [?a :db/unique]]",
+    history: true,
+    asOf: t,
+    db,
+  });
+  return changes
+    .filter((change) => change.e === e && everUnique.includes(attributes.get(change.a)?.id ?? -1))
+    .flatMap(({ v }) => v)
+    .filter((value) => value !== null)
+    .map(asText);
 }
 
 /**

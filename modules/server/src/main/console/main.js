@@ -1,7 +1,7 @@
 // Shows the page that the URL names.
 
 /** @import { Child } from "./dom.js" */
-import { hasToken, Refusal, setToken } from "./api.js";
+import { call, Refusal } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { compare } from "./compare.js";
 import { form, h, labelled, problem } from "./dom.js";
@@ -11,6 +11,7 @@ import { chooseZone, here, link, refresh, zone } from "./place.js";
 import { queryPage } from "./query.js";
 import { readsPage } from "./reads.js";
 import { timeline } from "./timeline.js";
+import { hasToken, setToken, shareToken, signOut } from "./token.js";
 
 /** @typedef {(params: Record<string, string>, left: AbortSignal) => Promise<Child[]>} Page */
 
@@ -23,6 +24,7 @@ const PAGES = {
   reads: readsPage,
   cluster: clusterPage,
 };
+const MENU_PATIENCE_MS = 4000;
 const MENU = { find: "Find", query: "Query", reads: "Reads", cluster: "Cluster" };
 
 const [header, main] = document.body.children;
@@ -30,6 +32,9 @@ let visit = new AbortController();
 
 /** What had been typed and not sent when the zone changed, by field. @type {[string, string][]} */
 let drafts = [];
+
+/** @type {string[]} */
+const arrows = [];
 
 async function show() {
   const token = /^#token=([\w.~+/=-]+)$/.exec(location.hash);
@@ -43,15 +48,23 @@ async function show() {
   const { page: named, params } = here();
   const page = Object.hasOwn(PAGES, named) ? named : "find";
   main.ariaBusy = "true";
-  const content = hasToken() ? await PAGES[page](params, signal).catch(failure) : signIn();
+  const [content, caller] = await Promise.all([
+    hasToken() ? PAGES[page](params, signal).catch(failure) : signIn(),
+    // The page itself reports a peer that refuses or is silent.
+    hasToken() && call("v1/token", undefined, { patienceMs: MENU_PATIENCE_MS }).catch(() => null),
+  ]);
   if (signal.aborted) {
     return;
   }
   const focused = document.activeElement?.id;
   header.replaceChildren(...menu(page));
+  document.body.classList.toggle("not-admin", caller?.admin === false);
   main.replaceChildren(h("div", {}, content));
   for (const [id, typed] of drafts.splice(0)) {
-    Object.assign(document.getElementById(id) ?? {}, { value: typed });
+    const field = document.getElementById(id);
+    if (field) {
+      Object.assign(field, { value: typed }).dispatchEvent(new Event("input"));
+    }
   }
   const pinned = main.querySelector(".pin")?.getAttribute("href");
   if (pinned) {
@@ -70,6 +83,18 @@ async function show() {
   }
   if (focused) {
     document.getElementById(focused)?.focus({ preventScroll: true });
+  }
+  followArrows();
+}
+
+/** Takes the next step that an arrow key asked for, once the page of the last one is drawn. */
+function followArrows() {
+  while (main.ariaBusy !== "true" && arrows.length > 0) {
+    const href = document.getElementById(arrows.shift() ?? "")?.getAttribute("href");
+    if (href && href !== location.hash) {
+      main.ariaBusy = "true";
+      location.hash = href;
+    }
   }
 }
 
@@ -109,7 +134,7 @@ function signIn(refusal) {
       h(
         "p",
         { class: "quiet" },
-        "The console only reads, and keeps the token until this tab closes. An operator makes one with ",
+        "The console only reads, and keeps the token until its last tab closes. An operator makes one with ",
         h("code", {}, "varve token add --dir D NAME --role read"),
       ),
     ),
@@ -133,10 +158,6 @@ function menu(current) {
     { id: "zone", change: () => changeZone(zonePicker.value) },
     [...zones].map((name) => h("option", { selected: name === zone() }, name)),
   );
-  const signOut = () => {
-    setToken(null);
-    location.reload();
-  };
   return [
     brand,
     h(
@@ -178,7 +199,9 @@ addEventListener("keydown", (event) => {
     !event.shiftKey &&
     event.key.startsWith("Arrow")
   ) {
-    document.getElementById(event.key)?.click();
+    arrows.push(event.key);
+    followArrows();
   }
 });
+shareToken(refresh);
 show();

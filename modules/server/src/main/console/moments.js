@@ -54,8 +54,9 @@ export function parseMoment(typed, zone, nowMs = Date.now()) {
   if (/^(now)?$/i.test(text)) {
     return { meaning: "Now" };
   }
-  if (/^\d{1,15}$/.test(text)) {
-    return { asOf: Number(text), meaning: `After transaction ${Number(text)}` };
+  const [, number] = /^t? ?(\d{1,15})$/i.exec(text) ?? [];
+  if (number) {
+    return { asOf: Number(number), meaning: `After transaction ${Number(number)}` };
   }
   const [, date, time, seconds, fraction, offset] = TYPED.exec(text) ?? [];
   const exact = Boolean(fraction || offset);
@@ -89,7 +90,7 @@ function whatToType(text) {
     .filter((date) => new Date(date).toJSON()?.startsWith(date));
   return readings.length > 0
     ? `Type the year, the month and the day: ${[...new Set(readings)].join(" or ")}.`
-    : "Type a date as 2024-05-20, a time as 2024-05-20 14:30, or a number such as 42.";
+    : "Type a date as 2024-05-20, a time as 2024-05-20 14:30, or a transaction as t42.";
 }
 
 /** Writes an instant as a zone's clocks showed it. @param {string} instant @param {string} zone */

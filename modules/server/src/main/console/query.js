@@ -89,8 +89,17 @@ async function run({ q, args = "", at, db }, newest) {
     { edn: true, instant: (instant) => formatExactly(instant, zone()) },
   );
   const shape = findShape(q);
-  const { columns, rows } = tabulate(shape, result);
-  const targets = columns.map((column) => target(q, column, moment));
+  const targets = shape.columns.map((column) => target(q, column, moment));
+  const entitySets = shape.columns.map((column) => {
+    const [, variable] = /^\( ?distinct (\S+) ?\)$/.exec(column) ?? [];
+    return variable !== undefined && target(q, variable, moment) === ENTITY;
+  });
+  const withRefs = (/** @type {Value[]} */ row) =>
+    row.map((value, i) =>
+      entitySets[i] && Array.isArray(value) ? value.map((id) => ({ "db/id": id })) : value,
+    );
+  const { columns, rows: plain } = tabulate(shape, result);
+  const rows = plain.map(withRefs);
   const entities = columns.flatMap((_, i) => (targets[i] === ENTITY ? [i] : []));
   const namesIn = (/** @type {Value[][]} */ some) =>
     names(
@@ -114,7 +123,7 @@ async function run({ q, args = "", at, db }, newest) {
         const answer = shape.single
           ? (await call("v1/query", request, options)).result
           : await allRows(request, options.instant);
-        const all = tabulate(shape, answer).rows;
+        const all = tabulate(shape, answer).rows.map(withRefs);
         const named = await namesIn(all);
         return csv([
           [...columns, ...entities.map((i) => `${columns[i]} id`)],
@@ -183,7 +192,7 @@ function withNames(value, known) {
   }
   const name = isBareRef(value) && known.get(idOf(value["db/id"]));
   return name
-    ? { [name.attribute]: name.text, ...value }
+    ? { ...name.values, ...value }
     : Object.fromEntries(Object.entries(value).map(([key, part]) => [key, withNames(part, known)]));
 }
 

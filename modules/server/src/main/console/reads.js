@@ -11,7 +11,7 @@ import { text, when } from "./values.js";
 
 /**
  * @typedef {{at: string, peer: string, client?: string, call?: string, request?: Tree, t?: number,
- *   error?: string, lost?: number}} Read
+ *   error?: string, lost?: number, crashed?: boolean}} Read
  * @typedef {{result: Read[], next?: string, missing: {peer: string, problem: string}[]}} Found
  */
 
@@ -27,7 +27,10 @@ export async function readsPage(params) {
       { class: "controls" },
       (fields) => go("reads", fields),
       labelled("Token's name", input("client")),
-      labelled("Naming this value", input("name")),
+      labelled(
+        "Naming any of these values, one to a line",
+        h("textarea", { id: "name", name: "name", rows: 3, spellcheck: "false" }, params.name),
+      ),
       labelled("Or this entity id", input("id")),
       labelled("Before", momentInput("before", params.before)),
       h("button", { class: "primary" }, "Search"),
@@ -44,7 +47,9 @@ async function search(params) {
   }
   const request = {
     client: params.client?.trim() || undefined,
-    mentions: [params.name, params.id].map((value) => value?.trim()).filter(Boolean),
+    mentions: [...(params.name ?? "").split("\n"), params.id]
+      .map((value) => value?.trim())
+      .filter(Boolean),
     before: asOf,
   };
   /** @type {Found} */
@@ -68,7 +73,13 @@ async function search(params) {
         ]),
       ),
     ),
-    missing.map((one) => problem(`The reads of ${one.peer} are missing: ${one.problem}`)),
+    request.mentions.length > 0 &&
+      h(
+        "p",
+        { class: "notice" },
+        "These requests hold one of the values. A query or a pull may also have reached a record without naming it.",
+      ),
+    missing.map((one) => problem(`Reads of ${one.peer} are missing: ${one.problem}`)),
     table("list reads", ["When", "Token", "Call", "Asked for", "Outcome", "Peer"], result, (read) =>
       h(
         "tr",
@@ -91,7 +102,11 @@ function asked({ request = {} }) {
 }
 
 /** @param {Read} read */
-function outcome({ t, error, lost }) {
+function outcome({ t, error, lost, crashed }) {
+  if (crashed) {
+    const counted = lost ? `, and ${count(lost, "read")} could not be logged` : "";
+    return `The peer had crashed, so its last reads before this may be missing${counted}`;
+  }
   if (lost !== undefined) {
     return `${count(lost, "read")} before this could not be logged`;
   }

@@ -4,9 +4,9 @@
 /** @import { Row } from "./rows.js" */
 import { allPages, basis, call } from "./api.js";
 import { h } from "./dom.js";
-import { parseMoment } from "./moments.js";
+import { formatInstant, parseMoment } from "./moments.js";
 import { here, link, zone } from "./place.js";
-import { align } from "./rows.js";
+import { align, replacement } from "./rows.js";
 import { batches, FIRST_TRANSACTION, names, text, valueNode, when, who } from "./values.js";
 
 /** The whole history of an entity and its parts, up to a basis. */
@@ -113,8 +113,18 @@ export async function resolve(typed, newest, from) {
   }
   const fixed =
     asOf === undefined ? newest : await basis(asOf, typeof asOf === "number" ? from : undefined);
-  const note = typeof asOf === "number" ? meaning : `${meaning} · after transaction ${fixed.t}`;
-  return { ...fixed, note, moving: asOf === undefined };
+  const other = typeof asOf === "number" ? await recorded(fixed) : `after transaction ${fixed.t}`;
+  return { ...fixed, asOf, note: `${meaning} · ${other}`, moving: asOf === undefined };
+}
+
+/** Says when a basis's last transaction was saved. @param {Basis} basis */
+async function recorded({ t, db }) {
+  if (t === 0) {
+    return "before anything was recorded";
+  }
+  const request = { entity: FIRST_TRANSACTION + t, pattern: ["db/txInstant"], asOf: t, db };
+  const { result } = await call("v1/pull", request);
+  return `recorded ${formatInstant(result["db/txInstant"], zone())} in ${zone()}`;
 }
 
 /**
@@ -129,18 +139,29 @@ export function pin(moments) {
   return moving.length > 0 && h("a", { class: "pin", href }, "Link to this moment");
 }
 
-/** @param {string} name @param {string | undefined} value */
+/**
+ * In a link a bare number is a transaction. One that is typed may be a year or a date, so it needs a t.
+ * @param {string} name @param {string | undefined} value
+ */
 export function momentInput(name, value) {
-  const title = "A date (meaning the end of that day), a date and time, or a transaction number";
-  return h("input", {
+  const input = h("input", {
     id: name,
     name,
-    value,
-    title,
+    value: value?.replace(/^\d+$/, "t$&"),
+    title: "A date (meaning the end of that day), a date and time, or a transaction such as t42",
     placeholder: "YYYY-MM-DD, or now",
     size: 19,
     autocomplete: "off",
   });
+  input.addEventListener("input", () => {
+    const typed = input.value.trim();
+    input.setCustomValidity(
+      /^\d{4,}$/.test(typed)
+        ? `Type a date as 2024-12-31, or t${typed} for the transaction with that number.`
+        : "",
+    );
+  });
+  return input;
 }
 
 /** @param {string} label @param {Record<string, string>} params */
@@ -151,19 +172,20 @@ export function onlyChanges(label, params) {
 }
 
 /**
- * Reads an entity at two bases, and returns its rows with the means to draw their values.
- * @param {number} e
- * @param {Basis} earlier
- * @param {Basis} later
+ * Reads a record at two bases, and returns its rows with the means to draw their values.
+ * @param {Basis & {e: number}} earlier
+ * @param {Basis & {e: number}} later of another entity, if the record's number was given again
  */
-export async function readRows(e, earlier, later) {
+export async function readRows(earlier, later) {
   const [before, after] = await Promise.all(
-    [earlier, later].map(async ({ t, db, attributes }) => {
+    [earlier, later].map(async ({ e, t, db, attributes }) => {
       const { result } = await call("v1/pull", { entity: e, pattern: ["*"], asOf: t, db });
       return { tree: result, attributes };
     }),
   );
-  const rows = align(before, after);
+  const [gone, own] =
+    earlier.e === later.e ? [[], align(before, after)] : replacement(before, after);
+  const rows = [...gone, ...own];
   const refs = rows.filter((row) => row.attribute.type === "ref");
   const [oldNames, newNames] = await Promise.all([
     names(refs.map((row) => row.before).filter(isId), earlier),
@@ -171,6 +193,7 @@ export async function readRows(e, earlier, later) {
   ]);
   return {
     rows,
+    gone: new Set(gone),
     before: (/** @type {Row} */ row) =>
       row.before !== undefined && valueNode(row.before, row.attribute, oldNames, earlier.t),
     after: (/** @type {Row} */ row) =>

@@ -107,6 +107,18 @@ export function align(
     });
 }
 
+/**
+ * Returns the rows of one entity as gone, and those of the entity that took its place as new.
+ * @param {State} before @param {State} after
+ */
+export function replacement(before, after) {
+  const everywhere = { before: members(before.tree), after: members(after.tree) };
+  return [
+    align(before, { ...after, tree: null }, 0, everywhere),
+    align({ ...before, tree: null }, after, 0, everywhere),
+  ];
+}
+
 /** Keeps the changed rows, and the parts that hold them. @param {Row[]} rows */
 export function differences(rows) {
   let wantedDepth = 0;

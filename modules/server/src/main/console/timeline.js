@@ -61,9 +61,8 @@ export const timeline = {
       );
     }
     const { rows, before, after } = await readRows(
-      story.e,
-      await basis(last.t - 1, newest.db),
-      moment,
+      { ...(await basis(last.t - 1, newest.db)), e: story.e },
+      { ...moment, e: story.e },
     );
     const record = table(
       "record",

@@ -8,7 +8,13 @@ import { Numeral } from "./edn.js";
 import { formatExactly, formatInstant, formatWithOffset } from "./moments.js";
 import { link, zone } from "./place.js";
 
-/** @typedef {Map<number, {id: number | undefined, attribute: string, text: string}>} Names */
+/**
+ * @typedef {object} Name
+ * @property {string} text
+ * @property {Record<string, string>} values what the text is made of, by attribute
+ * @property {number | undefined} key the id of the unique attribute among those
+ * @typedef {Map<number, Name>} Names
+ */
 
 const BATCH = 5000;
 export const FIRST_TRANSACTION = 2 ** 52;
@@ -25,6 +31,23 @@ function naming(basis) {
   ];
 }
 
+/**
+ * Two records may share a title, so a unique value follows it.
+ * @param {Attribute[]} attributes what {@link naming} gives
+ * @param {(attribute: Attribute) => Value | undefined} read
+ * @returns {Name | undefined}
+ */
+function nameFrom(attributes, read) {
+  const held = attributes.filter((attribute) => read(attribute) !== undefined);
+  const key = held.find(({ unique }) => unique);
+  const values = Object.fromEntries(
+    held.filter((a, i) => i === 0 || a === key).map((a) => [a.ident, asText(read(a) ?? null)]),
+  );
+  const [first, second] = Object.values(values);
+  const text = second === undefined ? first : `${first} (${second})`;
+  return held.length > 0 ? { text, values, key: key?.id } : undefined;
+}
+
 /** @param {number[]} entities */
 export function batches(entities) {
   const distinct = [...new Set(entities)];
@@ -33,49 +56,55 @@ export function batches(entities) {
   );
 }
 
+/** Lists the entities that some changes are about or refer to. @param {Change[]} changes @param {Basis} basis */
+export function entitiesIn(changes, { attributes }) {
+  return changes.flatMap(({ e, a, v }) => (attributes.get(a)?.type === "ref" ? [e, Number(v)] : e));
+}
+
 /**
  * Makes the CSV of some changes. Each row names a record as it was called then, or until then.
  * @param {Change[]} changes @param {Basis} basis
  */
 export async function namedChangesCsv(changes, basis) {
-  const ids = naming(basis).map((a) => a.id);
-  const refs = changes.filter(({ a }) => basis.attributes.get(a)?.type === "ref");
-  /** @type {Map<number, {rank: number, t: number, text: string, added: boolean}[]>} */
+  const attributes = naming(basis);
+  /** @type {Map<number, {a: number, v: Value, t: number, added: boolean}[]>} */
   const given = new Map();
-  for (const batch of batches([...changes.map(({ e }) => e), ...refs.map(({ v }) => Number(v))])) {
+  for (const batch of batches(entitiesIn(changes, basis))) {
     /** @type {[number, number, Value, number, boolean][]} */
     const rows = await allPages("v1/query", {
       query: "[:find ?e ?a ?v ?tx ?added :in $ [?e ...] [?a ...] :where [?e ?a ?v ?tx ?added]]",
-      args: [batch, ids],
+      args: [batch, attributes.map(({ id }) => id)],
       history: true,
       asOf: basis.t,
       db: basis.db,
     });
     for (const [e, a, v, tx, added] of rows) {
-      const name = { rank: ids.indexOf(a), t: tx - FIRST_TRANSACTION, text: asText(v), added };
+      const name = { a, v, t: tx - FIRST_TRANSACTION, added };
       given.set(e, [...(given.get(e) ?? []), name]);
     }
   }
   for (const all of given.values()) {
-    all.sort((x, y) => x.rank - y.rank || y.t - x.t || +y.added - +x.added);
+    all.sort((x, y) => y.t - x.t || +y.added - +x.added);
   }
-  /** @param {number} e @param {number} t */
-  function nameAt(e, t) {
-    const past = given.get(e)?.filter((name) => name.t <= t) ?? [];
-    const latest = past.filter((name, i) => name.rank !== past[i - 1]?.rank);
-    return latest.find((name) => name.added || name.t === t)?.text;
+  /** @param {number} e @param {Change} change */
+  function nameAt(e, { t }) {
+    return nameFrom(attributes, ({ id }) => {
+      const last = given.get(e)?.find((name) => name.a === id && name.t <= t);
+      return last?.added || last?.t === t ? last.v : undefined;
+    })?.text;
   }
   return changesCsv(changes, basis.attributes, nameAt, zone());
 }
 
 /**
- * Finds what entities were called at a basis: by a name or title, or else by a unique value.
+ * Finds what entities were called at a basis: by a name or title, and by a unique value.
  * @param {number[]} entities
  * @param {Basis} basis
  * @returns {Promise<Names>}
  */
 export async function names(entities, basis) {
-  const pattern = ["db/id", ...naming(basis).map((a) => a.ident)];
+  const attributes = naming(basis);
+  const pattern = ["db/id", ...attributes.map((a) => a.ident)];
   /** @type {(Tree | null)[]} */
   const result = [];
   for (const batch of batches(entities)) {
@@ -90,13 +119,9 @@ export async function names(entities, basis) {
   /** @type {Names} */
   const found = new Map();
   for (const tree of result) {
-    const attribute = pattern.slice(1).find((ident) => tree?.[ident] !== undefined);
-    if (tree && attribute) {
-      found.set(Number(tree["db/id"]), {
-        id: basis.attributes.get(attribute)?.id,
-        attribute,
-        text: asText(tree[attribute]),
-      });
+    const name = nameFrom(attributes, ({ ident }) => tree?.[ident]);
+    if (tree && name) {
+      found.set(Number(tree["db/id"]), name);
     }
   }
   return found;

@@ -74,10 +74,8 @@ before(async () => {
     executablePath: process.env.CHROMIUM,
     args: ["--disable-gpu", "--disable-quic"],
   });
-  page = await browser.newPage({
-    timezoneId: "Europe/London",
-    viewport: WINDOW,
-  });
+  const context = await browser.newContext({ timezoneId: "Europe/London", viewport: WINDOW });
+  page = await context.newPage();
   page.on("pageerror", (error) => complaints.push(error.message));
   page.on("console", (line) => {
     // A search expects some refusals. Any other error, such as a breach of the policy, counts.
@@ -152,7 +150,7 @@ test("a date means the end of that day in the zone on screen", async () => {
     ["2020-01-01", "Nothing had been recorded yet"],
     ["28/05/2024", "Type the year, the month and the day: 2024-05-28."],
     ["05/06/2024", "2024-06-05 or 2024-05-06"],
-    ["2024", "For a date, type"],
+    ["t2024", "For a date, type"],
     ["9999-01-01", "may yet change"],
   ]) {
     await page.getByLabel("As it stood on").fill(typed);
@@ -318,7 +316,7 @@ test("a retracted claim is still found", async () => {
   assert.ok((await texts("del")).includes("A stone cracked the windscreen."));
   assert.deepEqual(await texts("h1"), ["C-1002"]);
   await find("C-9999");
-  await see("Nothing has ever had the value");
+  await see("No record has had");
 });
 
 test("a number that was given again leads to the record that had it at the moment", async () => {
@@ -558,6 +556,121 @@ test("a link names its database, and another database refuses it", async () => {
   await see(`the request is for database ${other}`);
 });
 
+test("a search says which values it looked at", async () => {
+  await find("status/open");
+  await see("Other values, such as a status, were not searched");
+});
+
+test("a year is not taken for a transaction, and a transaction is shown with its date", async () => {
+  await find("C-1001");
+  const field = page.getByLabel("As it stood on");
+  await field.fill("2024");
+  assert.match(await field.evaluate((input) => Reflect.get(input, "validationMessage")), /t2024/);
+  await field.fill("t4");
+  await press("Show");
+  await see("After transaction 4 · recorded 2024-05-28 16:30:00 in Europe/London");
+});
+
+test("the tabs keep the moment", async () => {
+  await page.getByLabel("As it stood on").fill("2024-05-20");
+  await press("Show");
+  await see("End of 2024-05-20");
+  await follow("Compare two dates");
+  assert.equal(await page.getByLabel("Later").inputValue(), "2024-05-20");
+  await follow("Timeline");
+  assert.equal(await page.getByLabel("As it stood on").inputValue(), "2024-05-20");
+});
+
+test("two quick presses of an arrow take two steps", async () => {
+  await page.evaluate(() => {
+    for (const key of ["ArrowRight", "ArrowRight"]) {
+      dispatchEvent(new KeyboardEvent("keydown", { key }));
+    }
+  });
+  await see("After transaction 5");
+});
+
+test("a comparison fits a phone, and refuses dates in the wrong order", async () => {
+  await follow("Compare two dates");
+  await see("6 differences");
+  await page.setViewportSize({ width: 390, height: 800 });
+  const spill = await page
+    .locator(".sheet")
+    .evaluate((sheet) => sheet.scrollWidth - sheet.clientWidth);
+  await shoot("compare-phone");
+  await page.setViewportSize(WINDOW);
+  assert.equal(spill, 0);
+  await page.getByLabel("Earlier").fill("2024-05-21");
+  await page.getByLabel("Later").fill("2024-05-20");
+  await press("Compare");
+  await see("Swap them");
+});
+
+test("a link that was cut short says so", async () => {
+  await page.goto(page.url().replace(/(is=%22C-10).*/, "$1"));
+  await see("This link was cut short");
+});
+
+test("a new tab is signed in, and signs both out", async () => {
+  const tab = await page.context().newPage();
+  await tab.goto(start.origin);
+  await tab.getByText("Latest transactions").waitFor();
+  await tab.getByRole("button", { name: "Sign out" }).click();
+  await Promise.all([tab, page].map((one) => one.getByLabel("Token").waitFor()));
+  await tab.close();
+  await page.goto(start.href);
+  await see("Latest transactions");
+});
+
+test("a title keeps the number beside it, and a former number says when it ended", async () => {
+  await transact({
+    data: [{ "db/ident": "claim/title", "db/valueType": "string", "db/cardinality": "one" }],
+  });
+  await transact({ data: [{ "claim/number": "T-old", "claim/title": "Hail" }] });
+  await transact({ data: [["db/add", ["claim/number", "T-old"], "claim/number", "T-new"]] });
+  await find("T-old");
+  await see("was this record's claim/number until");
+  assert.deepEqual(await texts("h1"), ["Hail (T-new)"]);
+  assert.match(readFileSync(await saved("History as CSV"), "utf8"), /"Hail \(T-old\)"/);
+});
+
+test("a comparison and its CSV agree across a reused value and a renamed party", async () => {
+  const party = { "db/id": "party", "party/name": "Old name" };
+  const site = { "site/mile": 7.5, "claim/adjuster": "party" };
+  const { t, tempids } = await transact({ data: [party, site] });
+  await transact({ data: [["db/add", tempids.party, "party/name", "Passing name"]] });
+  await transact({ data: [["db/retractEntity", ["site/mile", 7.5]]] });
+  const again = await transact({
+    data: [{ ...site, "db/id": "site", "claim/adjuster": tempids.party }],
+  });
+  await transact({ data: [["db/add", tempids.party, "party/name", "New name"]] });
+  await page.goto(`${start.origin}/#/compare?e=${again.tempids.site}&from=${t}`);
+  await see("4 differences");
+  const lines = readFileSync(await saved("Differences as CSV"), "utf8")
+    .replaceAll('"', "")
+    .split("\r\n");
+  for (const [mark, change, name] of [
+    ["del", "retracted", "Old name"],
+    ["ins", "added", "New name"],
+  ]) {
+    const rows = lines.map((line) => line.split(",")).filter((row) => row[5] === change);
+    assert.deepEqual((await texts(mark)).sort(), ["7.5", name]);
+    assert.deepEqual(rows.map((row) => row[4]).sort(), ["7.5", name]);
+  }
+});
+
+test("records are named under :keys and in a distinct set", async () => {
+  for (const find of ["?c :keys claim", "(distinct ?c)"]) {
+    await follow("Find");
+    await see("Latest transactions");
+    await follow("Query");
+    await page.getByLabel("Datalog").fill(`[:find ${find} :where [?c :claim/number "C-1001"]]`);
+    await press("Run");
+    await see("1 row");
+    assert.match((await texts("tbody td"))[0], /C-1001/);
+  }
+});
+
 test("a long history is drawn in parts", async () => {
   const notes = Array.from({ length: 11_000 }, (_, i) => ({ "note/body": `Note ${i}` }));
   await transact({ data: [{ "claim/number": "C-giant", "claim/notes": notes }] });
@@ -627,7 +740,9 @@ test("the cluster page plots commits and reports a stopped node", {
 
 test("an admin sees who read a claim, on every peer", async () => {
   await find("C-1001");
-  await follow("Who read it");
+  await see("Repairs paid in full");
+  assert.equal(await page.getByRole("link", { name: /^(Reads|Who read it)$/ }).count(), 0);
+  await page.goto(`${start.origin}/${await page.getByText("Who read it").getAttribute("href")}`);
   await see("sign in with an admin's token");
   const reads = page.url();
   const other = JSON.parse(varve("status", "--json")).nodes.find(
@@ -645,6 +760,12 @@ test("an admin sees who read a claim, on every peer", async () => {
   await page.locator("tr", { hasText: "claim/status" }).filter({ hasText: "peer-2" }).waitFor();
   assert.ok((await texts("tbody td:nth-child(2)")).includes("demo-console"));
   await shoot("reads");
+
+  varve("pull", "claim/number=T-new", "[:claim/title]");
+  await transact({ data: [["db/add", ["claim/number", "T-new"], "claim/number", "T-newest"]] });
+  await find("T-newest");
+  await follow("Who read it");
+  await page.locator("tr", { hasText: "/v1/pull" }).filter({ hasText: '"T-new"' }).waitFor();
 
   const ids = Array.from({ length: 2000 }, (_, i) => i);
   varve("query", "[:find (count ?n) . :in [?n ...]]", JSON.stringify(ids));

@@ -51,6 +51,7 @@ final class WebConsole {
           "rows.js",
           "shape.js",
           "timeline.js",
+          "token.js",
           "values.js");
   private static final Map<String, String> TYPES =
       Map.of(
