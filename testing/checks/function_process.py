@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The functions' JVM keeps the node's options private, outlasts a pause, and starts again from a moved folder."""
+"""The functions' JVM keeps the node's options private, outlasts a pause, and starts again once its jars have gone."""
 
 import os
 import shutil
@@ -39,12 +39,13 @@ def install(folder: Path) -> Path:
     (folder / "META-INF/services").mkdir(parents=True)
     (folder / "META-INF/services/dev.varve.tx.TxFunction").write_text("Echo")
     (folder / "private.options").write_text("'-Dpassword={}'".format(PASSWORD.replace("\\", "\\\\")))
-    os.environ["VARVE_CLASSPATH"] = str(folder)
+    subprocess.run([jdk() / "bin/jar", "cf", "lib/echo.jar", "Echo.class", "META-INF"], cwd=folder, check=True)
+    os.environ["VARVE_CLASSPATH"] = str(folder / "lib/echo.jar")
     return folder / "bin/varve"
 
 
-def child(pid: int) -> int:
-    return int(subprocess.check_output(["pgrep", "-P", str(pid)]))
+def children(pid: int) -> list[int]:
+    return [int(one) for one in subprocess.run(["pgrep", "-P", str(pid)], capture_output=True).stdout.split()]
 
 
 def check() -> None:
@@ -53,13 +54,14 @@ def check() -> None:
         peer, release = running.peers()[0], folder / "release"
         cli("down", "--dir", running.folder, "transactor-1")
         command = install(release)
-        options = f"{os.environ.get('VARVE_JAVA_OPTS', '')} @{release}/private.options"
+        (folder / "tmp").mkdir()
+        options = f"{os.environ.get('VARVE_JAVA_OPTS', '')} -Djava.io.tmpdir={folder}/tmp @{release}/private.options"
         start = [command, "start", "--dir", running.folder, "transactor-1"]
         subprocess.run(start, env=os.environ | {"VARVE_JAVA_OPTS": options}, check=True)
         reply = write(peer, CALL)
         found.control(reply.status == 200, "the function sees the option", reply)
         node = int((running.folder / "run/transactor-1.pid").read_text())
-        worker = child(node)
+        [worker] = children(node)
         shown = Path(f"/proc/{worker}/cmdline").read_text()
         found.expect("sesame" not in shown, "its command line does not", len(shown))
 
@@ -70,18 +72,22 @@ def check() -> None:
         time.sleep(2)
         found.expect(Path(f"/proc/{worker}").exists(), "it outlasts a pause of the machine", worker)
 
-        write(peer, CALL)
-        moved = release.rename(folder / "moved")
-        os.kill(child(node), signal.SIGKILL)
-        reply = write(peer, CALL)
-        found.expect(reply.status == 200, "it starts again once its folder has moved", reply)
+        def call_after_kill(patience_s: float):
+            for pid in children(node):
+                os.kill(pid, signal.SIGKILL)
+            return write(peer, CALL, patience_s)
 
-        write(peer, CALL, patience_s=20)
+        moved = release.rename(folder / "moved")
+        reply = call_after_kill(30)
+        found.expect(reply.status == 200, "it starts again once its folder has moved", reply)
         shutil.rmtree(moved)
-        subprocess.run(["pkill", "-KILL", "-P", str(node)], check=False)
-        write(peer, CALL, patience_s=5)
+        reply = call_after_kill(30)
+        found.expect(reply.status == 200, "and once that is deleted", reply)
+
+        shutil.rmtree(folder / "tmp")
+        reply = call_after_kill(5)
         status = cli("status", "--dir", running.folder, "--json", check=False).stdout
-        found.expect("functions does not start" in status, "health says so once the folder is deleted", len(status))
+        found.expect("started for functions" in status, "health says when it cannot start", reply)
     found.finish("the functions' process was hidden, paused, moved and deleted")
 
 

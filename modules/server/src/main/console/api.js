@@ -136,6 +136,16 @@ export async function basis(asOf, from) {
   return { t, db, attributes: new Map(result.map((attribute) => [attribute.ident, attribute])) };
 }
 
+/** Returns the newest basis. A database that has forked must be named, and no number is sent here. */
+export async function newestBasis() {
+  return basis(undefined, database).catch(async (error) => {
+    if (!(error instanceof Refusal && error.code === "lost-history")) {
+      throw error;
+    }
+    return basis(undefined, (await call("v1/cluster")).db);
+  });
+}
+
 /**
  * Streams a query's answer, so that the query runs once however many rows it has.
  * @param {object} query @param {(text: string) => unknown} instant makes the value of an instant

@@ -2,7 +2,7 @@
 
 /** @import { Basis } from "./api.js" */
 /** @import { SharedValue } from "./holders.js" */
-import { attributeById, basis, parseExactly, parseToSend, send } from "./api.js";
+import { attributeById, basis, newestBasis, parseExactly, parseToSend, send } from "./api.js";
 import { count, h, problem, saveButton } from "./dom.js";
 import {
   formerNotice,
@@ -42,8 +42,8 @@ export async function entityPage(view, params, left) {
       `"${params.e ?? ""}" is not an entity id. Choose Find, and type the claim number there.`,
     );
   }
-  const newest = await basis();
-  if ((params.db ?? newest.db) !== newest.db) {
+  const newest = await newestBasis();
+  if (params.db !== newest.db) {
     // The peer refuses unless the link's moment lies in a history that both databases share.
     await basis(parseMoment(params[view.moment] ?? "", zone()).asOf, params.db);
   }

@@ -1,7 +1,7 @@
 // Finds an entity by a unique value, past or present, and lists the latest transactions.
 
 /** @import { Attribute, Basis, Change, Fact, Stamp } from "./api.js" */
-import { attributeById, basis, call, parseToSend, Refusal } from "./api.js";
+import { attributeById, call, newestBasis, parseToSend, Refusal } from "./api.js";
 import { count, form, h, labelled, problem, table } from "./dom.js";
 import { tenureBy, tenures } from "./holders.js";
 import { go, link } from "./place.js";
@@ -15,7 +15,7 @@ const NOT_TEXT = ["ref", "tuple", "boolean", "double", "float"];
 
 /** @param {Record<string, string>} params @param {AbortSignal} left */
 export async function findPage({ q = "", a = "", at, db }, left) {
-  const newest = await basis();
+  const newest = await newestBasis();
   const unique = [...newest.attributes.values()].filter((attribute) => attribute.unique);
   const choices = [...unique.map(({ ident }) => ident).sort(), ID];
   return [

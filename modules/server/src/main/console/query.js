@@ -2,7 +2,7 @@
 
 /** @import { Basis, Tree, Value } from "./api.js" */
 /** @import { Names } from "./values.js" */
-import { allRows, basis, call, parseToSend } from "./api.js";
+import { allRows, call, newestBasis, parseToSend } from "./api.js";
 import { csv, Time } from "./csv.js";
 import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
 import { formatExactly } from "./moments.js";
@@ -16,7 +16,7 @@ const ENTITY = "entity";
 
 /** @param {Record<string, string>} params */
 export async function queryPage(params) {
-  const newest = await basis();
+  const newest = await newestBasis();
   const editor = form(
     { class: "query" },
     (fields) => go("query", fields),

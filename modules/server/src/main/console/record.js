@@ -106,13 +106,16 @@ async function writes(entities, { t, db }) {
  */
 export async function resolve(typed, newest, from) {
   const { asOf, meaning } = parseMoment(typed ?? "", zone());
-  if (typeof asOf === "number" && asOf > newest.t && (from ?? newest.db) === newest.db) {
+  const db = from ?? newest.db;
+  if (typeof asOf === "number" && asOf > newest.t && db === newest.db) {
     throw new Error(
       `This peer has no transaction ${asOf}: its newest is ${newest.t}. For a date, type the year, the month and the day, as in 2024-12-31.`,
     );
   }
   const fixed =
-    asOf === undefined ? newest : await basis(asOf, typeof asOf === "number" ? from : undefined);
+    asOf === undefined && db === newest.db
+      ? newest
+      : await basis(asOf, typeof asOf === "number" ? from : db);
   const other = typeof asOf === "number" ? await recorded(fixed) : `after transaction ${fixed.t}`;
   return { ...fixed, asOf, note: `${meaning} · ${other}`, moving: asOf === undefined };
 }

@@ -15,7 +15,8 @@ const FORMULA = '=HYPERLINK("x")';
 const LONG = "9223372036854775807";
 const DECIMAL = "-12345678901234567890.10";
 
-const dir = mkdtempSync(join(tmpdir(), "varve-console-"));
+const home = mkdtempSync(join(tmpdir(), "varve-console-"));
+let dir = join(home, "demo");
 /** @type {string[]} */
 const complaints = [];
 /** @type {import("playwright-core").Browser} */
@@ -94,7 +95,7 @@ afterEach(() => assert.deepEqual(complaints.splice(0), []));
 after(async () => {
   await browser?.close();
   varve("down");
-  rmSync(dir, { recursive: true });
+  rmSync(home, { recursive: true });
 });
 
 test("a wrong token is refused, and the demo's link signs in", async () => {
@@ -782,4 +783,32 @@ test("a revoked token is signed out", async () => {
   varve("token", "revoke", "demo-console");
   await follow("Find");
   await page.getByRole("heading", { name: "Sign in" }).waitFor();
+});
+
+test("after a restore the console works, and refuses links to what was lost", {
+  timeout: 180_000,
+}, async () => {
+  const backup = join(home, "backup");
+  varve("backup", "--to", backup);
+  const { db, t, tempids } = await transact({ data: [{ "db/id": "c", "claim/number": "C-1001" }] });
+  await page.goto("about:blank");
+  varve("down");
+  dir = join(home, "restored");
+  varve("restore", "--from", backup);
+  varve("up", "--port", "0");
+  const { nodes } = JSON.parse(varve("status", "--json"));
+  start = new URL(nodes.find((/** @type {{role: string}} */ node) => node.role === "peer").url);
+  await page.goto(`${start.origin}/#token=${readFileSync(join(dir, "token"), "utf8").trim()}`);
+  await find("C-1001");
+  await see("Repairs paid in full");
+  await follow("Compare two dates");
+  await see("6 differences");
+  for (const [link, shown] of [
+    [`at=${t}&db=${db}`, "This link is from before a restore"],
+    [`at=4&db=${db}`, "After transaction 4"],
+    ["at=now", "This link is from before a restore"],
+  ]) {
+    await page.goto(`${start.origin}/#/timeline?e=${tempids.c}&${link}`);
+    await see(shown);
+  }
 });

@@ -140,7 +140,7 @@ public final class Workers implements Isolation, AutoCloseable {
     }
     try {
       shared();
-      return "the process for its functions does not start. Its log has the cause. If its jars were deleted, restart it";
+      return "the process for its functions does not start. Its log has the cause";
     } catch (VarveException e) {
       return e.getMessage();
     }
