@@ -57,6 +57,14 @@ final class EdnReader {
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
+  private static final Set<Object> COLLECTIONS =
+      Set.of(
+          Token.BEGIN_VECTOR,
+          Token.BEGIN_LIST,
+          Token.BEGIN_MAP,
+          Token.BEGIN_SET,
+          Token.DEFAULT_NAMESPACE_FOLLOWS);
+
   private final class Cursor implements Parseable {
     @Override
     public int read() {
@@ -125,13 +133,12 @@ final class EdnReader {
       if (text.startsWith(":", position)) {
         return keyword();
       }
+      if (text.startsWith("^", position)) {
+        return hinted(depth);
+      }
       Object token;
       try {
-        // Queries written for Clojure carry type hints, such as ^String, which say nothing here.
-        token =
-            text.startsWith("^", position) && cursor.read() == '^'
-                ? Token.DISCARD
-                : scanner.nextToken(cursor);
+        token = scanner.nextToken(cursor);
       } catch (EdnException | IllegalArgumentException e) {
         throw invalid(tokenStart, String.valueOf(e.getMessage()));
       } catch (AssertionError e) {
@@ -143,6 +150,23 @@ final class EdnReader {
       }
       form(token(depth + 1), depth + 1);
     }
+  }
+
+  /** Drops Clojure's metadata, such as the type hint ^String, and returns the token that has it. */
+  private Object hinted(int depth) {
+    int start = position++;
+    Object hint = form(token(depth + 1), depth + 1);
+    Object token = token(depth + 1);
+    boolean isHint =
+        hint instanceof Symbol
+            || hint instanceof Keyword
+            || hint instanceof String
+            || hint instanceof Map;
+    if (!isHint || !(token instanceof us.bpsm.edn.Symbol || COLLECTIONS.contains(token))) {
+      throw invalid(
+          start, "^ belongs only in a hint before a symbol or a collection, as in ^String ?name");
+    }
+    return token;
   }
 
   /** Reads every keyword that can be saved, of which the library knows only some. */

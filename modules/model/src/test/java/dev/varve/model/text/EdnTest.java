@@ -20,6 +20,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EdnTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"[1 ^2 3]", "[^2 x]", "[^:a 3]", "[^a \"b\"]", "[1 ^a]", "[] ^a"})
+  void aCaretThatStartsNoHintDropsNothing(String text) {
+    assertThatThrownBy(() -> Edn.parseAll(text)).hasMessageContaining("^ belongs only in a hint");
+  }
+
+  @Test
+  void hintsArePassedOver() {
+    assertThat(Edn.parseAll("[^String ?a ^:b ^{:c 1} [2]]")).isEqualTo(Edn.parseAll("[?a [2]]"));
+  }
+
   @Test
   void readsPlainData() {
     assertThat(Edn.parse("[:a/b ?x 1 2N 1.50M 0.5 \"\\u00e9\" nil true #db/id[:db.part/user -3]]"))
