@@ -1,5 +1,7 @@
 # Knowing what an import has saved
 
+Superseded by [imports that guess nothing](explicit-imports.md).
+
 ## The problem
 
 A digest in a local folder, found by the file's name, said how far an import had got. Without it, a keyed transaction that

@@ -1,6 +1,6 @@
 package dev.varve.audit;
 
-import static dev.varve.audit.ImportMarks.patiently;
+import static dev.varve.audit.PassingFaults.patiently;
 
 import dev.varve.db.Db;
 import dev.varve.db.DbConfig;

@@ -99,7 +99,7 @@ record Copies(ClusterDir dir) {
   }
 
   /** Tells a file from its copies. */
-  static String madeAs(Path path) throws IOException {
+  private static String madeAs(Path path) throws IOException {
     Map<String, Object> file = Files.readAttributes(path, "unix:ino,creationTime");
     return file.get("ino") + " " + file.get("creationTime");
   }

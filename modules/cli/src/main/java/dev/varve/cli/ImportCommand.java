@@ -1,31 +1,33 @@
 package dev.varve.cli;
 
+import static dev.varve.audit.PassingFaults.patiently;
+
 import dev.varve.api.Basis;
-import dev.varve.audit.ImportMarks;
-import dev.varve.audit.ImportTurn;
-import dev.varve.audit.ImportedRequests;
-import dev.varve.audit.RunningSource;
-import dev.varve.audit.Source;
+import dev.varve.index.root.Catalog;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.peer.Numbering;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
+import dev.varve.server.Format;
+import dev.varve.storage.Refs;
 import dev.varve.tx.TxProtocol;
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,7 +45,6 @@ import picocli.CommandLine.Spec;
 final class ImportCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration PAUSE = Duration.ofMillis(100);
-  private static final String WAITING = "Waiting for another import that has no --key";
 
   @Mixin private final DirOption dirOption = new DirOption();
 
@@ -55,14 +56,21 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--key",
       description =
-          "Names this import, and keys transactions without a key as KEY/1, KEY/2 and so on. Default: the file's name.")
+          "Names this import. Transactions without keys need it, and are saved as KEY/1, KEY/2 and so on.")
   private @Nullable String key;
 
   /** Off for the reasons given at {@link dev.varve.api.Import#inAnyOrder}. */
   @Option(
       names = "--any-order",
-      description = "Save a new transaction even if a later one of its file is already saved.")
+      description = "Save transactions as they arrive, even if a later one is already saved.")
   private boolean anyOrder;
+
+  @Option(
+      names = "--format",
+      paramLabel = "json|edn",
+      description =
+          "The format of the input. Default: edn if its name ends with .edn, or else json.")
+  private @Nullable Format format;
 
   @Mixin private final DatabaseOption database = new DatabaseOption();
 
@@ -75,26 +83,15 @@ final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Map<String, DataFile> imports = imports();
-    if (!imports.isEmpty()) {
+    List<DataFile> inputs = inputs();
+    if (!inputs.isEmpty()) {
       try (Host host = dirOption.get().adminUntilRecovery();
-          Closeable _ = localTurn();
-          ImportTurn turn = key == null ? turn(host) : null) {
+          ImportFiles input = new ImportFiles(inputs, format, key == null)) {
         Cluster cluster = dirOption.get().cluster();
-        ImportMarks marks = new ImportMarks(host, cluster);
-        Source source = RunningSource.of(host, cluster, new RateOption().bytesPerSecond());
-        marks.numbering().requireOwn(database.get());
-        FileImport.Target target =
-            new FileImport.Target(
-                host,
-                cluster,
-                marks,
-                new ImportedRequests(source, Console::note),
-                turn == null ? () -> {} : turn::check);
-        for (Map.Entry<String, DataFile> one : imports.entrySet()) {
-          FileImport.Options options = new FileImport.Options(one.getKey(), key != null, anyOrder);
-          new FileImport(target, one.getValue(), options).run();
-        }
+        numbering(host, cluster).requireOwn(database.get());
+        // With no --key the name makes no key, and only tells the writer's sessions apart.
+        String name = key == null ? UUID.randomUUID().toString() : key;
+        new FileImport(host, cluster, input, name).run(anyOrder);
       }
     }
     if (finish) {
@@ -103,58 +100,34 @@ final class ImportCommand implements Callable<Integer> {
     return 0;
   }
 
-  /**
-   * Without a key, a file is compared with what is saved, so no other may be saving a copy of it.
-   */
-  private Closeable localTurn() throws IOException {
-    if (key != null) {
-      return () -> {};
-    }
-    FileChannel lock =
-        FileChannel.open(lockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lock.tryLock() == null) {
-      Console.note(WAITING);
-      lock.lock();
-    }
-    return lock;
-  }
-
-  /** The lock does not reach other copies of the directory. */
-  private ImportTurn turn(Host host) throws IOException {
-    return ImportTurn.take(
-        host, dirOption.get().cluster(), Copies.madeAs(lockFile()), () -> Console.note(WAITING));
-  }
-
-  private Path lockFile() throws IOException {
-    return Files.createDirectories(dirOption.get().root().resolve("run")).resolve("import.lock");
+  /** Returns the judge of which database an import must name. */
+  private static Numbering numbering(Host host, Cluster cluster) {
+    Refs refs = new QuorumClient(host, cluster, LogConfig.defaults()).refs();
+    Catalog catalog = Catalog.decode(patiently(host, () -> host.await(refs.read(Catalog.REF))));
+    DatabaseInfo info = catalog.root().database();
+    host.network().era().require(info.era(), "the catalog");
+    return new Numbering(info, null);
   }
 
   /** Finds what is wrong with any argument before anything is saved. */
-  private Map<String, DataFile> imports() throws IOException {
-    if (files.isEmpty() && !finish) {
-      throw usage("Give a FILE to import, or --finish");
+  private List<DataFile> inputs() throws IOException {
+    if (files.isEmpty() && (!finish || key != null)) {
+      throw usage(finish ? "--key needs a FILE to import" : "Give a FILE to import, or --finish");
     }
-    if (key != null && files.size() != 1) {
-      throw usage("--key names the import of one FILE");
+    if (key != null && key.isBlank()) {
+      throw usage("--key is empty");
     }
-    Map<String, DataFile> imports = new LinkedHashMap<>();
+    Set<Path> seen = new HashSet<>();
     for (String name : files) {
-      DataFile file = new DataFile(name);
-      if (!name.equals("-")
-          && (!Files.isReadable(Path.of(name)) || Files.isDirectory(Path.of(name)))) {
-        file.open().close();
+      Path path = Path.of(name);
+      if (!name.equals("-") && (!Files.isReadable(path) || Files.isDirectory(path))) {
+        new DataFile(name).open().close();
       }
-      if (key == null && !file.isRegular()) {
-        throw usage(
-            (name.equals("-") ? "Standard input" : "The pipe " + name)
-                + " has no name to resume by: give --key");
-      }
-      String own = key != null ? key : String.valueOf(Path.of(file.plainName()).getFileName());
-      if (imports.put(own, file) != null) {
-        throw usage("Two files are named " + own + ": import each alone, with a --key of its own");
+      if (!seen.add(path.toAbsolutePath().normalize())) {
+        throw usage(name + " is given twice");
       }
     }
-    return imports;
+    return files.stream().map(DataFile::new).toList();
   }
 
   private ParameterException usage(String problem) {

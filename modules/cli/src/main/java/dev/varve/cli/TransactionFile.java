@@ -11,6 +11,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Cuts a JSON or EDN file of any size into the text of its transactions, by brackets alone. Each is
  * parsed later, on any thread. The file may hold transactions one after another or in a list. Only
- * blanks and EDN's comments are passed over unparsed.
+ * blanks, byte order marks and EDN's comments are passed over unparsed.
  */
 final class TransactionFile implements Iterator<ImportItem> {
   private static final int END = -1;
@@ -37,7 +38,12 @@ final class TransactionFile implements Iterator<ImportItem> {
           "[\\[(](?:[\\s,]|;.*)*+(?:[\\[({\\])]|#)|\\{(?:[\\s,]|;.*)*+[\":](?:data|key|user|reason)[\"\\s\\[(]");
 
   private final DataFile file;
+  private final Format format;
+  private final boolean needsKeys;
   private final Reader in;
+
+  /** Ends the message of an error of syntax, if nothing has said what the format is. */
+  private final String formatAdvice;
 
   /** UTF-8 is cut as bytes, and decoded with its transaction, so that an error has a line. */
   private final boolean decoded;
@@ -57,10 +63,7 @@ final class TransactionFile implements Iterator<ImportItem> {
   private long listLine;
 
   private @Nullable Text ahead;
-  private @Nullable Text previous;
-
-  /** Whether the name, or a transaction that is no JSON, has shown that comments may come. */
-  private boolean edn;
+  private boolean begun;
 
   private final class Text implements ImportItem {
     private final long firstLine = line;
@@ -73,28 +76,33 @@ final class TransactionFile implements Iterator<ImportItem> {
       if (values.size() != 1) {
         throw VarveException.invalid("this is not one transaction");
       }
-      return DataFile.asRequest(values.getFirst());
+      TxRequest request = DataFile.asRequest(values.getFirst());
+      if (needsKeys && request.key() == null) {
+        throw VarveException.invalid(
+            "this has no key, so name the import with --key NAME. Give the same NAME to go on with it, and a new one for other data"
+                + (file.isRegular()
+                    ? ". If an earlier release imported this file with no --key, give --key "
+                        + Path.of(file.plainName()).getFileName()
+                        + " and no other file"
+                    : ""));
+      }
+      return request;
     }
 
     private byte[] encoded() {
       return text.getBytes(decoded ? StandardCharsets.UTF_8 : StandardCharsets.ISO_8859_1);
     }
 
-    /** Goes by its tokens, since JSON with a comma too few or too many is valid EDN. */
-    private boolean isJson() {
-      return DataFile.isJsonUpToAComment(text + ";");
-    }
-
     private List<Object> values() {
       try {
-        return file.parse(encoded());
+        return format.read(encoded());
       } catch (VarveException e) {
         String message =
             POSITION
                 .matcher(e.getMessage())
                 .replaceAll(found ->
                     position(Long.parseLong(found.group(1)), Long.parseLong(found.group(2))));
-        throw new VarveException(e.code(), message, e);
+        throw new VarveException(e.code(), message + formatAdvice, e);
       }
     }
 
@@ -116,14 +124,16 @@ final class TransactionFile implements Iterator<ImportItem> {
     }
   }
 
-  TransactionFile(ImportInput input) throws IOException {
+  TransactionFile(ImportInput input, @Nullable Format given, boolean needsKeys) throws IOException {
     file = input.file();
-    edn = file.format() == Format.EDN;
+    Format named = given == null ? file.format() : given;
+    format = named == null ? Format.JSON : named;
+    formatAdvice = named == null ? ". If this is EDN, give --format edn" : "";
+    this.needsKeys = needsKeys;
     InputStream bytes = input.read();
     int mark = ImportInput.firstTwo(bytes);
     decoded = mark == 0xFEFF || mark == 0xFFFE;
     Charset charset = decoded ? StandardCharsets.UTF_16 : StandardCharsets.ISO_8859_1;
-    bytes.skipNBytes(mark == 0xEFBB ? 3 : 0);
     in = new InputStreamReader(bytes, charset.newDecoder());
   }
 
@@ -131,7 +141,7 @@ final class TransactionFile implements Iterator<ImportItem> {
   public boolean hasNext() {
     if (ahead == null) {
       ahead = cut();
-      if (ahead == null && previous == null) {
+      if (ahead == null && !begun) {
         throw file.invalid("the file is empty");
       }
     }
@@ -145,7 +155,7 @@ final class TransactionFile implements Iterator<ImportItem> {
     }
     Text next = Objects.requireNonNull(ahead);
     ahead = null;
-    previous = next;
+    begun = true;
     return next;
   }
 
@@ -207,6 +217,11 @@ final class TransactionFile implements Iterator<ImportItem> {
         skipDiscarded();
       } else if (c == ',' || Character.isWhitespace(c)) {
         take();
+      } else if (decoded ? c == 0xFEFF : (c == 0xEF && peek(1) == 0xBB && peek(2) == 0xBF)) {
+        // Files that were joined have a byte order mark each. It takes no column.
+        int length = decoded ? 1 : 3;
+        at += length;
+        lineStart += length;
       } else {
         return;
       }
@@ -215,10 +230,9 @@ final class TransactionFile implements Iterator<ImportItem> {
 
   /** In JSON, what follows such a sign would be a transaction that its author meant to save. */
   private void requireEdn(String sign) {
-    edn = edn || (file.format() == null && (previous == null || !previous.isJson()));
-    if (!edn) {
+    if (format != Format.EDN) {
       throw file.invalid(
-          "line %d has \"%s\", which JSON does not allow. If this is EDN, end its name with .edn"
+          "line %d has \"%s\", which JSON does not allow. If this is EDN, give --format edn"
               .formatted(line, sign));
     }
   }

@@ -2,9 +2,6 @@ package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.api.Import;
-import dev.varve.audit.ImportMarks;
-import dev.varve.runtime.Host;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
@@ -13,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -28,71 +24,73 @@ class FileImportTest {
   @TempDir Path home;
 
   @Test
-  void aFileThatMayHaveBeenImportedNeedsAKey() throws Exception {
+  void theKeyIsTheOnlyIdentityOfTransactionsThatHaveNone() throws Exception {
     Shell varve = new Shell(home);
     try {
       varve.ok("up", "--port", "0", "--storage", "1", "--transactors", "1", "--peers", "1");
-      varve.ok("import", file("march", "abc"), file("keyed", "AB"));
-      assertThat(varve.ok("import", "march.jsonl").out()).contains("imported 0 ");
-      Files.createDirectory(home.resolve("next"));
-      for (String copy :
-          List.of("copy:abc", "start:a", "end:zc", "next/march:abcd", "march:abcd")) {
-        Shell.Result refused = varve.run("import", file(copy.split(":", 2)));
-        assertThat(refused.status()).as(copy).isOne();
-        assertThat(refused.err()).as(copy).contains("nothing was saved", "give --key march.jsonl");
+      assertThat(varve.run("import", file("keyed", "AB"), file("march", "abc")).err())
+          .contains("march.jsonl, line 1", "--key NAME", "saved nothing");
+      assertThat(varve.ok("import", "march.jsonl", "--key", "march").out()).contains("t = 3");
+      assertThat(varve.ok("import", file("copy", "abcd"), "--key", "march").out())
+          .contains("imported 1 ", "t = 4", "3 were saved before");
+      Files.writeString(home.resolve("march.edn"), "[{:db/doc \"a\"}]");
+      for (String changed : List.of("march.edn", file("edited", "axcde"))) {
+        assertThat(varve.run("import", changed, "--key", "march").err())
+            .contains("has changed", "saved nothing");
       }
-      assertThat(varve.ok("import", "march.jsonl", "--key", "march.jsonl").out())
-          .contains("imported 1 ", "t = 6");
-      assertThat(varve.ok("import", file("april", "ef"), file("keyed-more", "ABC")).out())
-          .containsSubsequence("imported 2 ", "imported 1 ", "t = 9");
+      assertThat(varve.ok("import", "march.jsonl", "--key", "april").out()).contains("t = 7");
+
+      assertThat(varve.ok("import", "keyed.jsonl", file("more", "ABC")).out())
+          .contains("imported 3 ", "t = 10");
       assertThat(varve.run("import", file("inserted", "ADB")).err()).contains("--any-order");
-      assertThat(varve.ok("import", "copy.jsonl", "--key", "again").out()).contains("t = 12");
-      assertThat(varve.run("import", "/dev/stdin").err()).contains("give --key");
+      assertThat(varve.ok("import", "inserted.jsonl", "--any-order").out()).contains("t = 11");
 
-      assertThat(varve.run("import", file("bad", "gh\"i")).err()).contains("1 to 2 are saved");
-      assertThat(varve.run("import", file("bad", "ghe")).err()).contains("imported as april.jsonl");
-      assertThat(varve.ok("import", file("bad", "ghi")).out()).contains("imported 1 ", "t = 15");
-
-      // A run was killed before it had saved anything, and the file went in under another name.
-      ClusterDir dir = new ClusterDir(home.resolve("db"));
-      varve.ok("import", file("killed", "mn"), "--key", "meanwhile");
-      try (Host admin = dir.admin()) {
-        ImportMarks marks = new ImportMarks(admin, dir.cluster());
-        long origin = Objects.requireNonNull(marks.find("meanwhile")).origin();
-        marks.put(new ImportMarks.Entry("killed.jsonl", Import.Mark.START, origin));
-      }
-      assertThat(varve.run("import", "killed.jsonl").err()).contains("imported as meanwhile");
+      assertThat(varve.run("import", file("bad", "gh\"i"), "--key", "bad").err())
+          .contains("line 3", "saved nothing");
+      assertThat(varve.ok("import", file("bad", "ghi"), "--key", "bad").out())
+          .contains("imported 3 ", "t = 14");
 
       List<Process> together = new ArrayList<>();
       for (String name : List.of("one", "other")) {
-        together.add(varve.builder("import", file(name, "w".repeat(3000))).start());
+        together.add(varve.builder("import", file(name, "w".repeat(3000)), "--key", "w").start());
       }
-      assertThat(together.get(0).waitFor() + together.get(1).waitFor())
-          .as("one is refused")
-          .isOne();
-
-      Path elsewhere =
-          Files.createDirectories(home.resolve("elsewhere/db/credentials")).getParent();
-      for (String name : List.of("cluster.json", "credentials/admin.pem")) {
-        Files.copy(dir.root().resolve(name), elsewhere.resolve(name));
-      }
-      String here = file("here", "v".repeat(3000));
-      String there = home.resolve(file("there", "v".repeat(3000))).toString();
-      Process one = varve.builder("import", here).start();
-      Shell.Result other = new Shell(elsewhere.getParent()).run("import", there);
-      assertThat(one.waitFor() + other.status()).as("so is one from another copy").isOne();
-      assertThat(other.err() + one.errorReader().lines().toList()).contains("was imported as");
+      assertThat(together.get(0).waitFor() + together.get(1).waitFor()).isZero();
+      assertThat(piped(varve, "[{:db/doc \"e\"}]", "--key", "e", "--format", "edn"))
+          .contains("t = 3015");
     } finally {
       varve.run("down");
     }
   }
 
   @Test
-  void aPipeIsSavedAsItArrives() throws Exception {
+  void anOrderedPipeIsCheckedFirstIfAnythingElseIsSaved() throws Exception {
+    Shell varve = new Shell(home);
+    String plain = "[{\"db/doc\": \"a\"}]\n";
+    String keyed = "{\"key\": \"Z\", \"data\": []}\n";
+    try {
+      varve.ok("up", "--port", "0", "--storage", "1", "--transactors", "1", "--peers", "1");
+      assertThat(piped(varve, keyed + "[", "--key", "k")).contains("1 to 1 are saved");
+      assertThat(piped(varve, keyed + plain + "[", "--key", "k")).contains("1 to 2 are saved");
+      assertThat(piped(varve, plain + "[", "--key", "l")).contains("saved nothing");
+      assertThat(piped(varve, plain.repeat(72_000) + keyed, "--key", "l"))
+          .contains("this is not saved", "saved nothing");
+      assertThat(piped(varve, plain + "[{\"no/such\": 1}]", "--key", "l"))
+          .contains("line 2", "1 to 1 are saved");
+      assertThat(piped(varve, plain.repeat(3), "--key", "l")).contains("imported 2 ", "t = 5");
+    } finally {
+      varve.run("down");
+    }
+  }
+
+  @Test
+  void inAnyOrderAPipeIsSavedAsItArrives() throws Exception {
     Shell varve = new Shell(home);
     varve.ok("up", "--port", "0", "--storage", "1", "--transactors", "1", "--peers", "1");
     Process importing =
-        varve.builder("import", "--key", "k", "-").redirectInput(Redirect.PIPE).start();
+        varve
+            .builder("import", "--key", "k", "--any-order", "-")
+            .redirectInput(Redirect.PIPE)
+            .start();
     try (Writer pipe = importing.outputWriter()) {
       // The second write ends inside a transaction.
       for (String text :
@@ -114,14 +112,15 @@ class FileImportTest {
   }
 
   @Test
-  void aRestoredDatabaseKnowsTheFilesThatItsBackupHolds() throws Exception {
+  void aRestoredDatabaseKnowsTheImportsThatItsBackupHolds() throws Exception {
     Shell varve = new Shell(home);
     String hundreds = "xyz".repeat(100);
     try {
       varve.ok("up", "--port", "0", "--storage", "1", "--transactors", "1", "--peers", "1");
-      varve.ok("import", file("march", "ab"), file("mixed", "McNd"), file("long", hundreds));
+      varve.ok("import", file("march", "ab"), "--key", "march");
+      varve.ok("import", file("mixed", "McNd"), file("long", hundreds), "--key", "two");
       varve.ok("backup", "--to", "backup");
-      varve.ok("import", file("lost", "ef"));
+      varve.ok("import", file("lost", "ef"), "--key", "lost");
       varve.ok("down");
       Files.move(home.resolve("db"), home.resolve("parent"));
       varve.ok("restore", "--from", "backup", "--port", "0", "--storage", "1");
@@ -129,22 +128,28 @@ class FileImportTest {
       assertThat(varve.run("import", "lost.jsonl").err()).contains("lost-history", "VARVE_DB");
       varve.name(new ClusterDir(home.resolve("db")).cluster().database());
 
-      assertThat(varve.run("import", file("march", "qq")).err()).contains("other data");
-      for (String copied : List.of("march:ab", "mixed:McNd", "long:" + hundreds)) {
-        String[] parts = copied.split(":", 2);
-        assertThat(varve.run("import", file("copy", parts[1])).err())
-            .contains("imported as " + parts[0] + ".jsonl");
-      }
-      assertThat(varve.ok("import", file("march", "abg"), "--key", "march.jsonl").out())
+      assertThat(varve.run("import", file("march", "qq"), "--key", "march").err())
+          .contains("other data");
+      assertThat(varve.ok("import", file("copy", "McNd" + hundreds), "--key", "two").out())
+          .contains("imported 0 ");
+      assertThat(varve.ok("import", file("march", "abg"), "--key", "march").out())
           .contains("imported 1 ");
-      assertThat(varve.ok("import", "lost.jsonl").out()).contains("imported 2 ", "t = 309");
+      assertThat(varve.ok("import", "lost.jsonl", "--key", "lost").out())
+          .contains("imported 2 ", "t = 309");
     } finally {
       varve.run("down");
     }
   }
 
-  private String file(String[] nameAndLetters) throws IOException {
-    return file(nameAndLetters[0], nameAndLetters[1]);
+  /** Returns all that the command says. */
+  private static String piped(Shell varve, String text, String... options) throws IOException {
+    ProcessBuilder command = varve.builder("import", "-");
+    command.command().addAll(List.of(options));
+    Process importing = command.redirectInput(Redirect.PIPE).redirectErrorStream(true).start();
+    try (Writer pipe = importing.outputWriter()) {
+      pipe.write(text);
+    }
+    return importing.inputReader().readAllAsString();
   }
 
   /** A capital is a transaction with that key, and a small letter one with none. */

@@ -28,13 +28,15 @@ class TransactionFileTest {
           """
           a.json     | UTF-8  | [{"a/b": "é]\\""}]                        | 1 [{"a/b" "é]\\""}]
           a.json     | UTF-8  | \uFEFF[]                                  | 1 []
+          a.jsonl    | UTF-8  | \uFEFF[1]~\uFEFF[2]                       | 1 [1]; 2 [2]
+          a.edn      | UTF-16 | [1]~\uFEFF[2]                             | 1 [1]; 2 [2]
           a.jsonl.gz | UTF-8  | {"data": []}~~[["db/add"]]~               | 1 []; 3 [["db/add"]]
           a.JSON     | UTF-16 | [~{"key": "é", "data": []},~[{"a": 1}]~]  | 2 []; 3 [{"a" 1}]
           a.json     | UTF-8  | [[], [[]]] [{"database": 1}]              | 1 []; 1 [[]]; 1 [{"database" 1}]
           a.edn      | UTF-8  | ; ]~#_ #:x{:y [1]}~([#:a{:b 1} ;)~] #_[]) | 3 [{:a/b 1}]
           a.edn      | UTF-8  | [[:db/add]]~[{:data [{:a/b 1}]}]          | 1 [[:db/add]]; 2 [{:a/b 1}]
-          a          | UTF-8  | [{:a 1}];[]~#_ #_ [] 1 [];~               | 1 [{:a 1}]; 2 []
-          a          | UTF-8  | {:data [[:db/add]]}                       | 1 [[:db/add]]
+          a.edn      | UTF-8  | [{:a 1}];[]~#_ #_ [] 1 [];~               | 1 [{:a 1}]; 2 []
+          a.edn      | UTF-8  | {:data [[:db/add]]}                       | 1 [[:db/add]]
           """)
   void findsEachTransactionAndItsLine(String name, Charset charset, String text, String found)
       throws IOException {
@@ -57,11 +59,14 @@ class TransactionFileTest {
           a.json | UTF-8      | [];[]                   | line 1 has ";"
           a.json | UTF-8      | [~[[]],~#_[[]]]         | line 3 has "#_"
           a      | UTF-8      | [{"a": 1}];[{"a": 2}]   | line 1 has ";"
-          a      | UTF-8      | [["a", 1],];[["a", 2],] | line 1 has ";"
+          a      | UTF-8      | [["a", 1],];[["a", 2],] | JSON at line 1, column 11
           a.edn  | UTF-8      | []~#_[{:a 1}~[{:a 2}]   | after the #_ on line 2
-          a      | UTF-8      | [["a", 1]; ["a", 2]~]   | starts as JSON
+          a      | UTF-8      | [["a", 1]; ["a", 2]~]   | give --format edn
+          a      | UTF-8      | [{:a 1}]                | give --format edn
+          a      | UTF-8      | [{"a":true,}]           | JSON at line 1
+          a.json | UTF-8      | [1, \uFEFF2]            | byte order mark
           a.edn  | UTF-8      | [] #_                   | after the #_ on line 1
-          a.edn  | UTF-8      | ^:meta [{:a 1}]         | not one transaction
+          a.edn  | UTF-8      | ^:meta [{:a 1}]         | ^ belongs only in a hint
           a.json | UTF-8      | {"a/b": 1}              | a transaction is a list of operations
           """)
   void namesWhatIsWrong(String name, Charset charset, String text, String message) {
@@ -93,7 +98,7 @@ class TransactionFileTest {
     }
     List<String> found = new ArrayList<>();
     try (ImportInput input = ImportInput.checked(new DataFile(path.toString()))) {
-      new TransactionFile(input)
+      new TransactionFile(input, null, false)
           .forEachRemaining(item ->
               found.add(
                   item.place(0).replaceAll(".*, line (\\d+) .*", "$1 ")

@@ -102,7 +102,7 @@ class EmbeddedTest {
   void theNewestBasisIncludesItsOwnImport() {
     for (int i = 0; i < 20; i++) {
       TxRequest request = TxRequest.of(List.of(Map.of("claim/number", "I-" + i)));
-      Import job = Import.of("job-" + i, List.<ImportItem>of(() -> request).iterator());
+      Import job = Import.of("job-" + i, List.<ImportItem>of(() -> request));
       long savedT = varve.importAll(job).t();
       assertThat(varve.db().t()).isEqualTo(savedT);
     }

@@ -191,7 +191,7 @@ class ForkedConnectionTest {
   }
 
   private static Import guarded(String name, Object since) {
-    return Import.of(name, List.<ImportItem>of(() -> guard(since)).iterator());
+    return Import.of(name, List.<ImportItem>of(() -> guard(since)));
   }
 
   private static Bookmark firstAfter(Connection varve, Bookmark after) {

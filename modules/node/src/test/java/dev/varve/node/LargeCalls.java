@@ -128,7 +128,7 @@ final class LargeCalls {
         planned.add(new Doc(type, planned.size(), countOf(type), 0, ++t));
       }
     }
-    Iterator<ImportItem> items = planned.stream().<ImportItem>map(Item::new).iterator();
+    List<Item> items = planned.stream().map(Item::new).toList();
     varve.importAll(Import.of("documents", items));
     Database db = db(varve);
     return planned.stream()

@@ -40,8 +40,8 @@ class SmallHeapTest {
                 .flatMap(type -> Stream.of(type.getMethods()))
                 .map(Method::getName)
                 .map(name -> name.startsWith("transact") ? "transact" : name)
-                // The values are saved by it.
-                .filter(name -> !name.equals("importAll")))
+                // The values are saved by an import.
+                .filter(name -> !name.equals("importAll") && !name.equals("openImport")))
         .allMatch(name -> HOLD_NO_VALUES.contains(name) || LargeCalls.KINDS.containsKey(name));
   }
 

@@ -103,9 +103,18 @@ public interface Connection extends AutoCloseable {
    * that are missing. From then on {@link #db()} includes them.
    *
    * @throws dev.varve.model.VarveException the refusal of the first bad transaction, with its
-   *     place. All before it are saved, and none after it
+   *     place. None after it is saved. Those before it are, unless it was found by the check that
+   *     comes first
    */
   Import.Progress importAll(Import job);
+
+  /**
+   * Starts an import of transactions that come over time, and are saved as they come. Nothing
+   * checks whether a later one is already saved.
+   *
+   * @param name as in {@link Import}. Each writer numbers its transactions from 1
+   */
+  ImportWriter openImport(String name);
 
   /**
    * Streams the transactions from one number to another, both included. It waits for this peer to

@@ -1,28 +1,22 @@
 package dev.varve.api;
 
-import java.util.Iterator;
 import java.util.function.Consumer;
 
 /**
  * Many transactions, to be committed in order. See {@link Connection#importAll}.
  *
  * @param name stays the same from run to run. A transaction without a key gets {@code name/number}
- * @param from how far an earlier run got. Those transactions are compared here and not sent
+ * @param items may be read twice, to check them and to save them, and must be the same each time
+ * @param from how far an earlier run got. The items and the database must both bear that out
  * @param listener hears of progress, often, on the importing thread
  * @param ordered whether a new transaction is refused if a later one is already saved
  */
 public record Import(
     String name,
-    Iterator<? extends ImportItem> items,
+    Iterable<? extends ImportItem> items,
     Mark from,
     Consumer<Progress> listener,
     boolean ordered) {
-  /** Makes an ordered import. */
-  public Import(
-      String name, Iterator<? extends ImportItem> items, Mark from, Consumer<Progress> listener) {
-    this(name, items, from, listener, true);
-  }
-
   /** Stands for the first so many transactions, all of them saved. */
   public record Mark(long transactions, long digest) {
     public static final Mark START = new Mark(0, 0);
@@ -37,8 +31,8 @@ public record Import(
    */
   public record Progress(Mark saved, long repeated, long facts, long t) {}
 
-  public static Import of(String name, Iterator<? extends ImportItem> items) {
-    return new Import(name, items, Mark.START, _ -> {});
+  public static Import of(String name, Iterable<? extends ImportItem> items) {
+    return new Import(name, items, Mark.START, _ -> {}, true);
   }
 
   public Import from(Mark mark) {
@@ -50,9 +44,9 @@ public record Import(
   }
 
   /**
-   * Saves whatever is missing, for items of which any may have been saved in another way. Any gain
-   * in speed was not measured. It is off because an item can then commit after its successors, so
-   * turn it on only if their order does not matter. See journal/import-order.md.
+   * Saves whatever is missing, and so spares the pass that checks the items. It is off because an
+   * item can then commit after a successor that was saved earlier, so turn it on only if that does
+   * not matter. See journal/explicit-imports.md.
    */
   public Import inAnyOrder() {
     return new Import(name, items, from, listener, false);

@@ -15,7 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes and encodes an import's transactions side by side, and hands them out in order. */
@@ -23,10 +23,14 @@ final class ImportEncoder {
   /**
    * An encoded transaction.
    *
-   * @param keyless whether its key stands for its place, and is not its own
    * @param hash of its key and its request
    */
-  record Entry(ImportItem item, long number, boolean keyless, EncodedRequest request, long hash) {
+  record Entry(ImportItem item, long number, EncodedRequest request, long hash) {
+    static Entry of(ImportItem item, long number, EncodedRequest request) {
+      long key = HASHER.hashCharsToLong(Objects.requireNonNull(request.key()));
+      return new Entry(item, number, request, HASHER.hashLongLongToLong(key, request.digest()));
+    }
+
     String key() {
       return Objects.requireNonNull(request.key());
     }
@@ -51,41 +55,65 @@ final class ImportEncoder {
 
   private final Host host;
   private final String name;
-  private final Iterator<? extends ImportItem> items;
+  private final Supplier<@Nullable ImportItem> items;
   private final Deque<CompletableFuture<Batch>> batches = new ArrayDeque<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
-  private final Consumer<Entry> watcher;
   private int batchItems = 1;
   private long listed;
-  private boolean listedAll;
-  private boolean ownKeys;
+  private boolean isBroken;
   private @Nullable RuntimeException failure;
 
-  /** The watcher sees each transaction, in order, before it is handed out. */
-  ImportEncoder(
-      Host host, String name, Iterator<? extends ImportItem> items, Consumer<Entry> watcher) {
-    this.watcher = watcher;
+  /**
+   * Takes a source that gives null when it has no item, though it may have more later.
+   *
+   * @param passed how many items came before its first
+   */
+  ImportEncoder(Host host, String name, long passed, Supplier<@Nullable ImportItem> items) {
     this.host = host;
     this.name = name;
+    this.listed = passed;
     this.items = items;
   }
 
-  /**
-   * Returns the next transaction, or null at the end, at a {@link #failure} or where a pipe pauses.
-   * Blocks.
-   */
+  /** Starts a pass over a job's items, of which the first so many are not made. */
+  static ImportEncoder after(long passed, Host host, Import job) {
+    Iterator<? extends ImportItem> items = job.items().iterator();
+    for (long i = 0; i < passed && items.hasNext(); i++) {
+      items.next();
+    }
+    return new ImportEncoder(
+        host,
+        job.name(),
+        passed,
+        () -> items.hasNext() ? Objects.requireNonNull(items.next()) : null);
+  }
+
+  /** Takes a batch from a source. The same transactions are always cut at the same places. */
+  static List<Entry> batch(Supplier<@Nullable Entry> source) {
+    List<Entry> batch = new ArrayList<>();
+    for (long bytes = 0; batch.size() < BATCH_ITEMS && bytes < BATCH_BYTES; ) {
+      Entry entry = source.get();
+      if (entry == null) {
+        break;
+      }
+      batch.add(entry);
+      bytes += entry.request().body().length + entry.item().bytes() / 4;
+    }
+    return batch;
+  }
+
+  /** Returns the next transaction, or null if there is none or it cannot be made. Blocks. */
   @Nullable Entry next() {
     while (entries.isEmpty() && failure == null) {
-      while (batches.size() < Math.clamp(host.cores(), 2, MOST_WORKERS) && mayList()) {
-        list();
+      boolean hasMore = true;
+      while (hasMore && !isBroken && batches.size() < Math.clamp(host.cores(), 2, MOST_WORKERS)) {
+        hasMore = list();
       }
       if (batches.isEmpty()) {
         return null;
       }
       Batch batch = host.await(batches.remove());
-      batch.entries().forEach(watcher);
       entries.addAll(batch.entries());
-      ownKeys = ownKeys || batch.entries().stream().anyMatch(entry -> !entry.keyless());
       failure = batch.failure();
       long fitting = (long) BATCH_BYTES * batch.entries().size() / (batch.bytes() + 1);
       batchItems = Math.clamp(fitting, 1, Math.min(BATCH_ITEMS, 2 * batchItems));
@@ -93,22 +121,13 @@ final class ImportEncoder {
     return entries.poll();
   }
 
-  /** After {@link #next} has returned null, waits for a pipe to go on. Returns false at the end. */
-  boolean awaitMore() {
-    if (!listedAll && failure == null && items instanceof ImportPipe pipe) {
-      pipe.resume();
-      return true;
+  /** As {@link #next}, but null means only that there is none. */
+  @Nullable Entry nextOrThrow() {
+    Entry entry = next();
+    if (entry == null) {
+      throwAnyFailure();
     }
-    return false;
-  }
-
-  boolean isPaused() {
-    return !listedAll && !mayList();
-  }
-
-  /** Returns whether any transaction so far has had a key of its own. */
-  boolean hasOwnKeys() {
-    return ownKeys;
+    return entry;
   }
 
   /** Returns the key of a transaction that has none of its own. */
@@ -116,34 +135,39 @@ final class ImportEncoder {
     return name + "/" + number;
   }
 
-  /** Returns why {@link #next} ended early. */
-  @Nullable RuntimeException failure() {
-    return failure;
+  /** Throws the reason, if {@link #next} ended early. */
+  void throwAnyFailure() {
+    if (failure != null) {
+      throw failure;
+    }
   }
 
-  private boolean mayList() {
-    return !listedAll && !(items instanceof ImportPipe pipe && pipe.pauses());
-  }
-
-  private void list() {
-    List<ImportItem> batch = new ArrayList<>(batchItems);
+  /** Starts on a batch, and returns false if the source ran out. */
+  private boolean list() {
+    List<ImportItem> batch = new ArrayList<>();
     RuntimeException broken = null;
+    boolean hasMore = true;
     try {
-      for (long bytes = 0; batch.size() < batchItems && bytes < 4 * BATCH_BYTES && mayList(); ) {
-        listedAll = !items.hasNext();
-        if (!listedAll) {
-          batch.add(items.next());
-          bytes += batch.getLast().bytes();
+      for (long bytes = 0; batch.size() < batchItems && bytes < 4 * BATCH_BYTES; ) {
+        ImportItem item = items.get();
+        if (item == null) {
+          hasMore = false;
+          break;
         }
+        batch.add(item);
+        bytes += item.bytes();
       }
     } catch (RuntimeException e) {
       broken = e;
-      listedAll = true;
+      isBroken = true;
     }
     long before = listed;
     RuntimeException after = broken;
     listed += batch.size();
-    batches.add(host.spawnHeavy("import", () -> encode(batch, before, after)));
+    if (isBroken || !batch.isEmpty()) {
+      batches.add(host.spawnHeavy("import", () -> encode(batch, before, after)));
+    }
+    return hasMore;
   }
 
   private Batch encode(List<ImportItem> batch, long before, @Nullable RuntimeException after) {
@@ -155,8 +179,7 @@ final class ImportEncoder {
         TxRequest given = item.request();
         String key = given.key() == null ? keyOf(number) : given.key();
         EncodedRequest request = EncodedRequest.of(given.withKey(key));
-        long hash = HASHER.hashLongLongToLong(HASHER.hashCharsToLong(key), request.digest());
-        encoded.add(new Entry(item, number, given.key() == null, request, hash));
+        encoded.add(Entry.of(item, number, request));
         bytes += request.body().length;
       } catch (VarveException e) {
         String message = item.place(number) + ": " + e.getMessage();

@@ -1,7 +1,6 @@
 package dev.varve.peer;
 
 import dev.varve.api.Import;
-import dev.varve.api.ImportItem;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -10,6 +9,7 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
 import dev.varve.tx.SavedKeys;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
@@ -36,13 +36,23 @@ import org.slf4j.LoggerFactory;
  * prompt.
  */
 public final class Importer {
-  /** Starts the message of the error for a mark that the database does not bear out. */
-  public static final String LOST_MARK = "the import's mark stands for";
+  /** Where the items of an ordered import come from, which decides how they are checked. */
+  public enum Input {
+    /** They are always read twice: to check them, and to save them. */
+    STORED,
+    /** The same, but they are read once if nothing is saved that they could come before. */
+    GENERATED,
+    /** As {@link #GENERATED}, but a temporary file stands in for the second reading. */
+    PIPED
+  }
+
+  public static final Import.Progress NOTHING = new Import.Progress(Import.Mark.START, 0, 0, 0);
 
   private static final int CALL_BYTES = 256 << 10;
   private static final int CALL_TRANSACTIONS = 4096;
   private static final int SMALL_CALL_TRANSACTIONS = 16;
   private static final long WINDOW_BYTES = 8 << 20;
+  private static final int WINDOW_CALLS = 128;
   private static final Duration CALL_LIMIT = Duration.ofSeconds(20);
   private static final Duration PROMPT = CALL_LIMIT.dividedBy(5);
   private static final Duration PAUSE = Duration.ofMillis(50);
@@ -54,20 +64,16 @@ public final class Importer {
       long atNs,
       CompletableFuture<TxProtocol.Loaded> reply) {}
 
-  /** Is shown the transactions that have no keys of their own, and may throw. */
-  public interface KeylessCheck {
-    void check(ImportItem item, long number, long requestDigest);
-  }
-
   private final Host host;
   private final List<Address> transactors;
-  private final Import job;
-  private final ImportEncoder encoder;
+  private final String name;
+  private final Consumer<Import.Progress> listener;
   private final Deque<ImportEncoder.Entry> toResend = new ArrayDeque<>();
   private final Deque<Sent> inFlight = new ArrayDeque<>();
-  private Import.Progress progress = new Import.Progress(Import.Mark.START, 0, 0, 0);
+  private Import.Progress progress = NOTHING;
+  private @Nullable RuntimeException sourceFailure;
   private long progressNs;
-  private int writer;
+  private volatile int writer;
   private long session;
   private long calls;
   private long bytesInFlight;
@@ -76,132 +82,116 @@ public final class Importer {
   /** Starts at one call, so that little is sent to a standby or to a transactor that is full. */
   private long windowBytes;
 
-  private Importer(Host host, Cluster cluster, Import job, Consumer<ImportEncoder.Entry> watcher) {
+  Importer(Host host, Cluster cluster, String name, Consumer<Import.Progress> listener) {
     this.host = host;
     this.transactors = cluster.nodes(Role.TRANSACTOR).stream().map(Cluster.Node::address).toList();
-    this.job = job;
-    this.encoder = new ImportEncoder(host, job.name(), job.items(), watcher);
+    this.name = name;
+    this.listener = listener;
+    newSession();
   }
 
   /** Does what {@link dev.varve.api.Connection#importAll} says, with no need of a peer. */
   public static Import.Progress run(Host host, Cluster cluster, Import job) {
-    Importer importer = new Importer(host, cluster, job, _ -> {});
-    importer.sendAll(importer.rest());
-    return importer.progress;
+    return run(host, cluster, job, Input.GENERATED);
   }
 
-  /** Runs a job whose mark and order a {@link #rehearse rehearsal} has just checked. */
-  public static Import.Progress runRehearsed(Host host, Cluster cluster, Import job) {
-    Importer importer = new Importer(host, cluster, job, _ -> {});
-    importer.passMarked(_ -> {});
-    importer.sendAll(importer.encoder::next);
-    return importer.progress;
-  }
-
-  /**
-   * Goes through the items and saves nothing. It throws what a run would for their order or their
-   * mark, and ends quietly at one that cannot be made, since a run saves those before it.
-   */
-  public static void rehearse(Host host, Cluster cluster, Import job, KeylessCheck keyless) {
-    Consumer<ImportEncoder.Entry> watcher =
-        entry -> {
-          if (entry.keyless()) {
-            keyless.check(entry.item(), entry.number(), entry.request().digest());
-          }
-        };
-    Supplier<ImportEncoder.@Nullable Entry> rest = new Importer(host, cluster, job, watcher).rest();
-    while (rest.get() != null) {
-      // Handing one out is what checks it.
+  public static Import.Progress run(Host host, Cluster cluster, Import job, Input input) {
+    Importer importer = new Importer(host, cluster, job.name(), job.listener());
+    ImportCheck check = new ImportCheck(host, job, importer);
+    Import.Progress passed = check.passSaved();
+    if (!job.ordered() || (input != Input.STORED && !check.isMoreSaved())) {
+      return importer.goOn(passed, check.uncheckedRest());
+    }
+    try (ImportReplay replay =
+        input == Input.PIPED
+            ? new ImportReplay.Spool(host)
+            : new ImportReplay.Reread(host, job, passed.saved().transactions())) {
+      check.checkRest(replay::keep);
+      return importer.goOn(passed, replay::next);
     }
   }
 
-  /** Returns the source of the transactions after the mark, if the database bears that out. */
-  private Supplier<ImportEncoder.@Nullable Entry> rest() {
-    PassedKeys passed = new PassedKeys(keys -> ask(SavedKeys.DIGESTS, keys));
-    passMarked(passed::add);
-    long lastSavedT = passed.requireSaved();
-    progress = new Import.Progress(progress.saved(), progress.repeated(), 0, lastSavedT);
-    return job.ordered()
-        ? new ImportOrder(encoder, lastSavedT, this::savedAt)::next
-        : encoder::next;
-  }
-
-  private void passMarked(Consumer<ImportEncoder.Entry> passed) {
-    Import.Mark mark = Import.Mark.START;
-    while (mark.transactions() < job.from().transactions()) {
-      ImportEncoder.Entry entry = encoder.next();
-      if (entry != null) {
-        mark = entry.after(mark);
-        passed.accept(entry);
-      } else if (!encoder.awaitMore()) {
-        throwAnyFailure();
-        break;
-      }
+  private Import.Progress goOn(
+      Import.Progress passed, Supplier<ImportEncoder.@Nullable Entry> rest) {
+    progress = passed;
+    if (passed.repeated() > 0) {
+      listener.accept(passed);
     }
-    if (!mark.equals(job.from())) {
-      throw new ConflictException(
-          "%s has changed: it no longer starts with the %s transactions that were imported from it"
-              .formatted(job.name(), job.from().transactions()),
-          new ConflictException.Detail(ConflictException.Reason.KEY_REUSED, List.of(), null, null));
+    sendAll(rest);
+    return progress;
+  }
+
+  /** Returns what is saved under each key. Blocks, and any thread may call it. */
+  List<SavedKeys.Saved> saved(List<String> keys) {
+    List<SavedKeys.Saved> saved = new ArrayList<>();
+    while (saved.size() < keys.size()) {
+      saved.addAll(
+          ask(SavedKeys.DIGESTS, new SavedKeys(keys.subList(saved.size(), keys.size()))).saved());
     }
-    progress = new Import.Progress(mark, mark.transactions(), 0, 0);
+    return saved;
   }
 
-  private long[] savedAt(List<String> keys) {
-    return keys.isEmpty() ? new long[0] : ask(SavedKeys.FIND, new SavedKeys(keys));
+  long newestT() {
+    return ask(TxProtocol.SYNC, Unit.UNIT).t();
   }
 
-  private <R> R ask(Rpc<SavedKeys, R> question, SavedKeys keys) {
+  private <Q, R> R ask(Rpc<Q, R> rpc, Q question) {
     for (long startNs = host.nowNs(); ; host.await(host.delay(PAUSE))) {
+      int asked = writer;
       try {
-        return host.await(host.network().call(transactors.get(writer), question, keys, CALL_LIMIT));
+        return host.await(host.network().call(transactors.get(asked), rpc, question, CALL_LIMIT));
       } catch (VarveException e) {
-        turnFrom(e);
+        turnFrom(asked, e);
         checkPatience(startNs, e);
       }
     }
   }
 
-  private void sendAll(Supplier<ImportEncoder.@Nullable Entry> source) {
-    try {
-      exchangeAll(source);
-    } catch (VarveException e) {
-      // An interrupt or a closed host can end any wait, while calls are in flight.
-      throw isPassing(e) && e.code() != ErrorCode.UNKNOWN_OUTCOME
-          ? new VarveException(
-              ErrorCode.UNKNOWN_OUTCOME,
-              "the import was cut short, and more may be saved than it has reported. Run it again to go on: "
-                  + e.getMessage(),
-              e)
-          : e;
-    }
-    throwAnyFailure();
-  }
-
-  private void exchangeAll(Supplier<ImportEncoder.@Nullable Entry> source) {
-    newSession();
+  /** Returns once the source has no more and all is saved. If it throws, so is all that it gave. */
+  void sendAll(Supplier<ImportEncoder.@Nullable Entry> source) {
     progressNs = host.nowNs();
-    while (true) {
-      boolean mayAdd =
-          inFlight.isEmpty()
-              || (bytesInFlight < windowBytes && !inFlight.element().reply().isDone());
-      if (mayAdd && send(source)) {
-        continue;
-      }
-      if (!inFlight.isEmpty()) {
+    try {
+      while (true) {
+        if (hasRoom() && send(source)) {
+          continue;
+        }
+        if (inFlight.isEmpty()) {
+          break;
+        }
         receive();
-      } else if (encoder.awaitMore()) {
-        progressNs = host.nowNs();
-      } else {
-        return;
       }
+      if (sourceFailure != null) {
+        throw sourceFailure;
+      }
+    } catch (VarveException e) {
+      throw cutShort(e);
     }
   }
 
-  private void throwAnyFailure() {
-    RuntimeException failure = encoder.failure();
-    if (failure != null) {
-      throw failure;
+  /** An interrupt or a closed host can end any wait, while calls are in flight. */
+  static VarveException cutShort(VarveException e) {
+    return isPassing(e) && e.code() != ErrorCode.UNKNOWN_OUTCOME
+        ? new VarveException(
+            ErrorCode.UNKNOWN_OUTCOME,
+            "the import was cut short, and more may be saved than it has reported. Run it again to go on: "
+                + e.getMessage(),
+            e)
+        : e;
+  }
+
+  private boolean hasRoom() {
+    return inFlight.isEmpty()
+        || (bytesInFlight < windowBytes
+            && inFlight.size() < WINDOW_CALLS
+            && !inFlight.element().reply().isDone());
+  }
+
+  private ImportEncoder.@Nullable Entry next(Supplier<ImportEncoder.@Nullable Entry> source) {
+    try {
+      return toResend.isEmpty() && sourceFailure == null ? source.get() : toResend.poll();
+    } catch (RuntimeException e) {
+      sourceFailure = e;
+      return null;
     }
   }
 
@@ -211,7 +201,7 @@ public final class Importer {
     long bytes = 0;
     long startNs = host.nowNs();
     while (bytes < CALL_BYTES && entries.size() < callTransactions) {
-      ImportEncoder.Entry entry = toResend.isEmpty() ? source.get() : toResend.remove();
+      ImportEncoder.Entry entry = next(source);
       if (entry == null) {
         break;
       }
@@ -230,10 +220,7 @@ public final class Importer {
     }
     TxProtocol.Load load =
         new TxProtocol.Load(
-            job.name(),
-            session,
-            calls++,
-            entries.stream().map(ImportEncoder.Entry::request).toList());
+            name, session, calls++, entries.stream().map(ImportEncoder.Entry::request).toList());
     bytesInFlight += bytes;
     inFlight.add(
         new Sent(
@@ -250,7 +237,7 @@ public final class Importer {
     try {
       loaded = host.await(oldest.reply());
     } catch (VarveException e) {
-      turnFrom(e);
+      turnFrom(writer, e);
       startAgain(0, e);
       return;
     }
@@ -303,11 +290,11 @@ public final class Importer {
             progress.facts() + loaded.facts(),
             Math.max(progress.t(), loaded.t()));
     progressNs = host.nowNs();
-    job.listener().accept(progress);
+    listener.accept(progress);
   }
 
   /** Chooses whom to ask after a call has failed, or throws if nobody would do better. */
-  private void turnFrom(VarveException e) {
+  private void turnFrom(int asked, VarveException e) {
     if (Thread.currentThread().isInterrupted()) {
       throw new VarveException(
           ErrorCode.UNKNOWN_OUTCOME, "the import was interrupted. Run it again to go on", e);
@@ -315,7 +302,7 @@ public final class Importer {
     if (!isPassing(e)) {
       throw e;
     }
-    writer = (writer + (e.code() == ErrorCode.OVERLOADED ? 0 : 1)) % transactors.size();
+    writer = (asked + (e.code() == ErrorCode.OVERLOADED ? 0 : 1)) % transactors.size();
   }
 
   private void checkPatience(long sinceNs, VarveException cause) {

@@ -110,20 +110,28 @@ public final class Numbering {
 
   /** Returns an import as it is sent. */
   Import checked(Import job) {
-    requireOwn(configured);
-    Iterator<ImportItem> items =
-        new Iterator<>() {
-          @Override
-          public boolean hasNext() {
-            return job.items().hasNext();
-          }
+    UnaryOperator<ImportItem> check = importCheck();
+    Iterable<ImportItem> checked =
+        () ->
+            new Iterator<>() {
+              private final Iterator<? extends ImportItem> items = job.items().iterator();
 
-          @Override
-          public ImportItem next() {
-            return new Checked(job.items().next(), Numbering.this::withoutBookmarks);
-          }
-        };
-    return new Import(job.name(), items, job.from(), job.listener(), job.ordered());
+              @Override
+              public boolean hasNext() {
+                return items.hasNext();
+              }
+
+              @Override
+              public ImportItem next() {
+                return check.apply(items.next());
+              }
+            };
+    return new Import(job.name(), checked, job.from(), job.listener(), job.ordered());
+  }
+
+  UnaryOperator<ImportItem> importCheck() {
+    requireOwn(configured);
+    return item -> new Checked(item, this::withoutBookmarks);
   }
 
   void checkDate(Instant date, @Nullable UUID named) {

@@ -7,6 +7,7 @@ import dev.varve.api.Database;
 import dev.varve.api.Export;
 import dev.varve.api.ExportRequest;
 import dev.varve.api.Import;
+import dev.varve.api.ImportWriter;
 import dev.varve.api.PeerStatus;
 import dev.varve.api.Sender;
 import dev.varve.api.Subscription;
@@ -207,16 +208,18 @@ public final class Peer implements Connection {
   public Import.Progress importAll(Import job) {
     requireOpen();
     Import heard =
-        numbering
-            .checked(job)
-            .withListener(progress -> {
-              bases.acknowledged(progress.t());
-              job.listener().accept(progress);
-            });
-    Import.Progress done = Importer.run(host, cluster, heard);
-    // The listener hears nothing if the mark covers all.
-    bases.acknowledged(done.t());
-    return done;
+        job.withListener(progress -> {
+          bases.acknowledged(progress.t());
+          job.listener().accept(progress);
+        });
+    return Importer.run(host, cluster, numbering.checked(heard));
+  }
+
+  @Override
+  public ImportWriter openImport(String name) {
+    requireOpen();
+    return new ImportQueue(
+        host, cluster, name, numbering.importCheck(), progress -> bases.acknowledged(progress.t()));
   }
 
   @Override

@@ -47,7 +47,18 @@ public enum Format {
   /** As {@link #read(byte[])}, with a call for each value, nested ones too, that may refuse it. */
   List<Object> read(byte[] bytes, Runnable eachValue) {
     String text = decode(bytes);
-    return this == JSON ? Json.parseAll(text, eachValue) : Edn.parseAll(text, eachValue);
+    try {
+      return this == JSON ? Json.parseAll(text, eachValue) : Edn.parseAll(text, eachValue);
+    } catch (VarveException e) {
+      if (e.code() != ErrorCode.INVALID || text.indexOf('\uFEFF') < 0) {
+        throw e;
+      }
+      throw new VarveException(
+          e.code(),
+          e.getMessage()
+              + ". The text has a byte order mark (U+FEFF) after its start, as files that were joined do",
+          e);
+    }
   }
 
   /** Reads a reply for its plain fields, such as {@code next}. Its result may be left out. */

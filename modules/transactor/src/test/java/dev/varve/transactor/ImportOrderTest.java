@@ -5,33 +5,53 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Import;
 import dev.varve.api.ImportItem;
+import dev.varve.api.ImportWriter;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ConflictException;
 import dev.varve.model.TxRequest;
-import dev.varve.peer.ImportPipe;
+import dev.varve.peer.ImportQueue;
 import dev.varve.peer.Importer;
+import dev.varve.peer.Importer.Input;
 import dev.varve.runtime.Unit;
+import dev.varve.simhost.SimNetwork;
+import dev.varve.tx.SavedKeys;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A capital is a transaction with that key, and a small letter one with none. */
 class ImportOrderTest {
   private final Rig rig = new Rig(1, true, TransactorConfig.defaults());
 
   @ParameterizedTest
-  @CsvSource({"AC, ABC", "BC, ABC", "AC, AbC", "a, Ba", "Ab, ACb", "ABc, Ac", "AZ, ABCDEZ"})
+  @CsvSource({
+    "AC, ABC",
+    "BC, ABC",
+    "AC, AbC",
+    "a, Ba",
+    "Ab, ACb",
+    "ABc, Ac",
+    "AZ, ABCDEZ",
+    "aB, Ba",
+    "Ab, ab"
+  })
   void refusesWhatWasPutIntoOrTakenOutOfThePartThatIsSaved(String first, String second) {
     run(letters(first));
-    assertThatThrownBy(() -> run(letters(second))).hasMessageContaining("this is not saved");
+    for (Input input : Input.values()) {
+      assertThatThrownBy(() -> run(letters(second), input))
+          .isInstanceOf(ConflictException.class)
+          .hasMessageMatching(".*this (is not saved|has changed).*");
+    }
     assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(1 + first.length());
     run(letters(first + "Yy"));
     assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(3 + first.length());
@@ -54,18 +74,20 @@ class ImportOrderTest {
     assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A", "B", "C", "D");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aLongInsertionIsRefusedBeforeAnyOfItIsSaved(Input input) {
+    run(letters("Z"));
+    assertThatThrownBy(() -> run(letters("b".repeat(72_000) + "Z"), input))
+        .hasMessageStartingWith("transaction 1: this is not saved");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "Z");
+  }
+
   @Test
-  void aLongInsertionIsRefusedByARehearsalBeforeAnyOfItIsSaved() {
-    run(letters("AZ"));
-    Import job = letters("A" + "b".repeat(72_000) + "Z");
-    Supplier<Unit> rehearsal =
-        () -> {
-          Importer.rehearse(rig.peer, rig.cluster, job, (_, _, _) -> {});
-          return Unit.UNIT;
-        };
-    assertThatThrownBy(() -> rig.world.await(rig.peer.spawn(rehearsal::get)))
-        .hasMessageStartingWith("transaction 2: this is not saved");
-    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A", "Z");
+  void soIsOneBeforeATransactionThatIsOlderThanThoseBeforeIt() {
+    run(letters("ZA"));
+    assertThatThrownBy(() -> run(letters("AbZ"))).hasMessageContaining("this is not saved");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "Z", "A");
   }
 
   @ParameterizedTest
@@ -84,120 +106,155 @@ class ImportOrderTest {
     assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(1 + here.length());
   }
 
-  @Test
-  void whatHasArrivedIsSavedWhileAPipeIsQuiet() {
-    Import.Mark mark = run(letters("ab")).saved();
-    start(piped("a.b.c.de.f").from(mark));
-    rig.run(125_000);
-    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1", "f/2", "f/3");
-    rig.run(60_000);
-    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(6);
-    rig.a.host.kill();
-    rig.failOver();
-    rig.run(60_000);
-    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(7);
-  }
-
-  @Test
-  void soAreThoseWithKeysOfTheirOwnIfOrderDoesNotMatter() {
-    start(piped("A.B").inAnyOrder());
-    rig.run(5000);
-    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A");
-  }
-
-  @Test
-  @ExpectedToFail("C94: a quiet pipe holds back new transactions that have keys of their own")
-  void soAreThoseWithKeysOfTheirOwn() {
-    start(piped("A.B"));
-    rig.run(5000);
-    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "A");
-  }
-
-  @Test
-  @ExpectedToFail("C94: a Java import holds back what its iterator has given while that blocks")
-  void soAreThoseOfAnIteratorThatBlocks() {
-    Stream<ImportItem> items =
-        "abcd."
-            .chars()
-            .mapToObj(letter -> {
-              if (letter == '.') {
-                rig.peer.await(rig.peer.delay(Duration.ofMinutes(1)));
-              }
-              return item(letter);
-            });
-    start(Import.of("f", items.iterator()).inAnyOrder());
-    rig.run(5000);
-    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(5);
-  }
-
-  @Test
-  @ExpectedToFail("W124: a pipe that pauses before its first key saves an insertion out of order")
-  void aPauseBeforeTheFirstKeyHidesNoInsertion() {
-    run(letters("Z"));
-    assertThatThrownBy(() -> run(piped("a.Z"))).isInstanceOf(ConflictException.class);
-    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "Z");
-  }
-
-  @Test
-  @ExpectedToFail("W124: an insertion that is longer than the look ahead is saved out of order")
-  void aLongInsertionIsRefusedWithNoRehearsalToo() {
+  @ParameterizedTest
+  @EnumSource
+  void aLargeInsertionIsRefusedBeforeAnyOfItIsSaved(Input input) {
     run(letters("Z"));
     ImportItem large = () -> TxRequest.of(List.of(Map.of("db/doc", "x".repeat(1 << 20))));
-    Stream<ImportItem> items =
-        Stream.concat(Collections.nCopies(20, large).stream(), Stream.of(item('Z')));
-    assertThatThrownBy(() -> run(Import.of("f", items.iterator())))
+    List<ImportItem> items =
+        Stream.concat(Collections.nCopies(20, large).stream(), Stream.of(item('Z'))).toList();
+    assertThatThrownBy(() -> run(Import.of("f", items), input))
         .isInstanceOf(ConflictException.class);
     assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "Z");
   }
 
   @ParameterizedTest
-  @CsvSource({"AC, A.B.C", "BC, A.B.C", "AC, A.b.b.C", "a, B.a", "Ab, A.C.b", "Ab, a.b"})
+  @CsvSource({"Z, a.Z", "AC, A.B.C", "BC, A.B.C", "AC, A.b.b.C", "a, B.a", "Ab, A.C.b", "Ab, a.b"})
   void aPauseHidesNoInsertion(String first, String second) {
     run(letters(first));
-    assertThatThrownBy(() -> run(piped(second))).hasMessageContaining("this is not saved");
+    assertThatThrownBy(() -> run(passes(second), Input.PIPED))
+        .isInstanceOf(ConflictException.class);
     assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(1 + first.length());
   }
 
-  private CompletableFuture<Import.Progress> start(Import job) {
-    return rig.peer.spawn(() -> Importer.run(rig.peer, rig.cluster, job));
+  @Test
+  void aPipeIsReadOnceAndSavedAsAFileWouldBe() {
+    String letters = "aB" + "c".repeat(3000) + "DB";
+    run(letters("aB"));
+    Import.Progress done = run(passes(letters), Input.PIPED);
+    assertThat(done.repeated()).isEqualTo(3);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(3004).endsWith("f/3002", "D");
+    assertThat(run(letters(letters).from(done.saved())).facts()).isZero();
   }
 
-  /** At each full stop it is quiet for a minute. */
-  private Import piped(String letters) {
-    return Import.of(
-        "f",
-        new ImportPipe() {
-          private int at;
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a", "ac", "abc"})
+  void itemsThatDifferFromThoseThatWereCheckedAreNotSaved(String second) {
+    assertThatThrownBy(() -> run(passes("ab", second))).hasMessageContaining("the same items");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema");
+  }
 
-          @Override
-          public boolean pauses() {
-            return letters.startsWith(".", at);
-          }
+  @Test
+  void theSavingPassLooksNoKeyUp() {
+    rig.world
+        .network()
+        .hold(
+            SimNetwork.requests(SavedKeys.DIGESTS.name())
+                .or(SimNetwork.requests(SavedKeys.FIND.name()))
+                .and(_ -> rig.log.end().t() > 1));
+    List<ImportItem> keyed =
+        Stream.iterate(0, i -> i + 1)
+            .limit(6000)
+            .<ImportItem>map(i -> () -> item('a').request().withKey("k" + i))
+            .toList();
+    assertThat(run(Import.of("f", keyed)).t()).isEqualTo(6001);
+  }
 
-          @Override
-          public void resume() {
-            rig.peer.await(rig.peer.delay(Duration.ofMinutes(1)));
-            at++;
-          }
+  @Test
+  void aCopyThatIsSavedDuringTheCheckIsNoInsertion() {
+    String half = "a".repeat(12_000);
+    CompletableFuture<Import.Progress> slow =
+        rig.peer.spawn(
+            () -> Importer.run(rig.peer, rig.cluster, passes(half + ".bC"), Input.PIPED));
+    rig.run(1000);
+    run(letters(half + "bC"));
+    assertThat(rig.world.await(slow).repeated()).isEqualTo(12_002);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(12_003);
+  }
 
-          @Override
-          public boolean hasNext() {
-            return at < letters.length();
-          }
+  @Test
+  void aWriterSavesEachAsItIsAddedAndOutlastsAFailover() {
+    run(letters("aZ"));
+    ImportWriter writer = writer();
+    add(writer, "aB");
+    rig.run(1000);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1", "Z", "B");
+    rig.run(200_000);
+    rig.a.host.kill();
+    CompletableFuture<Unit> adding = add(writer, "c".repeat(10_000));
+    rig.failOver();
+    rig.world.await(adding);
+    Import.Progress done = call(writer::flush);
+    assertThat(done.repeated()).isOne();
+    assertThat(done.t()).isEqualTo(10_004);
+    assertThat(rig.logged(BuiltIns.TX_KEY)).hasSize(10_004).endsWith("f/10002");
+  }
 
-          @Override
-          public ImportItem next() {
-            return item(letters.charAt(at++));
-          }
-        });
+  @Test
+  void aWriterEndsAtItsFirstBadTransactionAndSaysSoOnce() {
+    ImportWriter writer = writer();
+    assertThatThrownBy(() ->
+            call(() -> {
+              try (writer) {
+                writer.add(item('a'));
+                writer.add(() -> TxRequest.of(List.of(Map.of("no/such", 1L))));
+                writer.add(item('c'));
+                return writer.flush();
+              }
+            }))
+        .hasMessageStartingWith("transaction 2: ")
+        .hasNoSuppressedExceptions();
+    assertThatThrownBy(() -> rig.world.await(add(writer, "d")))
+        .hasMessageStartingWith("transaction 2: ");
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsExactly("schema", "f/1");
+  }
+
+  private ImportWriter writer() {
+    return new ImportQueue(rig.peer, rig.cluster, "f", item -> item, _ -> {});
+  }
+
+  private CompletableFuture<Unit> add(ImportWriter writer, String letters) {
+    return rig.peer.spawn(() -> {
+      letters.chars().forEach(letter -> writer.add(item(letter)));
+      return Unit.UNIT;
+    });
+  }
+
+  private <T> T call(Callable<T> task) {
+    return rig.world.await(rig.peer.spawn(task));
   }
 
   private Import.Progress run(Import job) {
-    return rig.world.await(start(job));
+    return call(() -> Importer.run(rig.peer, rig.cluster, job));
+  }
+
+  private Import.Progress run(Import job, Input input) {
+    return call(() -> Importer.run(rig.peer, rig.cluster, job, input));
+  }
+
+  /** Gives each of these in turn when it is read, and is quiet for a minute at each full stop. */
+  private Import passes(String... letters) {
+    Iterator<String> passes = List.of(letters).iterator();
+    Iterable<ImportItem> items =
+        () ->
+            passes
+                .next()
+                .chars()
+                .filter(this::isNoPause)
+                .mapToObj(ImportOrderTest::item)
+                .iterator();
+    return Import.of("f", items);
+  }
+
+  private boolean isNoPause(int letter) {
+    if (letter == '.') {
+      rig.peer.await(rig.peer.delay(Duration.ofMinutes(1)));
+    }
+    return letter != '.';
   }
 
   private static Import letters(String letters) {
-    return Import.of("f", letters.chars().mapToObj(ImportOrderTest::item).iterator());
+    return Import.of("f", letters.chars().mapToObj(ImportOrderTest::item).toList());
   }
 
   private static ImportItem item(int letter) {

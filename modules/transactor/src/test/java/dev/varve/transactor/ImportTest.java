@@ -59,7 +59,11 @@ class ImportTest {
   }
 
   private static Import job(List<String> story) {
-    return Import.of("f", story.stream().<ImportItem>map(text -> () -> request(text)).iterator());
+    return Import.of("f", story.stream().<ImportItem>map(text -> () -> request(text)).toList());
+  }
+
+  private static Iterable<ImportItem> once(Iterator<ImportItem> items) {
+    return () -> items;
   }
 
   private static TxRequest request(String text) {
@@ -177,6 +181,9 @@ class ImportTest {
     String good = story.set(900, bad);
     assertThatThrownBy(() -> run(rig, job(story))).hasMessageStartingWith(message);
     rig.run(1000);
+    assertHoldsExactly(rig, message.contains("EDN") ? 0 : 900);
+    assertThatThrownBy(() -> run(rig, job(story).inAnyOrder())).hasMessageStartingWith(message);
+    rig.run(1000);
     assertHoldsExactly(rig, 900);
 
     story.set(900, good);
@@ -219,7 +226,7 @@ class ImportTest {
     ImportItem twice = () -> request("{:claim/count 1}").withKey("twice");
     ImportItem plain = () -> request("");
     Import.Progress done =
-        run(rig, Import.of("f", List.of(plain, plain, plain, twice, twice, plain).iterator()));
+        run(rig, Import.of("f", List.of(plain, plain, plain, twice, twice, plain)));
     assertThat(done.repeated()).isEqualTo(1);
     assertThat(rig.logged(BuiltIns.TX_KEY))
         .containsExactly("schema", "f/1", "f/2", "f/3", "twice", "f/6");
@@ -229,9 +236,8 @@ class ImportTest {
   void reportsItsHighestTransactionWhenItEndsOnARepeat() {
     ImportItem twice = () -> request("{:claim/count 1}").withKey("twice");
     ImportItem plain = () -> request("");
-    assertThat(run(rig, Import.of("f", List.of(twice, plain, twice).iterator())).t()).isEqualTo(3);
-    assertThat(run(rig, Import.of("g", List.of(plain, twice).iterator()).inAnyOrder()).t())
-        .isEqualTo(4);
+    assertThat(run(rig, Import.of("f", List.of(twice, plain, twice))).t()).isEqualTo(3);
+    assertThat(run(rig, Import.of("g", List.of(plain, twice)).inAnyOrder()).t()).isEqualTo(4);
   }
 
   @ParameterizedTest
@@ -282,7 +288,7 @@ class ImportTest {
   @Test
   void theTimeForWhichItsInputWasQuietDoesNotCountAgainstTheWriter() {
     Rig quiet = new Rig(1, true, TransactorConfig.defaults());
-    Iterator<? extends ImportItem> items = job(story(20)).items();
+    Iterator<? extends ImportItem> items = job(story(20)).items().iterator();
     Iterator<ImportItem> late =
         new Iterator<>() {
           private boolean begun;
@@ -302,7 +308,7 @@ class ImportTest {
           }
         };
     CompletableFuture<Import.Progress> done =
-        start(quiet, quiet.peer, Import.of("f", late).inAnyOrder());
+        start(quiet, quiet.peer, Import.of("f", once(late)).inAnyOrder());
     quiet.run(190_000);
     quiet.a.host.kill();
     quiet.failOver();
@@ -358,7 +364,8 @@ class ImportTest {
             rig.peer.limited(
                 Duration.ofSeconds(30),
                 () -> new VarveException(ErrorCode.TIMEOUT, "the wait was ended"),
-                () -> Importer.run(rig.peer, rig.cluster, Import.of("f", items).inAnyOrder())));
+                () ->
+                    Importer.run(rig.peer, rig.cluster, Import.of("f", once(items)).inAnyOrder())));
     assertThatThrownBy(() -> rig.world.await(done))
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNKNOWN_OUTCOME);
     assertThat(rig.logged(BuiltIns.TX_KEY)).contains("f/1");

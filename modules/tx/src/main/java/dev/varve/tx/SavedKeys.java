@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** An import's question to the writer: which transactions have these keys? */
 public record SavedKeys(List<String> keys) {
-  /** Returns the transaction that has each key, or 0. It may not have committed yet. */
+  /** Returns the transaction that has each key, or 0, to a peer of the release before. */
   public static final Rpc<SavedKeys, long[]> FIND =
       Rpc.restricted("tx.savedKeys", SavedKeys.class, long[].class, Role.PEER);
 

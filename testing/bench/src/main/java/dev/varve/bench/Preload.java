@@ -11,7 +11,6 @@ import dev.varve.oracle.load.Past;
 import dev.varve.oracle.load.Scale;
 import dev.varve.oracle.load.StandardLoad;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -33,27 +32,30 @@ final class Preload {
     if (before.t() >= past.lastT()) {
       return;
     }
-    Iterator<ImportItem> items =
-        LongStream.rangeClosed(before.t() + 1, past.lastT())
-            .<ImportItem>mapToObj(t -> () -> EmbeddedTarget.request(past.transaction(t)))
-            .iterator();
+    Iterable<ImportItem> items =
+        () ->
+            LongStream.rangeClosed(before.t() + 1, past.lastT())
+                .<ImportItem>mapToObj(t -> () -> EmbeddedTarget.request(past.transaction(t)))
+                .iterator();
+    // What is saved is known to end just before these items, so they need no check of their order.
+    Import job =
+        before.t() == 0 ? Import.of("preload", items) : Import.of("preload", items).inAnyOrder();
     long startNs = System.nanoTime();
     long[] last = {startNs, 0};
     Import.Progress done =
         connection.importAll(
-            Import.of("preload", items)
-                .withListener(progress -> {
-                  long nowNs = System.nanoTime();
-                  if (nowNs - last[0] > 10 * Plan.SECOND_NS) {
-                    LOG.info(
-                        "saved {} of {} transactions, at {} facts/s",
-                        progress.t(),
-                        past.lastT(),
-                        rate(progress.facts() - last[1], nowNs - last[0]));
-                    last[0] = nowNs;
-                    last[1] = progress.facts();
-                  }
-                }));
+            job.withListener(progress -> {
+              long nowNs = System.nanoTime();
+              if (nowNs - last[0] > 10 * Plan.SECOND_NS) {
+                LOG.info(
+                    "saved {} of {} transactions, at {} facts/s",
+                    progress.t(),
+                    past.lastT(),
+                    rate(progress.facts() - last[1], nowNs - last[0]));
+                last[0] = nowNs;
+                last[1] = progress.facts();
+              }
+            }));
     if (done.t() != past.lastT()) {
       throw VarveException.invalid(
           "something else is writing: transaction " + past.lastT() + " became " + done.t());

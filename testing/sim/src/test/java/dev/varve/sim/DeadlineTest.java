@@ -44,7 +44,15 @@ class DeadlineTest {
   private static final Set<String> WAIT_ONLY_FOR_A_DATE =
       Set.of("t", "schema", "bookmark", "since", "within", "asOf");
   private static final Set<String> NEVER_WAIT =
-      Set.of("info", "bookmark", "subscribe", "status", "metrics", "metricsText", "close");
+      Set.of(
+          "info",
+          "bookmark",
+          "subscribe",
+          "status",
+          "metrics",
+          "metricsText",
+          "openImport",
+          "close");
   private static final Map<String, Consumer<Database>> READS =
       new TreeMap<>(
           Map.ofEntries(

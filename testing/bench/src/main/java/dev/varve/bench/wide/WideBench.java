@@ -60,7 +60,7 @@ public final class WideBench implements Callable<Integer> {
     long transactions = book.write(file);
     try (LocalCluster cluster = cluster("cluster")) {
       cluster.varve("up", "--port", "0", "--peers", "1", "--importing");
-      timeCommand(cluster, "import", file.toString());
+      timeCommand(cluster, "import", "--key", "wide", file.toString());
       cluster.varve("import", "--finish");
       try (Connection connection = Varve.connect(cluster.dir())) {
         check("import", transactions, connection.db(Basis.NEWEST.synced()).t());
