@@ -136,11 +136,11 @@ def streamed_query(peer: Peer, **body: Any) -> Reply:
     return Reply(200, {"result": [line["row"] for line in lines if "row" in line]})
 
 
-def write(peer: Peer, data: list[Any], patience_s: float = 60) -> Reply:
+def write(peer: Peer, data: list[Any], patience_s: float = 60, db: str | None = None) -> Reply:
     """Commits as docs/http.md tells a client to: again, with one key, while it is told to wait."""
     key, end = str(uuid.uuid4()), time.monotonic() + patience_s
     while True:
-        reply = post(peer, "transact", data=data, key=key, timeoutMs=30_000)
+        reply = post(peer, "transact", data=data, key=key, timeoutMs=30_000, db=db)
         if reply.status not in (503, 504) or time.monotonic() > end:
             return reply
         time.sleep(0.25)
@@ -199,6 +199,6 @@ def add_token(cluster: Cluster, name: str, role: str) -> str:
     return cli("token", "add", name, "--role", role, "--dir", cluster.folder).stdout.strip()
 
 
-def read_status(peer: Peer) -> int:
+def read_status(peer: Peer, **fields: Any) -> int:
     """Gives the status of a read that any token may make."""
-    return get(peer, "schema", timeoutMs=1_000).status
+    return get(peer, "schema", timeoutMs=1_000, **fields).status
