@@ -60,11 +60,16 @@ public final class Snapshot implements Db {
   /** Counts the facts that are read, for a caller that keeps them all. */
   private final @Nullable Hold kept;
 
-  /** Gives the schema that has the last word on a name which the backend's lacks. May block. */
-  private final Supplier<Schema> today;
+  private final LaterNames today;
+
+  /** Decides which names that were given after a value's basis it takes. */
+  public interface LaterNames {
+    /** Returns the schema in which to look for one, given the backend's. May block. */
+    Schema knowing(Schema held, Predicate<Schema> knows);
+  }
 
   Snapshot(Backend source, long t, Schema schema, long lastFamily) {
-    this(source, t, schema, lastFamily, Imagined.NONE, t, null, source::schema);
+    this(source, t, schema, lastFamily, Imagined.NONE, t, null, (held, _) -> held);
   }
 
   private Snapshot(
@@ -75,7 +80,7 @@ public final class Snapshot implements Db {
       Imagined imagined,
       long baseT,
       @Nullable Pins pins,
-      Supplier<Schema> today) {
+      LaterNames today) {
     this(source, t, schema, lastFamily, imagined, baseT, pins, today, null);
   }
 
@@ -87,7 +92,7 @@ public final class Snapshot implements Db {
       Imagined imagined,
       long baseT,
       @Nullable Pins pins,
-      Supplier<Schema> today,
+      LaterNames today,
       @Nullable Hold kept) {
     this.kept = kept;
     this.source = source;
@@ -388,7 +393,7 @@ public final class Snapshot implements Db {
   }
 
   /** Returns the same value, which asks for today's schema before it calls a name unknown. */
-  public Snapshot withToday(Supplier<Schema> newest) {
+  public Snapshot withToday(LaterNames newest) {
     return new Snapshot(source, t, schema, lastFamily, imagined, baseT, null, newest);
   }
 
@@ -399,8 +404,7 @@ public final class Snapshot implements Db {
 
   /** Returns the schema in which to look for a name that was given after t. */
   private Schema schemaKnowing(Predicate<Schema> knows) {
-    Schema held = source.schema();
-    return knows.test(held) ? held : today.get();
+    return today.knowing(source.schema(), knows);
   }
 
   /** Returns the same value for one thread's use, which keeps what {@link #pin} loads. */

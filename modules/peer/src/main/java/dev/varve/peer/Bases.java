@@ -2,6 +2,7 @@ package dev.varve.peer;
 
 import dev.varve.api.Basis;
 import dev.varve.db.Db;
+import dev.varve.db.Snapshot;
 import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
 import dev.varve.model.DatabaseInfo;
@@ -104,6 +105,26 @@ final class Bases {
   /** Returns today's schema, with every name that this peer's own writes have given. */
   Schema today() {
     return reach(Basis.NEWEST).db().schema();
+  }
+
+  /** Returns a schema without the names from past a fork that the caller does not know of. */
+  Schema shared(Schema schema, @Nullable UUID named) {
+    DatabaseInfo.Fork fork = database.forkFrom(numbering.forBookmarks(named));
+    return fork == null ? schema : schema.asOf(fork.t());
+  }
+
+  /** An ancestor may have given a name from past its fork to something else. */
+  Snapshot.LaterNames laterNames(@Nullable UUID named) {
+    return (held, knows) -> {
+      Schema schema = knows.test(held) ? held : today();
+      if (knows.test(schema) && !knows.test(shared(schema, named))) {
+        throw new VarveException(
+            ErrorCode.LOST_HISTORY,
+            "the request uses an attribute or an ident that was named after the fork, so it must name database "
+                + database.id());
+      }
+      return schema;
+    };
   }
 
   /**

@@ -106,7 +106,7 @@ final class PeerDatabase implements Database {
   }
 
   static PeerDatabase of(Shared shared, Follower.View view) {
-    Db db = ((Snapshot) view.db()).withToday(shared.bases()::today);
+    Db db = ((Snapshot) view.db()).withToday(shared.bases().laterNames(shared.numbersFrom()));
     return new PeerDatabase(
         shared,
         TimeLimit.usual(shared.host()),
@@ -133,10 +133,10 @@ final class PeerDatabase implements Database {
 
   @Override
   public Database asOf(Bookmark bookmark) {
-    Cut earlier = new Cut(unchecked().asOf(numbering().checked(bookmark)));
-    Shared named =
-        shared.numbersFrom() == null ? shared.withNumbersFrom(bookmark.database()) : shared;
-    return new PeerDatabase(named, time, origin, earlier, sinceT, history);
+    Snapshot earlier = (Snapshot) unchecked().asOf(numbering().checked(bookmark));
+    UUID named = Objects.requireNonNullElse(shared.numbersFrom(), bookmark.database());
+    Cut at = new Cut(earlier.withToday(shared.bases().laterNames(named)));
+    return new PeerDatabase(shared.withNumbersFrom(named), time, origin, at, sinceT, history);
   }
 
   @Override
@@ -228,7 +228,7 @@ final class PeerDatabase implements Database {
   @Override
   public <R extends Record> List<R> query(Class<R> type, String edn, Object... args) {
     List<R> records = new ArrayList<>();
-    Schema newest = origin.db().schema();
+    Schema newest = names(origin.db().schema());
     for (Object row : query(Query.of(edn, args))) {
       try {
         records.add(Records.read(type, row, schema(), newest));
@@ -253,7 +253,7 @@ final class PeerDatabase implements Database {
         }
       }
     }
-    return time.read(shared.bases()::today);
+    return names(time.read(shared.bases()::today));
   }
 
   @Override
@@ -426,10 +426,14 @@ final class PeerDatabase implements Database {
   private Object patternOf(Class<? extends Record> type) {
     Schema then = schema();
     try {
-      return Records.pattern(type, then, origin.db().schema());
+      return Records.pattern(type, then, names(origin.db().schema()));
     } catch (VarveException _) {
-      return Records.pattern(type, then, shared.bases().today());
+      return Records.pattern(type, then, names(shared.bases().today()));
     }
+  }
+
+  private Schema names(Schema later) {
+    return shared.bases().shared(later, shared.numbersFrom());
   }
 
   private Lineage lineage() {
