@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from host_support import jar, jdk, scratch
-from http_support import Findings, run, write
+from http_support import Findings, health, run, write
 from varve import cli, cluster, frozen
 
 SOURCE = """
@@ -86,8 +86,8 @@ def check() -> None:
 
         shutil.rmtree(folder / "tmp")
         reply = call_after_kill(5)
-        status = cli("status", "--dir", running.folder, "--json", check=False).stdout
-        found.expect("started for functions" in status, "health says when it cannot start", reply)
+        status = health(running.nodes("transactor")[0]["url"])
+        found.expect(status == 503, "health fails when it cannot start", f"{status}, after {reply}")
     found.finish("the functions' process was hidden, paused, moved and deleted")
 
 
