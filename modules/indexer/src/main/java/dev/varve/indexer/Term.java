@@ -39,7 +39,7 @@ final class Term {
     STRETCH;
 
     static Kind of(SegmentId.Job job) {
-      return job.number() % 2 == 0 ? RUN : STRETCH;
+      return job.holdsLog() ? STRETCH : RUN;
     }
   }
 

@@ -200,12 +200,16 @@ public final class SegmentNode implements AutoCloseable {
   }
 
   /**
-   * Any reply to the peek shows the era. It need not succeed, since no member votes while the log's
-   * disks are full, and deleting may be what frees them.
+   * The sealed log cannot be made again, so a quorum must confirm the era before any of it goes.
+   * Runs can, and any reply or none will do: no member votes while the log's disks are full, and
+   * deleting runs may be what frees them.
    */
   private CompletableFuture<Unit> delete(Network.Caller caller, Jobs request) {
-    return refs.peek(Keepers.REF)
-        .exceptionally(_ -> RefReader.Ref.ABSENT)
+    CompletableFuture<?> eraHeard =
+        request.jobs().stream().anyMatch(SegmentId.Job::holdsLog)
+            ? refs.read(Keepers.REF)
+            : refs.peek(Keepers.REF).exceptionally(_ -> RefReader.Ref.ABSENT);
+    return eraHeard
         .thenCompose(_ -> followEra())
         .thenCompose(_ -> shelf.delete(request.jobs(), caller::hasMissed));
   }

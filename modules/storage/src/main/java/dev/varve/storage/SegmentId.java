@@ -19,6 +19,10 @@ public record SegmentId(Job job, int part, long shard) {
 
     public boolean holdsRefusals() {
       return epoch == REFUSALS;
+
+    /** Tells whether it writes a stretch of the sealed log, and not a run. */
+    public boolean holdsLog() {
+      return number % 2 != 0;
     }
   }
 }
