@@ -73,6 +73,7 @@ public final class Restore {
       throw VarveException.invalid("a restore needs a cluster with a new identity");
     }
     QuorumClient quorum = new QuorumClient(admin, cluster, LogConfig.defaults());
+    patiently(admin, () -> admin.await(quorum.found()));
     RefReader.Ref existing = patiently(admin, () -> admin.await(quorum.refs().read(Catalog.REF)));
     if (existing.version() > 0) {
       return finishedEarlier(Catalog.decode(existing).root().database());

@@ -2,6 +2,7 @@ package dev.varve.cli;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.node.Nodes;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
@@ -15,6 +16,8 @@ import dev.varve.storage.Refs;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.AccessWatch;
 import dev.varve.tx.TxProtocol;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -77,7 +80,13 @@ final class AccessSync {
       throw new VarveException(ErrorCode.UNAVAILABLE, "no storage node answers");
     }
     try (Host admin = dir.admin()) {
+      if (dir.setting(ClusterDir.CREATE_IMPORTING) != null && new Copies(dir).isOriginal()) {
+        // Tokens may be added before the database is created.
+        Nodes.found(admin, dir.cluster());
+      }
       return merge(dir, admin);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -10,7 +10,6 @@ import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.server.Server;
-import dev.varve.storage.Refs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,11 +41,19 @@ final class Deploy {
     }
     try (Host host = dir.admin()) {
       Copies copies = new Copies(dir);
-      Refs refs = new QuorumClient(host, cluster, LogConfig.defaults()).refs();
+
       if (copies.isOriginal()) {
         Nodes.create(host, cluster, Boolean.parseBoolean(importing));
-      } else if (host.await(refs.read(Catalog.REF)).version() == 0) {
-        throw copies.notOriginal();
+      } else {
+        QuorumClient quorum = new QuorumClient(host, cluster, LogConfig.defaults());
+        VarveException refusal = copies.notOriginal();
+        host.await(
+            quorum.found(() -> {
+              throw refusal;
+            }));
+        if (host.await(quorum.refs().read(Catalog.REF)).version() == 0) {
+          throw refusal;
+        }
       }
       AccessSync.merge(dir, host);
     }

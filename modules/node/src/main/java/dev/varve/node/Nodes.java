@@ -25,6 +25,7 @@ import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.transactor.Transactor;
 import java.time.Duration;
+import java.util.List;
 
 /** Puts each role together from its parts. */
 public final class Nodes {
@@ -93,6 +94,7 @@ public final class Nodes {
     long deadlineNs = admin.nowNs() + CREATE_TIMEOUT.toNanos();
     while (true) {
       try {
+        found(admin, cluster);
         if (cluster.hasZones()) {
           new KeeperAdmin(admin, cluster, refs).applyZones();
         }
@@ -106,6 +108,23 @@ public final class Nodes {
         }
         admin.await(admin.delay(CREATE_RETRY));
       }
+    }
+  }
+
+  /** Lets the log group of a database that has not been created yet begin to vote. Blocks. */
+  public static void found(Host admin, Cluster cluster) {
+    QuorumClient quorum = new QuorumClient(admin, cluster, LogConfig.defaults());
+    admin.await(quorum.found(() -> requireNoSegments(admin, cluster, quorum.refs())));
+  }
+
+  /** Keepers need not be up yet, but one that is may show that the identity is in use. */
+  private static void requireNoSegments(Host admin, Cluster cluster, Refs refs) {
+    if (!admin
+        .await(new SegmentClient(admin, cluster, refs).jobs().exceptionally(_ -> List.of()))
+        .isEmpty()) {
+      throw VarveException.invalid(
+          "database %s has been created before: its log members are empty, but keepers hold its segments. Start the members on their disks, or restore a backup into a new directory"
+              .formatted(cluster.database()));
     }
   }
 

@@ -21,6 +21,7 @@ import dev.varve.quorum.Registers.Register;
 import dev.varve.quorum.Registers.Value;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
+import dev.varve.runtime.Unit;
 import dev.varve.storage.tail.GroupView;
 import dev.varve.storage.tail.TailProtocol;
 import java.util.Comparator;
@@ -317,6 +318,11 @@ final class Acceptor {
   CompletableFuture<Report> poll(Stamp asker) {
     standing.absorb(asker);
     return onceDurable(report());
+  }
+
+  CompletableFuture<Unit> found(long incarnation) {
+    standing.found(incarnation);
+    return onceDurable(Unit.UNIT);
   }
 
   Report report() {

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,56 @@ final class GroupAdmin {
             .orElse(null),
         nodes.stream().mapToLong(LogStatus.Node::committedT).max().orElse(0),
         nodes);
+  }
+
+  void found(Runnable check) {
+    Group group = view.group();
+    List<Probed> probed =
+        probe(Stream.concat(group.everyone().stream(), view.outsiders(group).stream()).toList());
+    List<Report> reports = probed.stream().flatMap(node -> Stream.ofNullable(node.report)).toList();
+    if (!RestartRule.isBlank(reports) || group.isQuorum(Stamp.votes(group, reports)::containsKey)) {
+      return;
+    }
+    for (Probed node : probed) {
+      if (node.report == null && group.includes(node.name)) {
+        // Unlike a probe, this tells a caller that is refused from a member that is down.
+        host.await(electorate.ask(Protocol.PROBE, Unit.UNIT, _ -> true));
+        throw new VarveException(
+            ErrorCode.UNAVAILABLE,
+            "a new database needs every log member, and %s does not answer: %s"
+                .formatted(node.name, node.failure));
+      }
+    }
+    check.run();
+    for (Member member : group.members()) {
+      long incarnation =
+          reports.stream()
+              .map(Report::stamp)
+              .filter(stamp -> stamp.node().equals(member.name()))
+              .findAny()
+              .orElseThrow()
+              .incarnationOf(member.name());
+      host.await(electorate.call(member, Protocol.FOUND, incarnation));
+    }
+  }
+
+  Map<String, Long> voters() {
+    Map<String, Long> voters = new TreeMap<>();
+    for (Probed node : probe(view.group().everyone())) {
+      if (node.report != null && node.report.stamp().voting()) {
+        voters.put(node.name, node.report.stamp().incarnationOf(node.name));
+      }
+    }
+    return voters;
+  }
+
+  boolean hasRunSince(Map<String, Long> voters) {
+    Predicate<Stamp> same =
+        stamp -> Objects.equals(voters.get(stamp.node()), stamp.incarnationOf(stamp.node()));
+    return host.await(
+            electorate.ask(
+                Protocol.PROBE, Unit.UNIT, report -> same.test(report.stamp()), PROBE_TIMEOUT))
+        .won();
   }
 
   long clockMicros() {

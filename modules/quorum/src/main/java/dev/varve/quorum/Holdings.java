@@ -3,6 +3,7 @@ package dev.varve.quorum;
 import dev.varve.model.VarveException;
 import dev.varve.quorum.Protocol.RefCopy;
 import dev.varve.quorum.Protocol.Report;
+import dev.varve.quorum.Registers.Ballot;
 import dev.varve.quorum.Registers.Value;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares what the members of a log group hold. One of them may lag, but a majority must have
@@ -25,6 +27,9 @@ import java.util.function.Predicate;
  */
 public final class Holdings {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** A change that is under way has ended by then. */
+  private static final Duration CHANGE_ENDS = Duration.ofSeconds(5);
 
   /** What one member holds. */
   record Held(Mark mark, Mark committed, Map<String, RefCopy> refs) {
@@ -54,6 +59,11 @@ public final class Holdings {
    */
   public static List<String> problems(Host admin, Cluster cluster, Group group) {
     Map<String, Held> earlier = ask(admin, cluster, group);
+    if (earlier.values().stream()
+        .flatMap(member -> member.refs.keySet().stream())
+        .anyMatch(name -> suspect(earlier, name) != null)) {
+      admin.await(admin.delay(CHANGE_ENDS));
+    }
     return problems(group, earlier, ask(admin, cluster, group));
   }
 
@@ -95,8 +105,7 @@ public final class Holdings {
     TreeSet<String> names = new TreeSet<>();
     known.values().forEach(member -> names.addAll(member.refs.keySet()));
     for (String name : names) {
-      long version =
-          known.values().stream().mapToLong(m -> m.ref(name).chosen().version()).max().orElse(0);
+      long version = chosenVersion(known, name);
       problems.addAll(
           scarce(
               group,
@@ -105,6 +114,11 @@ public final class Holdings {
               member ->
                   member.ref(name).accepted().version() >= version
                       || member.ref(name).chosen().version() >= version));
+      Value suspect = suspect(known, name);
+      Value still = suspect(held, name);
+      if (suspect != null && still != null && suspect.id() == still.id()) {
+        problems.add(describe(held, name, still));
+      }
       held.forEach((one, its) ->
           held.forEach((other, theirs) -> {
             if (one.compareTo(other) < 0 && differ(its.ref(name), theirs.ref(name))) {
@@ -117,13 +131,49 @@ public final class Holdings {
     return problems;
   }
 
+  private static long chosenVersion(Map<String, Held> held, String name) {
+    return held.values().stream().mapToLong(m -> m.ref(name).chosen().version()).max().orElse(0);
+  }
+
+  /**
+   * Returns the value that a read would commit, if nobody knows it to be committed and it needs
+   * explaining. A node's own change is cut short by any crash, and a node gains nothing by forging
+   * one.
+   */
+  private static @Nullable Value suspect(Map<String, Held> held, String name) {
+    List<RefCopy> copies = held.values().stream().map(member -> member.ref(name)).toList();
+    Ballot highest =
+        copies.stream().map(copy -> copy.register().accepted()).reduce(Ballot.NONE, Ballot::max);
+    return copies.stream()
+        .filter(copy -> copy.register().accepted().equals(highest) && copy.accepted().id() != 0)
+        .map(RefCopy::accepted)
+        .filter(value -> copies.stream().noneMatch(copy -> copy.chosen().id() == value.id()))
+        .filter(value -> Protocol.isOperators(name) || value.version() <= chosenVersion(held, name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static String describe(Map<String, Held> held, String name, Value value) {
+    return "version %d of the ref %s is on %s, and no member knows it to be committed. %s"
+        .formatted(
+            value.version(),
+            name,
+            holders(held, member -> member.ref(name).accepted().id() == value.id()),
+            value.version() <= chosenVersion(held, name)
+                ? "It would undo a committed one, so it was forged"
+                : "An operator's command was cut short, or it was forged: check the tokens and members, and run that command again");
+  }
+
+  private static List<String> holders(Map<String, Held> held, Predicate<Held> has) {
+    return held.entrySet().stream()
+        .filter(m -> has.test(m.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   private static List<String> scarce(
       Group group, Map<String, Held> held, String what, Predicate<Held> has) {
-    List<String> holders =
-        held.entrySet().stream()
-            .filter(m -> has.test(m.getValue()))
-            .map(Map.Entry::getKey)
-            .toList();
+    List<String> holders = holders(held, has);
     return group.isQuorum(holders::contains)
         ? List.of()
         : List.of(what + " was committed on a majority, and is found only on " + holders);

@@ -196,11 +196,7 @@ final class Journal {
     fail(cause);
     diskLoop.execute(() -> {
       try {
-        for (long number : JournalFormat.files(host.disk())) {
-          String path = JournalFormat.path(number);
-          host.disk().rename(path, path + ".given-up");
-        }
-        host.disk().syncDirectory(JournalFormat.DIRECTORY);
+        GivenUp.everything(host.disk());
       } catch (IOException e) {
         LOG.warn("{} cannot set its log aside, and will try again", host.name(), e);
       }

@@ -128,6 +128,15 @@ final class JournalFormat {
     return found;
   }
 
+  /** Only the last write can be torn, so a file is cut at the first bad byte after that began. */
+  static int untornEnd(List<Found> entries) {
+    int end = entries.isEmpty() ? 0 : entries.getLast().synced();
+    for (Found found : entries) {
+      end = found.place().offset() == end ? found.place().end() : end;
+    }
+    return end;
+  }
+
   private static int crc(byte[] bytes, int start, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, start, length);

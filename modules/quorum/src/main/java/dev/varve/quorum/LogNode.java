@@ -55,7 +55,7 @@ public final class LogNode implements AutoCloseable {
   private volatile long trimmedElsewhereT;
   private volatile boolean closed;
   private int failedLoads;
-  private OtherCopies otherCopies;
+  private volatile OtherCopies otherCopies;
   private boolean hasVoted;
 
   private LogNode(Host host, Cluster cluster, LogConfig config) {
@@ -85,6 +85,11 @@ public final class LogNode implements AutoCloseable {
         .serve(
             LogFiles.INSPECT,
             (_, _) -> host.spawnHeavy("inspect", () -> LogFiles.inspect(host.disk())));
+    host.network()
+        .serve(
+            OtherCopies.LEGIBLE_GROUP,
+            (_, _) -> CompletableFuture.completedFuture(otherCopies.legibleGroup()));
+    serveLater(Protocol.FOUND, Acceptor::found);
     serveLater(Protocol.PROMISE, Acceptor::promise);
     serveLater(Protocol.APPEND, Acceptor::append);
     serveCaller(Protocol.TRIM, caller -> (a, t) -> a.trim(caller, t));
@@ -137,9 +142,7 @@ public final class LogNode implements AutoCloseable {
             rpc,
             (caller, request) -> {
               if (request instanceof Protocol.RefCall call
-                  && (call.name().equals(Protocol.GROUP_REF)
-                      || call.name().equals(AccessList.REF)
-                      || call.name().equals(AccessList.CRL_REF))
+                  && Protocol.isOperators(call.name())
                   && caller.role() != Role.ADMIN) {
                 throw new VarveException(
                     ErrorCode.FORBIDDEN,
@@ -174,11 +177,13 @@ public final class LogNode implements AutoCloseable {
 
   private void load() {
     try {
+      GivenUp.finish(host.disk());
       // A lone member has the only copy, so it gives up nothing.
-      boolean salvage =
-          failedLoads >= TRIES_BEFORE_SALVAGE
-              && otherCopies.exist(Replay.membership(host.disk(), cluster));
-      Replay.Result disk = Replay.of(host.disk(), cluster, config, salvage);
+      if (failedLoads >= TRIES_BEFORE_SALVAGE
+          && otherCopies.exist(Replay.membership(host.disk(), cluster))) {
+        GivenUp.unreadable(host.disk());
+      }
+      Replay.Result disk = Replay.of(host.disk(), cluster, config);
       disk.shed(host.disk(), trimmedElsewhereT);
       failedLoads = 0;
       otherCopies = new OtherCopies(host, view, config);

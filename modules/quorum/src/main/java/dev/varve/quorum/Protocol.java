@@ -9,6 +9,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.LogStore.Suspicion;
+import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.Group;
 import java.util.List;
 import java.util.Map;
@@ -40,12 +41,20 @@ final class Protocol {
       Rpc.restricted("ref.copy", String.class, RefCopy.class, Role.STORAGE);
   static final Rpc<String, Unit> WAIVE = Rpc.restricted("log.waive", String.class, Unit.class);
 
+  /** Tells one incarnation of a founder that its disk is rightly empty. */
+  static final Rpc<Long, Unit> FOUND = Rpc.restricted("log.found", Long.class, Unit.class);
+
   /** The ref through which changes of the group are agreed. */
   static final String GROUP_REF = "varve/log-group";
 
   static final Codec<Group> GROUP = Codec.of(Group.class);
 
   private Protocol() {}
+
+  /** Tells whether only an operator may change a ref. Any storage node may change the others. */
+  static boolean isOperators(String ref) {
+    return ref.equals(GROUP_REF) || ref.equals(AccessList.REF) || ref.equals(AccessList.CRL_REF);
+  }
 
   /**
    * One attempt to be the writer.

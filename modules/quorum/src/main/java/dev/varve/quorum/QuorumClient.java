@@ -52,9 +52,40 @@ public final class QuorumClient {
     return log.restore(lastSealed);
   }
 
+  /**
+   * Lets founders that hold nothing begin to vote. They cannot tell a new cluster from one whose
+   * disks are all missing. This needs every founder, and changes nothing in a group that has begun.
+   */
+  public CompletableFuture<Unit> found() {
+    return found(() -> {});
+  }
+
+  /** As {@link #found()}, with a last check, which may block, and throws to leave them waiting. */
+  public CompletableFuture<Unit> found(Runnable check) {
+    return host.spawn(() -> {
+      admin.found(check);
+      return Unit.UNIT;
+    });
+  }
+
   /** Asks every member, and waits about a second for those that are dead or frozen. */
   public CompletableFuture<LogStatus> status() {
     return host.spawn(admin::status);
+  }
+
+  /**
+   * Returns the incarnation of each member that votes. Every start and recovery makes a new one.
+   */
+  public CompletableFuture<Map<String, Long>> voters() {
+    return host.spawn(admin::voters);
+  }
+
+  /**
+   * Tells whether a quorum of these {@link #voters} still votes. If so, no commit has been lost
+   * since, whatever disks the others came back on.
+   */
+  public CompletableFuture<Boolean> hasRunSince(Map<String, Long> voters) {
+    return host.spawn(() -> admin.hasRunSince(voters));
   }
 
   /** Returns the latest time that the clocks of a quorum have reached. */

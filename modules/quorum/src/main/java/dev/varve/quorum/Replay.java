@@ -49,9 +49,10 @@ final class Replay {
   /**
    * The last group that can be read in a journal, or else the founding one.
    *
+   * @param isRead false if no state can be read
    * @param isLatest false if bytes that cannot be read may name a later one
    */
-  record Membership(Group group, boolean isLatest) {}
+  record Membership(Group group, boolean isRead, boolean isLatest) {}
 
   private final Disk disk;
   private final Cluster cluster;
@@ -66,7 +67,6 @@ final class Replay {
   private long committedT;
   private int lastLost;
   private boolean anyLost;
-  private boolean endIsLost;
 
   private Replay(Disk disk, Cluster cluster, boolean salvage) throws IOException {
     this.salvage = salvage;
@@ -85,14 +85,9 @@ final class Replay {
             Damage.EMPTY);
   }
 
-  /**
-   * Reads the journal of a node that is starting.
-   *
-   * @param salvage whether to give up bytes that cannot be read, as damage, rather than fail
-   */
-  static Result of(Disk disk, Cluster cluster, LogConfig config, boolean salvage)
-      throws IOException {
-    Replay replay = new Replay(disk, cluster, salvage);
+  /** Reads the journal of a node that is starting. It fails at a sector that cannot be read. */
+  static Result of(Disk disk, Cluster cluster, LogConfig config) throws IOException {
+    Replay replay = new Replay(disk, cluster, false);
     replay.cutTornTail();
     return replay.run(config);
   }
@@ -106,7 +101,10 @@ final class Replay {
   static Membership membership(Disk disk, Cluster cluster) throws IOException {
     Replay replay = new Replay(disk, cluster, true);
     replay.findState();
-    return new Membership(replay.state.group(), !replay.anyLost || replay.endVouchesForState());
+    return new Membership(
+        replay.state.group(),
+        replay.stateNumber > 0,
+        !replay.anyLost || replay.endVouchesForState());
   }
 
   /** Every entry counts the states up to it, so the last one shows whether any is missing. */
@@ -144,7 +142,7 @@ final class Replay {
           new Damage(damage.parts(), furthest, Math.max(committedT, damage.committedT()))
               .with(Damage.LOG);
     }
-    if (states > stateNumber || endIsLost) {
+    if (states > stateNumber) {
       damage = damage.with(Damage.PROMISES);
     }
     Registers refs = new Registers();
@@ -202,19 +200,12 @@ final class Replay {
     return intact;
   }
 
-  /** Only the last write can be torn, so the cut is at the first bad byte after it began. */
   private void cutTornTail() throws IOException {
     if (files.isEmpty()) {
       return;
     }
     long last = files.getLast();
-    List<Found> entries = scan(last);
-    int end = entries.isEmpty() ? 0 : entries.getLast().synced();
-    for (Found found : entries) {
-      end = found.place().offset() == end ? found.place().end() : end;
-    }
-    // A torn write can be read. What cannot may have been acknowledged, and may have held anything.
-    endIsLost = lastLost >= end;
+    int end = JournalFormat.untornEnd(scan(last));
     try (Disk.OpenFile file = disk.open(JournalFormat.path(last))) {
       if (file.size() > end) {
         LOG.info("cutting {} torn bytes off {}", file.size() - end, JournalFormat.path(last));
@@ -229,10 +220,7 @@ final class Replay {
   }
 
   private byte[] read(String path) throws IOException {
-    Salvage content;
-    try (Disk.OpenFile file = disk.open(path)) {
-      content = Salvage.read(file, 0, Math.toIntExact(file.size()));
-    }
+    Salvage content = Salvage.read(disk, path);
     lastLost = content.lastLost();
     anyLost |= lastLost >= 0;
     if (lastLost >= 0 && !salvage) {

@@ -73,11 +73,15 @@ final class RestartRule {
             .map(member -> heard.get(member.name()))
             .toList();
     return counted.stream().allMatch(report -> report.damage().committedT() <= mark.t())
-        && (isNew(heard.values()) || !haveLost(members, counted, mark));
+        && !haveLost(members, counted, mark);
   }
 
-  /** Tells whether these are founders with nothing yet, whose disks are rightly empty. */
-  private static boolean isNew(Collection<Report> reports) {
+  boolean isBlank() {
+    return isBlank(latest.values());
+  }
+
+  /** Tells whether these are founders that hold nothing. Only an operator knows if they are new. */
+  static boolean isBlank(Collection<Report> reports) {
     return reports.stream()
         .allMatch(report ->
             report.stamp().group().generation() == 0
@@ -110,7 +114,7 @@ final class RestartRule {
   static List<String> emptied(Group group, Collection<Report> reports) {
     Mark mark = reports.stream().map(Report::mark).reduce(Mark.ORIGIN, Mark::max);
     boolean stuck =
-        !isNew(reports)
+        !isBlank(reports)
             && (haveLost(group.members(), reports, mark) || haveLost(group.next(), reports, mark));
     return reports.stream()
         .filter(report -> stuck && report.damage().beganEmpty())

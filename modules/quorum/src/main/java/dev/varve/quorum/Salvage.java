@@ -15,6 +15,12 @@ record Salvage(byte[] bytes, int lastLost) {
   /** Each failed read can take seconds, and a disk that has lost more is not worth mending. */
   private static final int MOST_LOST_PAGES = 64;
 
+  static Salvage read(Disk disk, String path) throws IOException {
+    try (Disk.OpenFile file = disk.open(path)) {
+      return read(file, 0, Math.toIntExact(file.size()));
+    }
+  }
+
   static Salvage read(Disk.OpenFile file, int offset, int length) throws IOException {
     try {
       return new Salvage(file.read(offset, length), -1);

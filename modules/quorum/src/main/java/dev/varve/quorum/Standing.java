@@ -1,5 +1,7 @@
 package dev.varve.quorum;
 
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
 import dev.varve.quorum.Protocol.Report;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
@@ -177,6 +179,16 @@ final class Standing {
     }
   }
 
+  /** A call that was held up must not reach a later start, which may have lost its disk. */
+  void found(long told) {
+    if (told != incarnation) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, host.name() + " has just restarted");
+    }
+    if (store.damage().equals(Damage.EMPTY)) {
+      store.healed();
+    }
+  }
+
   void waive(String node) {
     if (!store.group().includes(node)) {
       store.learnIncarnations(Map.of(node, LEFT));
@@ -221,6 +233,9 @@ final class Standing {
     List<String> silent = rule.unheard(isAlone() ? mayHaveJoined() : store.group().members());
     if (!silent.isEmpty()) {
       return "it has not heard from " + silent + " since it started";
+    }
+    if (rule.isBlank()) {
+      return "every member is on an empty folder. A new cluster waits for varve create or varve restore. Otherwise, are their disks mounted?";
     }
     List<String> emptied = rule.emptied(store.group());
     return emptied.isEmpty()

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
+import dev.varve.runtime.Role;
 import dev.varve.simhost.SimDisk;
 import dev.varve.storage.LogWriter;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -205,6 +207,31 @@ class DiskTest {
   }
 
   @Test
+  void aSalvageThatWasCutShortIsFinished() {
+    Rig rig = filled(1, 20);
+    Map<String, byte[]> files = new TreeMap<>();
+    rig.world
+        .disk("s1")
+        .copy()
+        .files()
+        .forEach((path, bytes) -> files.put(path + ".salvaged", bytes));
+    rig.startFrom("s1", new SimDisk.Image(files));
+    rig.run(1000);
+    assertThat(rig.writer("b").start().t()).isEqualTo(20);
+  }
+
+  @Test
+  void filesThatAreGivenUpDoNotReplaceEarlierOnes() throws IOException {
+    Disk disk = Rig.of(1).world.host("other", Role.STORAGE).disk();
+    for (String content : List.of("first", "second")) {
+      disk.replace(JournalFormat.path(1), bytes(content));
+      GivenUp.everything(disk);
+    }
+    assertThat(disk.list("log"))
+        .containsExactly("000000000001.2.given-up", "000000000001.given-up");
+  }
+
+  @Test
   void aRunningMemberMendsAnUnreadableSectorWithNoReader() {
     Rig rig = filled(3, 100);
     SimDisk disk = rig.world.disk("s1");
@@ -219,8 +246,19 @@ class DiskTest {
   }
 
   @Test
-  void anEndThatNoMemberCanReadIsNotTakenForATornWrite() {
+  void membersThatCanReadNothingWaitForTheirDisks() {
     Rig rig = filled(3, 20);
+    rig.cluster.nodes().forEach(node -> setAllReadable(rig.world.disk(node.name()), false));
+    rig.restartAll();
+    rig.run(20_000);
+    rig.cluster.nodes().forEach(node -> setAllReadable(rig.world.disk(node.name()), true));
+    rig.run(3000);
+    assertThat(rig.writer("b").start().t()).isEqualTo(20);
+  }
+
+  @Test
+  void anEndThatNoMemberCanReadIsNotTakenForATornWrite() {
+    Rig rig = filled(3, 100);
     List.of("s1", "s2", "s3").forEach(node -> setEndReadable(rig, node, false));
     rig.restartAll();
     rig.run(8000);
@@ -289,6 +327,60 @@ class DiskTest {
     rig.run(20_000);
     assertThat(rig.votes(node)).isTrue();
     rig.host("s3").kill();
+    assertThat(rig.writer("b").start().t()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerMembersThatKnowNothingDoNotMisleadALoneMember(boolean stillReading) {
+    Rig rig = changed(3, "s2");
+    rig.cluster.nodes().forEach(node -> rig.host(node.name()).kill());
+    SimDisk disk = rig.world.disk("s2");
+    Map<String, Integer> before = disk.files();
+    setAllReadable(disk, false);
+    for (String former : List.of("s1", "s3")) {
+      if (stillReading) {
+        rig.world.disk(former).slow(10_000_000);
+        rig.start(former);
+      } else {
+        rig.startEmpty(former);
+      }
+    }
+    rig.start("s2");
+    rig.run(20_000);
+    assertThat(disk.files()).isEqualTo(before);
+
+    setAllReadable(disk, true);
+    rig.run(3000);
+    assertThat(rig.writer("b").start().t()).isEqualTo(20);
+  }
+
+  @Test
+  void aLoneMemberThatOldDisksMisleadKeepsItsJournal() {
+    Rig rig = Rig.of(3);
+    Map<String, SimDisk.Image> old = new TreeMap<>();
+    List.of("s1", "s3").forEach(node -> old.put(node, rig.world.disk(node).copy()));
+    rig.await(rig.admin().changeGroup(rig.members("s2")));
+    rig.write(rig.writer("a"), 1, 20);
+    List.of("a", "s1", "s2", "s3").forEach(node -> rig.host(node).kill());
+    SimDisk disk = rig.world.disk("s2");
+    setAllReadable(disk, false);
+    old.forEach(rig::startFrom);
+    rig.start("s2");
+    rig.run(20_000);
+
+    List.of("s1", "s2", "s3").forEach(node -> rig.host(node).kill());
+    Map<String, byte[]> putBack = new TreeMap<>();
+    disk.copy()
+        .files()
+        .forEach((path, bytes) -> {
+          if (path.endsWith(".given-up")) {
+            putBack.put(path.replace(".given-up", ""), bytes);
+          }
+        });
+    assertThat(putBack).isNotEmpty();
+    rig.startFrom("s2", new SimDisk.Image(putBack));
+    rig.run(3000);
     assertThat(rig.writer("b").start().t()).isEqualTo(20);
   }
 
@@ -416,6 +508,35 @@ class DiskTest {
     rig.run(3000);
     assertThat(rig.await(rig.admin().status()).nodes())
         .allMatch(node -> node.state() == LogStatus.State.DAMAGED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void foundersThatAllStartOnEmptyDisksDoNotVote(int members) {
+    Rig rig = filled(members, 20);
+    rig.cluster.nodes().forEach(node -> rig.host(node.name()).kill());
+    rig.cluster.nodes().forEach(node -> rig.startEmpty(node.name()));
+    rig.run(3000);
+    assertThat(rig.cluster.nodes()).noneMatch(node -> rig.votes(node.name()));
+  }
+
+  @Test
+  void aStartWithNoDiskMountedDoesNotMakeALaggingLogTheTruth() {
+    Rig rig = filled(3, 1);
+    rig.host("s3").kill();
+    rig.write(rig.writer("b"), 2, 20);
+    List.of("b", "s1", "s2").forEach(node -> rig.host(node).kill());
+    SimDisk.Image whole = rig.world.disk("s1").copy();
+    SimDisk.Image lagging = rig.world.disk("s3").copy();
+    rig.cluster.nodes().forEach(node -> rig.startEmpty(node.name()));
+    rig.run(3000);
+
+    rig.startFrom("s3", lagging);
+    rig.run(3000);
+    assertThatThrownBy(() -> rig.writer("c")).isInstanceOf(VarveException.class);
+    rig.startFrom("s1", whole);
+    rig.run(3000);
+    assertThat(rig.writer("d").start().t()).isEqualTo(20);
   }
 
   private static Rig sealed(int members) {

@@ -54,6 +54,9 @@ final class Rig {
     }
     cluster = new Cluster(new UUID(1, 2), nodes);
     nodes.forEach(node -> start(node.name()));
+    QuorumClient founder = new QuorumClient(world.host("founder", Role.ADMIN), cluster, SMALL);
+    run(10);
+    await(founder.found());
   }
 
   /** Returns a group whose members all vote. */

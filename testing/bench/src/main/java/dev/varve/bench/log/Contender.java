@@ -1,5 +1,6 @@
 package dev.varve.bench.log;
 
+import dev.varve.node.Nodes;
 import dev.varve.quorum.LogConfig;
 import dev.varve.quorum.LogNode;
 import dev.varve.quorum.QuorumClient;
@@ -25,6 +26,7 @@ public interface Contender {
 
     @Override
     public LogStore connect(Host host, Cluster cluster) {
+      Nodes.create(host, cluster, false);
       return new QuorumClient(host, cluster, LogConfig.defaults()).log();
     }
 

@@ -114,7 +114,7 @@ public final class LogBench {
 
   private static Cluster create(Path dir) throws IOException {
     CertificateAuthority authority = CertificateAuthority.create();
-    authority.issue("driver", Role.TRANSACTOR, dir.resolve("driver.pem"));
+    authority.issue("driver", Role.ADMIN, dir.resolve("driver.pem"));
     List<Cluster.Node> nodes = new ArrayList<>();
     for (String name : List.of("s1", "s2", "s3")) {
       authority.issue(name, Role.STORAGE, dir.resolve(name + ".pem"));
