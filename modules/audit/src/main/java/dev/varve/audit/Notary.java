@@ -13,6 +13,8 @@ import dev.varve.model.merkle.SigningKey;
 import dev.varve.model.merkle.Subtree;
 import dev.varve.peer.NotaryProtocol;
 import dev.varve.peer.NotaryProtocol.Wanted;
+import dev.varve.quorum.LogConfig;
+import dev.varve.quorum.QuorumClient;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
@@ -32,7 +34,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,16 +60,23 @@ public final class Notary {
   private final TreeReader tree;
   private final LogEnd end;
   private final SignedSoFar signed;
+  private final Continuity continuity;
   private final Turns checkpoints;
   private final Turns exports;
 
   private Notary(
-      Host host, Supplier<SigningKey> key, TreeReader tree, LogEnd end, SignedSoFar signed) {
+      Host host,
+      Supplier<SigningKey> key,
+      TreeReader tree,
+      LogEnd end,
+      SignedSoFar signed,
+      Continuity continuity) {
     this.host = host;
     this.key = key;
     this.tree = tree;
     this.end = end;
     this.signed = signed;
+    this.continuity = continuity;
     this.checkpoints = new Turns(host, "checkpoints");
     this.exports = new Turns(host, "exports");
   }
@@ -77,43 +85,45 @@ public final class Notary {
    * Answers for as long as the host runs.
    *
    * @param key is asked for each signature, so that the key can be replaced. It may block
-   * @param disk where what has been signed outlasts a restart
-   * @param ledgerDisk where the {@link Ledger} does
+   * @param disk where what has been signed, and the {@link Ledger}, outlast a restart
    */
-  public static void start(
-      Host host,
-      Cluster cluster,
-      Supplier<SigningKey> key,
-      @Nullable Disk disk,
-      @Nullable Disk ledgerDisk) {
-    start(host, cluster, key, disk, LedgerFiles.of(host, ledgerDisk), Ledger.pieceEntries(host));
+  public static void start(Host host, Cluster cluster, Supplier<SigningKey> key, Disk disk) {
+    start(host, cluster, key, disk, Ledger.pieceEntries(host));
   }
 
   static void start(
-      Host host,
-      Cluster cluster,
-      Supplier<SigningKey> key,
-      @Nullable Disk disk,
-      LedgerFiles ledgerFiles,
-      int pieceEntries) {
+      Host host, Cluster cluster, Supplier<SigningKey> key, Disk disk, int pieceEntries) {
     StoredReader stored =
         StoredReader.of(host, cluster, new TailClient(host, cluster), RunConfig.defaults());
+    SignedSoFar signed = SignedSoFar.start(host, cluster, disk, () -> key.get().publicKey());
     Notary notary =
         new Notary(
             host,
             () -> checked(key.get(), cluster),
             new TreeReader(host, stored),
             new LogEnd(host, cluster, stored),
-            SignedSoFar.start(host, cluster, disk, () -> key.get().publicKey()));
+            signed,
+            Continuity.start(
+                host, new QuorumClient(host, cluster, LogConfig.defaults()), disk, signed));
     host.network()
         .serve(
             NotaryProtocol.SIGN,
             (_, t) -> notary.checkpoint(t, host.nowNs() + NotaryProtocol.SIGN_TIMEOUT.toNanos()));
-    Ledger ledger = new Ledger(host, stored, ledgerFiles, pieceEntries);
+    Ledger ledger = new Ledger(host, stored, new LedgerFiles(disk), pieceEntries);
     host.metrics().watch(ledger::trouble);
     host.spawn(() -> notary.keepUp(ledger));
     Exporter exporter = new Exporter(host, stored, ledger);
     host.network().serve(NotaryProtocol.EXPORT, (_, wanted) -> notary.export(exporter, wanted));
+  }
+
+  /** Refuses to sign, on an indexer that would forget what it had signed. */
+  public static void abstain(Host host) {
+    VarveException refusal =
+        new VarveException(
+            ErrorCode.UNAVAILABLE, host.name() + " has no --data, so it signs nothing");
+    host.network().serve(NotaryProtocol.SIGN, (_, _) -> CompletableFuture.failedFuture(refusal));
+    host.network().serve(NotaryProtocol.EXPORT, (_, _) -> CompletableFuture.failedFuture(refusal));
+    SignedSoFar.abstain(host);
   }
 
   /** Work for callers who have left would keep those behind them waiting until they left too. */
@@ -194,9 +204,12 @@ public final class Notary {
   private Unit signAsked() {
     List<Asked> batch = takeAsked();
     try {
-      signed.swap();
+      List<String> silent = signed.swap();
+      if (!silent.isEmpty() && !continuity.isUnbroken()) {
+        silent = signed.swapPatiently();
+      }
       Map<Long, Checkpoint> made = new HashMap<>();
-      signAwaited(batch, made);
+      signAwaited(batch, silent, made);
       signed.swap();
       batch.forEach(ask -> ask.reply().complete(made.get(ask.t())));
     } catch (RuntimeException | Error e) {
@@ -210,7 +223,7 @@ public final class Notary {
    * A size that cannot be signed must not fail the others, so after a failure each half is tried
    * apart. Failures are slow, and nothing is tried for callers who have left.
    */
-  private void signAwaited(List<Asked> some, Map<Long, Checkpoint> made) {
+  private void signAwaited(List<Asked> some, List<String> silent, Map<Long, Checkpoint> made) {
     List<Asked> awaited = new ArrayList<>();
     for (Asked ask : some) {
       if (host.nowNs() - ask.dueNs() > 0) {
@@ -223,13 +236,13 @@ public final class Notary {
       return;
     }
     try {
-      made.putAll(sign(new TreeSet<>(awaited.stream().map(Asked::t).toList())));
+      made.putAll(sign(new TreeSet<>(awaited.stream().map(Asked::t).toList()), silent));
     } catch (VarveException e) {
       if (awaited.size() == 1) {
         awaited.getFirst().reply().completeExceptionally(e);
       } else {
-        signAwaited(awaited.subList(0, awaited.size() / 2), made);
-        signAwaited(awaited.subList(awaited.size() / 2, awaited.size()), made);
+        signAwaited(awaited.subList(0, awaited.size() / 2), silent, made);
+        signAwaited(awaited.subList(awaited.size() / 2, awaited.size()), silent, made);
       }
     }
   }
@@ -237,7 +250,7 @@ public final class Notary {
   /**
    * Reads storage once. The largest tree must agree with the others, and with all signed before.
    */
-  private Map<Long, Checkpoint> sign(NavigableSet<Long> sizes) {
+  private Map<Long, Checkpoint> sign(NavigableSet<Long> sizes, List<String> silent) {
     SigningKey signer = key.get();
     long top = sizes.last();
     Map<String, Checkpoint> earlier = signed.largest();
@@ -272,6 +285,12 @@ public final class Notary {
     });
     if (!made.values().stream().allMatch(checkpoint -> agree(checkpoint, largest, hashes))) {
       throw VarveException.corrupt("the log's tree contradicts itself: run varve verify");
+    }
+    if (!silent.isEmpty() && !continuity.isUnbroken()) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "%s must first hear what %s signed, since the log may have been put back. Start each, or take it out of the cluster file if it is gone for good"
+              .formatted(host.name(), silent));
     }
     signed.add(largest);
     return made;

@@ -14,9 +14,11 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,12 +31,15 @@ import org.slf4j.LoggerFactory;
  */
 final class SignedSoFar {
   private static final Logger LOG = LoggerFactory.getLogger(SignedSoFar.class);
-  private static final String FOLDER = "signed";
+  static final String FOLDER = "signed";
   private static final String SUFFIX = ".checkpoint";
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** How long a signature waits for a silent notary, which is less than a peer waits for it. */
   private static final Duration PATIENCE = Duration.ofMillis(200);
+
+  /** The same, for one without which it cannot sign. */
+  private static final Duration LONG_PATIENCE = Duration.ofSeconds(2);
 
   private static final Duration SAVE_AGAIN_AFTER = Duration.ofSeconds(5);
 
@@ -47,7 +52,7 @@ final class SignedSoFar {
 
   private final Host host;
   private final List<Cluster.Node> others;
-  private final @Nullable Disk disk;
+  private final Disk disk;
   private final Supplier<PublicKey> key;
   private final Map<String, Checkpoint> largest = new ConcurrentHashMap<>();
   private final Map<String, Checkpoint> saved = new ConcurrentHashMap<>();
@@ -56,7 +61,9 @@ final class SignedSoFar {
   /** Why something that it knows is not on its disk. */
   private volatile @Nullable String trouble;
 
-  private SignedSoFar(Host host, Cluster cluster, @Nullable Disk disk, Supplier<PublicKey> key) {
+  private volatile boolean passedOver;
+
+  private SignedSoFar(Host host, Cluster cluster, Disk disk, Supplier<PublicKey> key) {
     this.host = host;
     this.others =
         cluster.nodes(Role.INDEXER).stream().filter(n -> !n.name().equals(host.name())).toList();
@@ -66,14 +73,33 @@ final class SignedSoFar {
   }
 
   /** Reads the disk, if there is one, and answers the other notaries from then on. */
-  static SignedSoFar start(
-      Host host, Cluster cluster, @Nullable Disk disk, Supplier<PublicKey> key) {
+  static SignedSoFar start(Host host, Cluster cluster, Disk disk, Supplier<PublicKey> key) {
     SignedSoFar signed = new SignedSoFar(host, cluster, disk, key);
     signed.writes.take(signed::load);
     host.metrics().watch(() -> signed.trouble);
     signed.keepSaving();
-    host.network().serve(SWAP, (_, theirs) -> signed.learn(theirs).thenApply(_ -> signed.known()));
+    // One that lacks the key can learn nothing, but the others may need its answer.
+    host.network()
+        .serve(SWAP, (_, theirs) -> signed.learn(theirs).handle((_, _) -> signed.known()));
     return signed;
+  }
+
+  /** Answers the other notaries for an indexer that signs nothing. */
+  static void abstain(Host host) {
+    host.network().serve(SWAP, (_, _) -> CompletableFuture.completedFuture(new Known(List.of())));
+  }
+
+  boolean hasOthers() {
+    return !others.isEmpty();
+  }
+
+  /** Tells whether every file that an earlier process left could be read. Blocks. */
+  boolean isWhole() {
+    return host.await(writes.take(() -> !passedOver));
+  }
+
+  boolean isSaved() {
+    return trouble == null;
   }
 
   /** Returns the checkpoints by signer. Blocks. */
@@ -87,17 +113,28 @@ final class SignedSoFar {
     host.await(learn(new Known(List.of(new Signed(host.name(), own)))));
   }
 
-  /** Tells the others what this notary knows, and learns what they do. Blocks. */
-  void swap() {
-    List<CompletableFuture<Unit>> calls =
+  /** Tells the others what this notary knows, learns what they do, and names the silent. Blocks. */
+  List<String> swap() {
+    return swap(PATIENCE);
+  }
+
+  List<String> swapPatiently() {
+    return swap(LONG_PATIENCE);
+  }
+
+  private List<String> swap(Duration patience) {
+    Set<String> silent =
+        new ConcurrentSkipListSet<>(others.stream().map(Cluster.Node::name).toList());
+    List<CompletableFuture<Boolean>> calls =
         others.stream()
             .map(other ->
                 host.network()
                     .call(other.address(), SWAP, known(), TIMEOUT)
                     .thenCompose(this::learn)
-                    .exceptionally(_ -> Unit.UNIT))
+                    .handle((_, failure) -> failure == null && silent.remove(other.name())))
             .toList();
-    host.awaitAtMost(PATIENCE, Unit.all(calls));
+    host.awaitAtMost(patience, Unit.all(calls));
+    return List.copyOf(silent);
   }
 
   private Known known() {
@@ -144,7 +181,7 @@ final class SignedSoFar {
   }
 
   private void save(String signer, Checkpoint checkpoint) throws IOException {
-    if (disk != null && !checkpoint.equals(saved.get(signer))) {
+    if (!checkpoint.equals(saved.get(signer))) {
       disk.replace(
           FOLDER + "/" + signer + SUFFIX, checkpoint.toString().getBytes(StandardCharsets.UTF_8));
       saved.put(signer, checkpoint);
@@ -152,14 +189,13 @@ final class SignedSoFar {
   }
 
   private Unit load() throws IOException {
-    if (disk == null) {
-      return Unit.UNIT;
-    }
+
     for (String file : disk.list(FOLDER).stream().filter(f -> f.endsWith(SUFFIX)).toList()) {
       try {
         String text = new String(disk.readAll(FOLDER + "/" + file), StandardCharsets.UTF_8);
         largest.put(file.substring(0, file.length() - SUFFIX.length()), Checkpoint.parse(text));
       } catch (IOException | VarveException e) {
+        passedOver = true;
         LOG.warn("Passing over {}/{}: {}", FOLDER, file, e.toString());
       }
     }

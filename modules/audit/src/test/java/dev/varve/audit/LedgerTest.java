@@ -31,16 +31,14 @@ class LedgerTest {
   private final Rig rig = Rig.withClaims(3, 30);
   private final Host host = rig.world.host("signer", Role.INDEXER);
   private final SimDisk disk = rig.world.disk("signer");
-  private final LedgerFiles files = LedgerFiles.of(host, host.disk());
+  private final LedgerFiles files = new LedgerFiles(host.disk());
 
   @Test
   void itNamesJustTheTransactionsThatChangedEachEntity() {
     rig.settle();
-    for (LedgerFiles kept : List.of(files, LedgerFiles.of(host, null))) {
-      Ledger ledger = ledger(kept);
-      for (int size : new int[] {12, 31, 1, 20}) {
-        assertKnows(ledger, size);
-      }
+    Ledger ledger = ledger(files);
+    for (int size : new int[] {12, 31, 1, 20}) {
+      assertKnows(ledger, size);
     }
   }
 

@@ -35,9 +35,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two members come back on old disks, and the third is given up. */
 class RecoveryTest {
@@ -103,6 +106,48 @@ class RecoveryTest {
     }
     rig.key = SigningKey.generate(parent);
     assertThat(peer.export(Basis.NEWEST, history).checkpoint().size()).isEqualTo(14);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIndexerThatWasAwaySignsNoLogThatMayHaveBeenPutBack(boolean byRecovery) {
+    Map<String, SimDisk.Image> old = new TreeMap<>(copyDisks());
+    old.put("storage-1", rig.world.disk("storage-1").copy());
+    rig.host("indexer-2").kill();
+    rig.write(2);
+    rig.peer().checkpoint(Basis.NEWEST);
+    if (byRecovery) {
+      recoverOn(old);
+      finish(ParentEnd.UNKNOWN);
+    } else {
+      rig.peer().close();
+      rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
+      old.forEach((name, image) -> rig.world.disk(name).restore(image));
+      rig.start(Role.STORAGE);
+    }
+    rig.start(node -> node.role() == Role.TRANSACTOR || node.name().equals("indexer-2"));
+    Connection peer =
+        Peer.start(rig.world.host("new peer", Role.ADMIN), rig.cluster, PeerConfig.defaults());
+    peer.transact(Rig.note(100));
+    peer.transact(Rig.note(101));
+    assertThatThrownBy(() -> peer.checkpoint(Basis.NEWEST))
+        .hasMessageContaining("must first hear what [indexer-1] signed");
+
+    rig.start(node -> node.name().equals("indexer-1"));
+    assertWaitsForRekey(() -> peer.checkpoint(Basis.NEWEST));
+  }
+
+  @Test
+  void oneIndexerGoesOnSigningThroughARollingRestart() {
+    rig.settle();
+    rig.host("indexer-1").kill();
+    for (String name : List.of("storage-1", "storage-2", "storage-3", "indexer-2")) {
+      rig.start(node -> node.name().equals(name));
+      rig.world.runFor(Duration.ofSeconds(3));
+    }
+    rig.host("storage-1").pause();
+    rig.write(2);
+    assertThat(rig.peer().checkpoint(Basis.NEWEST).size()).isEqualTo(13);
   }
 
   private static void assertWaitsForRekey(ThrowingCallable signing) {
@@ -192,6 +237,21 @@ class RecoveryTest {
     rig.world.await(sleeper.delete(stretches()).exceptionally(_ -> Unit.UNIT));
 
     assertThat(rig.frames()).hasSize(11);
+  }
+
+  @Test
+  void aKeeperThatMissedARecoveryKeepsItsCopyOfTheLog() {
+    SegmentStore sleeper = new SegmentClient(sleeper(), rig.cluster, rig.quorum.refs());
+    recoverOn(copyDisks());
+    finish(ParentEnd.UNKNOWN);
+    rig.world
+        .network()
+        .partition(List.of("storage-1", "sleeper"), List.of("storage-2", "storage-3"));
+    rig.start(node -> node.name().equals("storage-1"));
+
+    rig.world.await(sleeper.delete(stretches()).exceptionally(_ -> Unit.UNIT));
+    rig.world.runFor(Duration.ofMinutes(1));
+    assertThat(rig.world.await(sleeper.jobs())).containsAll(stretches());
   }
 
   @Test

@@ -108,6 +108,8 @@ final class Rig {
 
   static Rig created(long seed, boolean importing) {
     Rig rig = new Rig(new SimWorld(seed), "");
+    rig.world.runFor(Duration.ofMillis(20));
+    rig.world.await(rig.quorum.found());
     rig.world.runFor(Duration.ofSeconds(2));
     rig.world.await(
         Catalog.create(rig.quorum.refs(), new DatabaseInfo(rig.cluster.database()), importing));
@@ -131,13 +133,8 @@ final class Rig {
           SegmentNode.start(host, cluster, client.refs(), SegmentConfig.defaults());
         } else if (node.role() == Role.INDEXER) {
           Indexer.start(host, client.log(), client.refs(), segments, IndexerConfig.tiny());
-          Notary.start(
-              host,
-              cluster,
-              () -> key,
-              host.disk(),
-              LedgerFiles.of(host, host.disk()),
-              LEDGER_PIECE);
+          Notary.start(host, cluster, () -> key, host.disk(), LEDGER_PIECE);
+
         } else {
           StoredReader stored =
               new StoredReader(host, client.log(), client.refs(), segments, RunConfig.defaults());

@@ -14,7 +14,6 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.ClusterFile;
 import dev.varve.runtime.Credentials;
-import dev.varve.runtime.Disk;
 import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
@@ -320,10 +319,12 @@ class RunNode implements Callable<Integer> {
         new Survey(
             new Client(beside, cluster, new Trust(credentials::authority, () -> revoked)),
             () -> beside.unretired(ClusterFile.read(file)));
-    if (role == Role.INDEXER) {
+    if (role == Role.INDEXER && dataDir == null) {
+      Notary.abstain(host);
+    } else if (role == Role.INDEXER) {
       Path key = pemFile.resolveSibling(KeyFiles.SECRET);
-      Disk disk = dataDir == null ? null : host.disk();
-      Notary.start(host, cluster, () -> KeyFiles.load(key), disk, disk);
+
+      Notary.start(host, cluster, () -> KeyFiles.load(key), host.disk());
       if (!Files.exists(key)) {
         log().warn("{} signs no checkpoints until there is a {}", self, key);
       }
@@ -419,12 +420,11 @@ class RunNode implements Callable<Integer> {
     if (data == null && role != Role.STORAGE && (root == null || !Files.isWritable(root))) {
       log()
           .warn(
-              "{} has no --data, so a restart of every {} will {}",
+              "{} has no --data, so {}",
               self,
-              role.label(),
               role == Role.INDEXER
-                  ? "forget what was signed, and hold up exports while it reads the whole log"
-                  : "leave it cold");
+                  ? "it signs no checkpoints or exports"
+                  : "a restart of every transactor will leave it cold");
       return null;
     }
     if (data == null && role == Role.STORAGE) {

@@ -181,11 +181,7 @@ public final class Embedded {
     Host indexer = host(node(Role.INDEXER), null);
     run(indexer, cluster, Role.INDEXER, config);
     Notary.start(
-        indexer,
-        cluster,
-        () -> KeyFiles.load(directory.resolve(KeyFiles.SECRET)),
-        null,
-        storage.disk());
+        indexer, cluster, () -> KeyFiles.load(directory.resolve(KeyFiles.SECRET)), storage.disk());
     Host admin = host(node(Role.ADMIN), null);
     Connection connection = Peer.start(admin, cluster, peerConfig, this::close);
     if (!connection.info().forks().isEmpty()) {
