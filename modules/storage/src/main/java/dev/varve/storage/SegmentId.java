@@ -19,6 +19,7 @@ public record SegmentId(Job job, int part, long shard) {
 
     public boolean holdsRefusals() {
       return epoch == REFUSALS;
+    }
 
     /** Tells whether it writes a stretch of the sealed log, and not a run. */
     public boolean holdsLog() {
