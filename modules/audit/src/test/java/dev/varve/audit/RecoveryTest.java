@@ -118,7 +118,7 @@ class RecoveryTest {
     rig.peer().checkpoint(Basis.NEWEST);
     if (byRecovery) {
       recoverOn(old);
-      finish(ParentEnd.UNKNOWN);
+      finish();
     } else {
       rig.peer().close();
       rig.stop(Role.STORAGE, Role.TRANSACTOR, Role.INDEXER);
@@ -243,7 +243,7 @@ class RecoveryTest {
   void aKeeperThatMissedARecoveryKeepsItsCopyOfTheLog() {
     SegmentStore sleeper = new SegmentClient(sleeper(), rig.cluster, rig.quorum.refs());
     recoverOn(copyDisks());
-    finish(ParentEnd.UNKNOWN);
+    finish();
     rig.world
         .network()
         .partition(List.of("storage-1", "sleeper"), List.of("storage-2", "storage-3"));

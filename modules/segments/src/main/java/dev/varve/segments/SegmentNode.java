@@ -200,13 +200,13 @@ public final class SegmentNode implements AutoCloseable {
   }
 
   /**
-   * The sealed log cannot be made again, so a quorum must confirm the era before any of it goes.
-   * Runs can, and any reply or none will do: no member votes while the log's disks are full, and
-   * deleting runs may be what frees them.
+   * A quorum must confirm the era before anything goes that cannot be made again. Runs can, and any
+   * reply or none will do: no member votes while the log's disks are full, and deleting runs may be
+   * what frees them.
    */
   private CompletableFuture<Unit> delete(Network.Caller caller, Jobs request) {
     CompletableFuture<?> eraHeard =
-        request.jobs().stream().anyMatch(SegmentId.Job::holdsLog)
+        request.jobs().stream().anyMatch(SegmentId.Job::isIrreplaceable)
             ? refs.read(Keepers.REF)
             : refs.peek(Keepers.REF).exceptionally(_ -> RefReader.Ref.ABSENT);
     return eraHeard

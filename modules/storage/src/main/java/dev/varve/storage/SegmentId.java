@@ -25,5 +25,10 @@ public record SegmentId(Job job, int part, long shard) {
     public boolean holdsLog() {
       return number % 2 != 0;
     }
+
+    /** Tells whether its segments cannot be made again from others. */
+    public boolean isIrreplaceable() {
+      return holdsLog() || holdsRefusals();
+    }
   }
 }
