@@ -62,7 +62,7 @@ public final class Embedded {
    * Opens the database in a directory, creating it if there is none. One process may have it open.
    */
   public static Connection open(Path directory) {
-    return open(directory, SteadyClock.SYSTEM);
+    return open(directory, SteadyClock.resumed(directory));
   }
 
   /** As {@link #open(Path)}, and {@linkplain PeerConfig#withDatabase names the database}. */
@@ -87,14 +87,14 @@ public final class Embedded {
 
   /** As {@link #open(Path)}, with other settings. */
   public static Connection open(Path directory, NodeConfig nodes, PeerConfig peer) {
-    return open(directory, SteadyClock.SYSTEM, nodes, peer);
+    return open(directory, SteadyClock.resumed(directory), nodes, peer);
   }
 
   private static Connection open(
       Path directory, InstantSource clock, @Nullable NodeConfig nodes, PeerConfig peer) {
     Embedded embedded = new Embedded(clock);
     try {
-      return embedded.start(directory, nodes != null ? nodes : embedded.takeShare(), peer);
+      return embedded.start(directory, clock, nodes != null ? nodes : embedded.takeShare(), peer);
     } catch (RuntimeException e) {
       embedded.close();
       throw e;
@@ -150,7 +150,8 @@ public final class Embedded {
     storage.disk().replace(CREATED, new byte[0]);
   }
 
-  private Connection start(Path directory, NodeConfig config, PeerConfig peerConfig) {
+  private Connection start(
+      Path directory, InstantSource clock, NodeConfig config, PeerConfig peerConfig) {
     if (Files.exists(directory.resolve("cluster.json"))) {
       throw VarveException.invalid(
           directory + " holds a cluster: start it with varve up, and use Varve.connect");
@@ -163,6 +164,10 @@ public final class Embedded {
       Backup.checkNotIn(directory.toString(), name -> Files.exists(directory.resolve(name)));
     }
     Host storage = host(node(Role.STORAGE), directory);
+    if (clock instanceof SteadyClock steady) {
+      steady.keepOn(storage);
+      steady.awaitTrust(storage);
+    }
     Cluster cluster = cluster(directory.resolve(CLUSTER_FILE));
     run(storage, cluster, Role.STORAGE, config);
     if (!Files.exists(directory.resolve(CREATED))) {

@@ -144,15 +144,24 @@ public final class SystemHost implements Host {
           ErrorCode.UNAUTHORIZED,
           "these credentials of " + credentials.holder().name() + " have been revoked");
     }
+    // Only the judges of instants doubt a clock at a start. A writer that did would date them
+    // early.
+    SteadyClock judge =
+        dataDir != null && credentials.holder().role() == Role.STORAGE
+            ? SteadyClock.resumed(dataDir)
+            : null;
     SystemHost started =
         new SystemHost(
             name,
             dataDir,
-            SteadyClock.SYSTEM,
+            judge == null ? SteadyClock.SYSTEM : judge,
             host ->
                 new TlsNetwork(
                     host, new Greeting(cluster.database(), era), listen, credentials, revoked));
     revoked.follow(started);
+    if (judge != null) {
+      judge.keepOn(started);
+    }
     return started;
   }
 

@@ -63,4 +63,33 @@ class SteadyClockTest {
     error = Duration.ZERO;
     assertThat(clock.instant()).isEqualTo(truth());
   }
+
+  private SteadyClock restarted(SteadyClock last, String bootId) {
+    SteadyClock next =
+        new SteadyClock(() -> truth().plus(error), () -> awake, () -> awake.plus(slept));
+    next.resume(last.line("first"), bootId);
+    return next;
+  }
+
+  @Test
+  void aStartDuringAJumpDoubtsItUntilItHasLasted() {
+    slept = Duration.ofDays(3);
+    error = YEAR;
+    SteadyClock second = restarted(clock, "first");
+    assertThat(second.instant()).isEqualTo(truth());
+    awake = awake.plusSeconds(40);
+    SteadyClock third = restarted(second, "first");
+    assertThat(third.instant()).isEqualTo(truth());
+    awake = awake.plusSeconds(20);
+    assertThat(third.instant()).isEqualTo(truth().plus(YEAR));
+  }
+
+  @Test
+  void aStartBelievesASleepASmallStepAndANewBoot() {
+    slept = Duration.ofDays(3);
+    error = Duration.ofSeconds(30);
+    assertThat(restarted(clock, "first").instant()).isEqualTo(truth().plus(error));
+    error = YEAR;
+    assertThat(restarted(clock, "second").instant()).isEqualTo(truth().plus(YEAR));
+  }
 }
