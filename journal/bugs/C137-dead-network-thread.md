@@ -28,8 +28,8 @@ With that, the second program ended with all 18 of its connections following, fr
 
 ## Left
 
-A full heap can still lose the callback of a future that is under way. A call that waits for it ends at its time limit. The few background waits that have no limit, such as a follower's read of the log,
-could stay stuck. That was not seen, and the connection would then report itself stale. A subscription that runs out of memory ends with that error.
+A full heap can still lose the callback of a future that is under way. A call that waits for it ends at its time limit. A follower gives up a read of the log after 30 s, and
+waits twice as long the next time (`UpstreamTest.readsTheLogAgainIfAFullHeapHasLostARead`, which failed first). Other background waits that have no limit could stay stuck. That was not seen, and the connection would then report itself stale. A subscription that runs out of memory ends with that error.
 
 ## Cost
 

@@ -62,6 +62,9 @@ public final class Upstream {
    */
   private boolean logHasMore;
 
+  /** A full heap can lose a read for good. This doubles, in case the link is only slow. */
+  private Duration logPatience = Duration.ofSeconds(30);
+
   private long quietSinceNs;
   private long lastReturnNs;
   private volatile boolean firstChoiceAnswered;
@@ -266,7 +269,10 @@ public final class Upstream {
     logReads.increment();
     CompletableFuture<Batch> read = stored.log(after.t(), config.replyBytes());
     try {
-      host.await(CompletableFuture.anyOf(read, interruption));
+      host.awaitAtMost(logPatience, CompletableFuture.anyOf(read, interruption));
+      if (!read.isDone() && !interruption.isDone()) {
+        logPatience = logPatience.multipliedBy(2);
+      }
       if (read.isDone() && follows(after, host.await(read))) {
         return host.await(read);
       }

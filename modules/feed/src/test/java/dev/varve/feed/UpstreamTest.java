@@ -28,6 +28,7 @@ class UpstreamTest {
   private final SimWorld world = new SimWorld(1);
   private final List<Address> relays = List.of(new Address("a", 1), new Address("b", 1));
   private Batch logged = Batch.watermark(START);
+  private int readsToLose;
   private final Host follower = world.host("peer", Role.PEER, new Address("peer", 1));
   private final StoredDatabase stored =
       new StoredDatabase() {
@@ -38,7 +39,9 @@ class UpstreamTest {
 
         @Override
         public CompletableFuture<Batch> log(long afterT, int maxBytes) {
-          return CompletableFuture.completedFuture(logged);
+          return readsToLose-- > 0
+              ? new CompletableFuture<>()
+              : CompletableFuture.completedFuture(logged);
         }
       };
   private final Upstream upstream = new Upstream(follower, FeedConfig.defaults(), stored, relays);
@@ -61,6 +64,19 @@ class UpstreamTest {
   void readsTheLogWhenNoServerAnswers() {
     logged = FIRST;
     assertThat(firstNews()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void readsTheLogAgainIfAFullHeapHasLostARead() {
+    logged = FIRST;
+    readsToLose = 1;
+    CompletableFuture<Batch> second =
+        follower.spawn(() -> {
+          upstream.catchUp(START);
+          return upstream.catchUp(START);
+        });
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(second).isCompletedWithValue(FIRST);
   }
 
   @Test
