@@ -126,8 +126,7 @@ class RecoveryTest {
       rig.start(Role.STORAGE);
     }
     rig.start(node -> node.role() == Role.TRANSACTOR || node.name().equals("indexer-2"));
-    Connection peer =
-        Peer.start(rig.world.host("new peer", Role.ADMIN), rig.cluster, PeerConfig.defaults());
+    Connection peer = connect();
     peer.transact(Rig.note(100));
     peer.transact(Rig.note(101));
     assertThatThrownBy(() -> peer.checkpoint(Basis.NEWEST))
