@@ -372,7 +372,7 @@ components:
       properties:
         data: { type: array, items: { type: [array, object] } }
         key: { type: string }
-        attempt: { type: integer, format: int64, minimum: 0, maximum: 9007199254740990, default: 0, description: Raise it to use a key again after a refusal. }
+        attempt: { type: integer, format: int64, minimum: -1, maximum: 9007199254740990, default: 0, description: Raise it to use a key again after a refusal. Attempt -1 never commits and is told the highest that was refused. }
         user: { type: string }
         reason: { type: string }
         timeoutMs: { $ref: "#/components/schemas/TimeoutMs" }

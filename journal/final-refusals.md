@@ -1,5 +1,7 @@
 # Making a refusal final
 
+[Keeping refusals for good](refusals-for-good.md) has since replaced the stored moments and the dating by connection.
+
 ## The problem
 
 A write was told `conflict` and was saved all the same. Its first attempt had ended with `unknown-outcome` and was held up in a

@@ -1,5 +1,4 @@
 # W18: a request that a proxy delivered late was saved after its conflict
-Status: open
 
 ## Found by
 
@@ -14,6 +13,13 @@ A payment was told `conflict`. Its cause went, the same bytes came on a new conn
 A request was dated by its connection, so a late copy on a new one looked like a request that was sent anew.
 
 ## Fix
+
+Refused keys are now [kept for good](../refusals-for-good.md), in segments, and no request is dated by its connection. That costs about 23 bytes a key on each of three keepers, and up to 4 in each transactor's memory.
+`FinalRefusalTest.aCopyOnANewConnectionSavesNothingHoweverLongItWasHeldUp` passes. What 8a3900f3 had already forgotten cannot be brought back.
+
+The rest of this page is about the partial fix in 8a3900f3.
+
+## The first fix
 
 An HTTP request has an `attempt`, 0 unless given. Once a key has been refused, only a higher attempt commits. That holds for a changed request too, since one that was held up and one that was mended look alike. Calls from Java and imports cannot be late copies, and need no number. `varve transact` raises it by itself.
 

@@ -2,6 +2,9 @@ package dev.varve.audit;
 
 import dev.varve.index.log.SealedLog;
 import dev.varve.index.log.StretchWriter;
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.refusal.RefusalRefs;
+import dev.varve.index.refusal.RefusedKey;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
 import dev.varve.index.run.write.RunWriter;
@@ -17,6 +20,7 @@ import dev.varve.storage.Block;
 import dev.varve.storage.SegmentId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +65,7 @@ public final class Backup {
   private final Set<SegmentId> sound = ConcurrentHashMap.newKeySet();
   private final Set<SegmentId> copied = ConcurrentHashMap.newKeySet();
   private final AtomicLong copiedBytes = new AtomicLong();
+  private final List<KeyTable> refusals = new ArrayList<>();
 
   private Backup(Source source, SegmentFolder folder, Findings findings) {
     this.source = source;
@@ -153,9 +158,17 @@ public final class Backup {
   private Catalog copy(Catalog catalog, Set<SegmentId.Job> earlier) {
     Set<SegmentId.Job> needed = Source.jobs(catalog);
     needed.addAll(earlier);
+    RefusalRefs.Snapshot refused = source.refusals();
+    refused.tables().forEach(table -> needed.add(table.job()));
     keepOnly(needed);
     List<SegmentId> left =
-        source.segmentsOf(catalog).stream().filter(id -> !sound.contains(id)).toList();
+        Stream.concat(
+                refused.tables().stream()
+                    .sorted(Comparator.comparingLong(KeyTable::keys))
+                    .flatMap(table -> table.segments().stream()),
+                source.segmentsOf(catalog).stream())
+            .filter(id -> !sound.contains(id))
+            .toList();
     LongConsumer done = findings.stage("Copying or rereading", left.size(), "segments");
     source.forEach(
         left,
@@ -172,7 +185,20 @@ public final class Backup {
           sound.add(id);
           done.accept(1);
         });
+    refusals.addAll(refused.tables());
+    sealRefusals(refused.journal());
     return catalog;
+  }
+
+  /** Puts the refused keys that are only in refs into a table of the backup's own. */
+  private void sealRefusals(List<RefusedKey> keys) {
+    if (!keys.isEmpty()) {
+      KeyTable table = KeyTable.plan(source.host.secrets(), keys.size(), KeyTable.KEYS_PER_PART);
+      table
+          .segments()
+          .forEach(id -> source.host.await(folder.put(id, table.encode(id.part(), keys))));
+      refusals.add(table);
+    }
   }
 
   /** Seals what the catalog lacks into the backup, so that it need not wait for an indexer. */
@@ -200,7 +226,7 @@ public final class Backup {
               Stream.concat(log.stretches().stream(), Stream.of(out.finish())).toList(), tree[0]);
     }
     return new BackupManifest(
-        generation, catalog.encode(), log, catalog.root().indexed().max(goal));
+        generation, catalog.encode(), log, catalog.root().indexed().max(goal), refusals);
   }
 
   /** The new backup must be sound, and must start with the history of the one that it replaces. */

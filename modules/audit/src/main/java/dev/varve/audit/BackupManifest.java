@@ -1,6 +1,7 @@
 package dev.varve.audit;
 
 import dev.varve.index.log.SealedLog;
+import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.root.Catalog;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -13,6 +14,7 @@ import dev.varve.storage.RefReader;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +30,17 @@ import org.jspecify.annotations.Nullable;
  * @param catalog as {@link Catalog#encode} writes it
  * @param log the catalog's sealed log, and one more stretch if some transactions were not sealed
  *     yet. Its job is (0, generation), which no indexer uses
+ * @param refusals the keys that were refused. Version 1 ends before this
  */
-record BackupManifest(long generation, byte[] catalog, SealedLog log, Position end) {
+record BackupManifest(
+    long generation, byte[] catalog, SealedLog log, Position end, List<KeyTable> refusals) {
+  private record Version1(long generation, byte[] catalog, SealedLog log, Position end) {}
+
   static final String FILE = "manifest";
   static final String PIECES = "pieces";
 
   private static final int MAGIC = 0x5642414B;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Codec<BackupManifest> CODEC = Codec.of(BackupManifest.class);
 
   /** Returns null if there is none. */
@@ -52,6 +58,10 @@ record BackupManifest(long generation, byte[] catalog, SealedLog log, Position e
       throw VarveException.corrupt("the backup's file \"" + FILE + "\" is damaged");
     }
     int version = in.readByte();
+    if (version == 1) {
+      Version1 old = Codec.of(Version1.class).decode(in.readRaw(in.remaining()));
+      return new BackupManifest(old.generation, old.catalog, old.log, old.end, List.of());
+    }
     if (version != VERSION) {
       throw VarveException.invalid(
           "the backup has format " + version + ", and this release reads " + VERSION);

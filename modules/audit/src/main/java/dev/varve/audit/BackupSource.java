@@ -1,6 +1,8 @@
 package dev.varve.audit;
 
 import dev.varve.index.log.SealedReader;
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.model.Batch;
 import dev.varve.model.Frame;
@@ -93,12 +95,23 @@ public final class BackupSource extends Source {
   static Set<SegmentId.Job> jobs(BackupManifest manifest) {
     Set<SegmentId.Job> jobs = jobs(Catalog.decode(manifest.catalogRef()));
     manifest.log().stretches().forEach(stretch -> jobs.add(stretch.job()));
+    manifest.refusals().forEach(table -> jobs.add(table.job()));
     return jobs;
   }
 
   /** Returns text that tells this backup from any other that a restore could mix it up with. */
   public String fingerprint() {
     return Hash.of(manifest.catalog()) + "-" + manifest.log().tree().root();
+  }
+
+  @Override
+  List<KeyTable> refusalTables() {
+    return manifest.refusals();
+  }
+
+  @Override
+  RefusalRefs.Snapshot refusals() {
+    return new RefusalRefs.Snapshot(List.of(), manifest.refusals());
   }
 
   @Override

@@ -145,8 +145,8 @@ final class CopyCheck {
 
   /** Those that have been merged away meanwhile are needed no more. */
   private List<SegmentId> lacking(List<SegmentId> needed, int copies) {
-    Set<SegmentId.Job> listed = Source.jobs(source.catalog());
     Map<String, String> zones = source.zones();
+    Set<SegmentId.Job> listed = source.listedJobs();
     return needed.stream()
         .filter(id ->
             listed.contains(id.job()) && (copiesOf(id).size() < copies || isInOneZone(id, zones)))

@@ -158,6 +158,7 @@ public final class Margin {
             .toList();
     int needed = striking ? 1 : Math.max(1, keepers.copies() - 1);
     Set<SegmentId> wanting = new LinkedHashSet<>(source.outlastCollection(source::segmentsOf));
+    source.refusalTables().forEach(table -> wanting.addAll(table.segments()));
     Set<String> silent = new TreeSet<>();
     for (int look = 1; ; look++) {
       Map<SegmentId, Integer> copies =
@@ -176,6 +177,10 @@ public final class Margin {
       Set<SegmentId.Job> dead =
           Set.copyOf(catalog.dead(wanting.stream().map(SegmentId::job).distinct().toList()));
       wanting.removeIf(id -> copies.getOrDefault(id, 0) >= needed || dead.contains(id.job()));
+      // Refusals have no tombstones, so one that is neither listed nor held has been deleted.
+      Set<SegmentId.Job> listed = source.listedJobs();
+      wanting.removeIf(
+          id -> id.job().holdsRefusals() && !listed.contains(id.job()) && !copies.containsKey(id));
       if (wanting.isEmpty()) {
         return List.of();
       }

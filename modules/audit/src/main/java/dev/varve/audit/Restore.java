@@ -1,5 +1,6 @@
 package dev.varve.audit;
 
+import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.Root;
 import dev.varve.model.Batch;
@@ -23,6 +24,7 @@ import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentStore;
 import dev.varve.storage.segment.SegmentClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -86,6 +88,7 @@ public final class Restore {
     DatabaseInfo database =
         parent.restoredAs(cluster.database(), backup.acknowledged(), restoredMicros);
     inherit(admin, quorum, progress);
+    listRefusals(admin, quorum.refs());
     Root root = catalog.root();
     // The epoch carries on, so that no new job takes the name of a restored one.
     Catalog restored =
@@ -110,13 +113,20 @@ public final class Restore {
           found.see(frame);
           done.accept(1);
         });
-    byte[] ranges = found.ranges(admin.random()).encode();
-    Refs refs = quorum.refs();
+    set(admin, quorum.refs(), IdRanges.REF, found.ranges(admin.random()).encode());
+  }
+
+  private void listRefusals(Host admin, Refs refs) {
+    var tables = new RefusalRefs.Tables(0, refs.recoveries(), backup.refusalTables(), List.of());
+    set(admin, refs, RefusalRefs.TABLES.name(), RefusalRefs.TABLES.encode(0, tables));
+  }
+
+  private static void set(Host admin, Refs refs, String name, byte[] value) {
     patiently(
         admin,
         () -> {
-          long version = admin.await(refs.read(IdRanges.REF)).version();
-          return requireWritten(admin.await(refs.compareAndSet(IdRanges.REF, version, ranges)));
+          long version = admin.await(refs.read(name)).version();
+          return requireWritten(admin.await(refs.compareAndSet(name, version, value)));
         });
   }
 
@@ -136,7 +146,8 @@ public final class Restore {
   }
 
   private void putSegments(Host admin, SegmentStore store, Consumer<String> progress) {
-    List<SegmentId> ids = backup.segmentsOf(catalog);
+    List<SegmentId> ids = new ArrayList<>(backup.segmentsOf(catalog));
+    backup.refusalTables().forEach(table -> ids.addAll(table.segments()));
     LongConsumer done = new Findings(admin, progress).stage("Restoring", ids.size(), "segments");
     backup.forEach(
         ids,

@@ -1,5 +1,7 @@
 package dev.varve.audit;
 
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.run.RunConfig;
@@ -16,6 +18,7 @@ import dev.varve.segments.SegmentFolder;
 import dev.varve.storage.Block;
 import dev.varve.storage.LogTail;
 import dev.varve.storage.RefReader;
+import dev.varve.storage.Refs;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import java.util.ArrayList;
@@ -53,9 +56,11 @@ public abstract sealed class Source permits RunningSource, StoppedSource, Backup
   final SegmentReader segments;
   final StoredReader stored;
   final RunOpener runs;
+  private final RefReader refs;
 
   Source(Host host, LogTail tail, RefReader refs, SegmentReader segments) {
     this.host = host;
+    this.refs = refs;
     this.segments = segments;
     this.stored = new StoredReader(host, tail, refs, segments, RunConfig.defaults());
     this.runs = new RunOpener(host, segments, RunConfig.defaults());
@@ -103,6 +108,22 @@ public abstract sealed class Source permits RunningSource, StoppedSource, Backup
     return host.await(stored.catalog());
   }
 
+  /** Lists the tables of refused keys, as they were a moment ago. */
+  List<KeyTable> refusalTables() {
+    return RefusalRefs.keyTables(host, refs);
+  }
+
+  /** Returns every key whose refusal was given before this call. */
+  RefusalRefs.Snapshot refusals() {
+    return RefusalRefs.snapshot(host, refs instanceof Refs quorum ? quorum::read : refs);
+  }
+
+  Set<SegmentId.Job> listedJobs() {
+    Set<SegmentId.Job> jobs = jobs(catalog());
+    refusalTables().forEach(table -> jobs.add(table.job()));
+    return jobs;
+  }
+
   /**
    * Does some work on the newest catalog until it gets through without losing a segment to
    * collection. The work should remember what it has done, and start with the newest pieces: those
@@ -120,14 +141,12 @@ public abstract sealed class Source permits RunningSource, StoppedSource, Backup
     }
   }
 
-  /**
-   * Does some work on a job's segments. They may be gone only if the catalog has dropped the job.
-   */
+  /** Does some work on a job's segments. They may be gone only if the job is no longer listed. */
   <T> T reading(SegmentId.Job job, Supplier<T> work) {
     try {
       return work.get();
     } catch (VarveException e) {
-      if (e.code() == ErrorCode.GONE && jobs(catalog()).contains(job)) {
+      if (e.code() == ErrorCode.GONE && listedJobs().contains(job)) {
         throw new VarveException(ErrorCode.CORRUPT, "no node has it: " + e.getMessage(), e);
       }
       throw e;

@@ -95,6 +95,9 @@ public final class Verifier {
     for (RunRef run : catalog.root().runs()) {
       findings.check(ContentCheck.name(run), () -> ids.addAll(source.segmentsOf(run)));
     }
+    findings.check(
+        "the list of refusals",
+        () -> source.refusalTables().forEach(table -> ids.addAll(table.segments())));
     return ids;
   }
 

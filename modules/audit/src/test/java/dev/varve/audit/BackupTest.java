@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
+import dev.varve.api.Sender;
 import dev.varve.api.Transaction;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Instants;
+import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
@@ -26,6 +28,8 @@ import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.SegmentId;
+import dev.varve.storage.segment.SegmentClient;
+import dev.varve.storage.tail.TailClient;
 import dev.varve.tx.TxProtocol;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,7 +42,10 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   private final Rig rig = Rig.withClaims(3, 40);
@@ -87,6 +94,38 @@ class BackupTest {
         .singleElement()
         .asString()
         .endsWith("a restore has lost that database's transactions after " + last.t());
+  }
+
+  /** With many, the first are in tables and the last only in refs. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12_000})
+  void aRestoreKeepsEveryRefusalAndNoneOfItsValues(int refusals) throws IOException {
+    assertThat(sendEach(rig, refusals, 0)).allMatch(told -> told.contains("made/later"));
+    rig.peer().transact("[{:db/ident :made/later}]");
+    backUp(rig, "b");
+    backUp(rig, "b");
+    Rig child = restore("b", "child-");
+    assertThat(sendEach(child, refusals, 0)).allMatch(told -> told.contains("refused before"));
+    assertThat(sendEach(child, 1, 1)).containsExactly("saved");
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(Rig.problems(child.running())).isEmpty();
+
+    SegmentId.Job table = child.running().refusalTables().getFirst().job();
+    TailClient refs = new TailClient(child.admin, child.cluster);
+    world.await(new SegmentClient(child.admin, child.cluster, refs).delete(List.of(table)));
+    assertThat(Rig.problems(child.running())).singleElement().asString().endsWith("is missing");
+  }
+
+  private List<String> sendEach(Rig to, int keys, long attempt) {
+    Sender sender = new Sender(null, null, to.peer().info().id(), Duration.ZERO, attempt);
+    TxRequest request = TxRequest.of(List.of(List.of("db/add", ":made/later", "db/doc", "a")));
+    List<CompletableFuture<String>> calls =
+        IntStream.range(0, keys)
+            .mapToObj(
+                i -> to.peer().transactFor(sender, request.withKey("r" + i), Duration.ofMinutes(1)))
+            .map(call -> call.handle((_, e) -> e == null ? "saved" : e.getMessage()))
+            .toList();
+    return calls.stream().map(world::await).toList();
   }
 
   @Test

@@ -139,7 +139,13 @@ final class Rig {
           StoredReader stored =
               new StoredReader(host, client.log(), client.refs(), segments, RunConfig.defaults());
           Transactor.start(
-              host, cluster, client.log(), client.refs(), stored, TransactorConfig.defaults());
+              host,
+              cluster,
+              client.log(),
+              client.refs(),
+              new SegmentClient(host, cluster, client.refs()),
+              stored,
+              TransactorConfig.defaults());
         }
       }
     }

@@ -4,6 +4,7 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.server.Format;
+import dev.varve.tx.TxProtocol;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,8 +104,9 @@ final class Transact implements Callable<Integer> {
 
   /**
    * Whoever runs this command again means a request that was refused to be sent anew. A refusal
-   * settles only the attempts up to its own, so it is reported once an attempt above those of
-   * earlier runs has had it too. The time is such a number.
+   * settles only the attempts up to its own, so it is reported once an attempt as high as any of
+   * earlier runs has had it too. No run goes more than one above the highest that was refused, so
+   * that is such a number.
    *
    * @param isNew whether no earlier run can have had the key
    */
@@ -114,28 +116,35 @@ final class Transact implements Callable<Integer> {
       Format format,
       Duration limit,
       boolean isNew) {
-    VarveException first;
     try {
       return client.call("/v1/transact", fields, format, limit).body();
     } catch (VarveException e) {
       if (isNew || !FINAL.contains(e.code())) {
         throw e;
       }
-      first = e;
-      fields.put("attempt", System.currentTimeMillis());
+      return sendAnew(client, fields, format, limit, e);
     }
+  }
+
+  private static byte[] sendAnew(
+      Client client,
+      Map<String, @Nullable Object> fields,
+      Format format,
+      Duration limit,
+      VarveException first) {
     try {
+      fields.put("attempt", TxProtocol.Relayed.INQUIRY);
       return client.call("/v1/transact", fields, format, limit).body();
     } catch (ConflictException e) {
       if (e.detail().reason() != ConflictException.Reason.REFUSED_BEFORE) {
         throw e;
       }
       fields.put("attempt", Long.parseLong(String.valueOf(e.detail().actual())) + 1);
-      return client.call("/v1/transact", fields, format, limit).body();
     } catch (VarveException e) {
-      // A peer of 0.4.0 knows no attempts, so it has already judged the request anew.
-      throw e.getMessage().startsWith("unknown field \"attempt\"") ? first : e;
+      // The peer has turned it away, and the first reply says why.
+      throw FINAL.contains(e.code()) ? first : e;
     }
+    return client.call("/v1/transact", fields, format, limit).body();
   }
 
   /**

@@ -88,9 +88,9 @@ class ClientTest {
   }
 
   @Test
-  void aPeerThatKnowsNoAttemptsDoesNotHideWhyItRefused() throws IOException {
+  void aPeerThatTakesNoInquiryDoesNotHideWhyItRefused() throws IOException {
     AtomicInteger calls = new AtomicInteger();
-    String unknown = "unknown field \\\"attempt\\\": /v1/transact takes data, key";
+    String unknown = "attempt must be at least 0";
     Client client =
         client(() -> {
           String message = calls.getAndIncrement() == 0 ? "bad value" : unknown;

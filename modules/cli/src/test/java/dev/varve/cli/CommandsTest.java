@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import org.junit.jupiter.api.AfterAll;
@@ -328,8 +329,32 @@ class CommandsTest {
             List.of(List.of("db/add", ":made/later", "db/doc", "a")));
     assertThatThrownBy(
             () -> new Client(dir).call("/v1/transact", heldUp, Format.JSON, Duration.ofMinutes(1)))
-        .hasMessageContaining("refused before");
+        .hasMessageContaining("no entity has the ident");
     varve.ok("transact", "early.json", "--key", "early");
+  }
+
+  /** An earlier run's clock was ahead. One request of its own was refused, and the next held up. */
+  @Test
+  @Order(4)
+  void aRefusalThatTransactReportsIsFinalWhateverTheClockSays() throws Exception {
+    List<?> data = List.of(List.of("db/add", ":made/last", "db/doc", "a"));
+    long ahead = System.currentTimeMillis() + 3_600_000;
+    LongConsumer send =
+        attempt ->
+            new Client(dir)
+                .call(
+                    "/v1/transact",
+                    Map.of("key", "ahead", "attempt", attempt, "data", data),
+                    Format.JSON,
+                    Duration.ofMinutes(1));
+    assertThatThrownBy(() -> send.accept(ahead)).hasMessageContaining("made/last");
+    Files.writeString(
+        home.resolve("ahead.json"), "[[\"db/add\", \":made/last\", \"db/doc\", \"a\"]]");
+    assertThat(varve.run("transact", "ahead.json", "--key", "ahead").err()).contains("made/last");
+    Files.writeString(home.resolve("last.edn"), "[{:db/ident :made/last}]");
+    varve.ok("transact", "last.edn");
+    assertThatThrownBy(() -> send.accept(ahead + 1))
+        .hasMessageContaining("no entity has the ident");
   }
 
   @Test

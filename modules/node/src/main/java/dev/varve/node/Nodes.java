@@ -52,9 +52,19 @@ public final class Nodes {
       case STORAGE -> storage(host, cluster, config);
       case TRANSACTOR -> {
         QuorumClient quorum = new QuorumClient(host, cluster, config.log());
-        StoredDatabase stored = stored(host, cluster, config.transactorRuns());
+        TailClient tail = new TailClient(host, cluster);
+        SegmentClient segments = new SegmentClient(host, cluster, tail);
+        StoredDatabase stored =
+            new StoredReader(host, tail, tail, segments, config.transactorRuns());
         yield Transactor.start(
-                host, cluster, quorum.log(), quorum.refs(), stored, tokens, config.transactor())
+                host,
+                cluster,
+                quorum.log(),
+                quorum.refs(),
+                segments,
+                stored,
+                tokens,
+                config.transactor())
             ::close;
       }
       case INDEXER -> {

@@ -12,13 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param database the one that the request's ids and numbers come from. Without it, that in the
  *     connection's settings counts
  * @param age how long ago the client may have sent it. If its key was refused since, it fails as
- *     {@code UNAVAILABLE}
+ *     {@code UNAVAILABLE}. It counts only without an attempt
  * @param attempt the client's count, if the request came by a way that may deliver it late or
  *     twice. Once its key has been refused, only a higher attempt commits
- * @param connectionAge how long ago the client's connection was opened, which is the most that the
- *     request can have been on its way. It counts only beside an attempt
  * @param tokenHash the SHA-256 in hex of the client's token, which saves nothing once the cluster
- *     has revoked it. This too counts only beside an attempt
+ *     has revoked it. It counts only beside an attempt
  */
 public record Sender(
     @Nullable String client,
@@ -26,7 +24,6 @@ public record Sender(
     @Nullable UUID database,
     Duration age,
     @Nullable Long attempt,
-    Duration connectionAge,
     @Nullable String tokenHash) {
   /** This process itself. */
   public static final Sender SELF = new Sender(null, null, null, Duration.ZERO);
@@ -37,14 +34,14 @@ public record Sender(
     this(client, adminToken, database, age, null);
   }
 
-  /** Makes one whose connection is no older than its request. */
+  /** Makes one whose client showed no token. */
   public Sender(
       @Nullable String client,
       @Nullable String adminToken,
       @Nullable UUID database,
       Duration age,
       @Nullable Long attempt) {
-    this(client, adminToken, database, age, attempt, age, null);
+    this(client, adminToken, database, age, attempt, null);
   }
 
   @Override

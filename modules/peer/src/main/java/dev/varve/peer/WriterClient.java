@@ -141,8 +141,7 @@ public final class WriterClient implements AutoCloseable {
     Long attempt = sender.attempt();
     if (attempt != null) {
       TxProtocol.Relayed relayed = new TxProtocol.Relayed(offer, attempt, adminToken);
-      long openNs = Math.max(0, sender.connectionAge().minus(sender.age()).toNanos());
-      TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, openNs, sender.tokenHash());
+      TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, 0, sender.tokenHash());
       return host.network().call(writer, TxProtocol.FORWARDED, call, limit);
     }
     return adminToken == null

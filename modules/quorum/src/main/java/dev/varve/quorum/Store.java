@@ -3,6 +3,7 @@ package dev.varve.quorum;
 import dev.varve.quorum.Registers.Register;
 import dev.varve.quorum.Registers.Value;
 import dev.varve.runtime.Unit;
+import dev.varve.storage.Refs;
 import dev.varve.storage.tail.Group;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,6 +167,9 @@ final class Store {
       adopt(Protocol.GROUP.decode(refs.value(register.chosenId()).bytes()));
     }
     saveState();
+    if (name.equals(Refs.PURGE)) {
+      checkpoint();
+    }
     rollIfFull();
   }
 

@@ -23,6 +23,7 @@ import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.peer.Peer;
 import dev.varve.runtime.Hurry;
+import dev.varve.tx.TxProtocol;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -130,31 +131,18 @@ final class Api {
     String name = request.client().name();
     String secret = request.client().adminSecret();
     UUID database = request.database();
-    long attempt = request.number("attempt", 0, (1L << 53) - 2, 0);
+    long attempt =
+        request.number("attempt", TxProtocol.Relayed.INQUIRY, TxProtocol.Relayed.HIGHEST, 0);
     try {
       Sender sender =
-          new Sender(
-              name,
-              null,
-              database,
-              request.age(),
-              attempt,
-              request.connectionAge(),
-              request.client().tokenHash());
+          new Sender(name, null, database, Duration.ZERO, attempt, request.client().tokenHash());
       return await(connection.transactFor(sender, transaction, request.timeout()), request);
     } catch (CompletionException refusal) {
       if (secret == null || VarveException.from(refusal).code() != ErrorCode.FORBIDDEN) {
         throw refusal;
       }
       Sender admin =
-          new Sender(
-              name,
-              secret,
-              database,
-              request.age(),
-              attempt,
-              request.connectionAge(),
-              request.client().tokenHash());
+          new Sender(name, secret, database, Duration.ZERO, attempt, request.client().tokenHash());
       return await(connection.transactFor(admin, transaction, request.timeLeft()), request);
     }
   }

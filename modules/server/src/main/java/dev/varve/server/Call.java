@@ -32,7 +32,6 @@ final class Call {
   private final @Nullable Client client;
   private final BodyBudget budget;
   private final int maxBodyBytes;
-  private final Arrival arrival;
   private byte[] body = new byte[0];
   private int bodyBytes;
   private int values;
@@ -48,9 +47,7 @@ final class Call {
       boolean takesChunks,
       @Nullable Client client,
       BodyBudget budget,
-      int maxBodyBytes,
-      Arrival arrival) {
-    this.arrival = arrival;
+      int maxBodyBytes) {
     this.route = route;
     this.uri = uri;
     this.bodyFormat = bodyFormat;
@@ -133,7 +130,7 @@ final class Call {
     } else if (route.kind() != Route.Kind.MONITOR) {
       fields = queryFields();
     }
-    Request parsed = new Request(route, fields, client, startNs, arrival);
+    Request parsed = new Request(route, fields, client, startNs);
     request = parsed;
     return parsed;
   }

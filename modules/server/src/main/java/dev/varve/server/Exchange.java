@@ -3,7 +3,6 @@ package dev.varve.server;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.tx.TxProtocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -38,10 +37,8 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.PromiseNotifier;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -74,12 +71,6 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private static final HttpHeadersFactory OWN_HEADERS =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
-  /**
-   * The writer takes no keyed write from a connection that is older than a refusal which it has
-   * forgotten. So one of this age is closed when a write is unavailable, and the next try succeeds.
-   */
-  private static final long OLD_NS = TxProtocol.REFUSALS_KEPT.dividedBy(2).toNanos();
-
   private record Running(Call call, Thread thread) {}
 
   private final Map<String, Route> routes;
@@ -88,7 +79,6 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private final Backlog backlog = new Backlog();
   private final RequestDecoder decoder = new RequestDecoder(backlog::isEmpty);
   private final Lobby lobby;
-  private final long connectedAfterNs;
   private Lobby.@Nullable Seat seat;
   private boolean tls;
   private int unsentBytes;
@@ -100,7 +90,6 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private boolean streaming;
   private boolean lengthStated;
   private boolean advancing;
-  private boolean resuming;
 
   /** Set while a plain end of the connection would pass for the end of the reply. */
   private boolean resetOnClose;
@@ -111,19 +100,12 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private boolean moreToCome;
   private boolean inputEnded;
 
-  /** A request that arrives now was sent after this: the connection's start, or its last reply. */
+  /** The connection's start, or its last reply. */
   private long quietSinceNs;
 
-  /** That time when the bytes in the decoder arrived. */
-  private long readAfterNs;
-
-  /** That time for each request in the backlog. */
-  private final Queue<Long> sentAfterNs = new ArrayDeque<>();
-
-  Exchange(Map<String, Route> routes, Gate gate, Calls calls, Lobby lobby, long connectedAfterNs) {
+  Exchange(Map<String, Route> routes, Gate gate, Calls calls, Lobby lobby) {
     this.lobby = lobby;
-    this.connectedAfterNs = connectedAfterNs;
-    this.quietSinceNs = connectedAfterNs;
+    this.quietSinceNs = System.nanoTime();
     this.routes = routes;
     this.gate = gate.visitor();
     this.calls = calls;
@@ -182,12 +164,6 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     if (!context.channel().isActive()) {
       ReferenceCountUtil.release(message);
       return;
-    }
-    if (!resuming) {
-      readAfterNs = quietSinceNs;
-    }
-    if (message instanceof HttpRequest) {
-      sentAfterNs.add(readAfterNs);
     }
     backlog.add((HttpObject) message);
     advance(context);
@@ -269,9 +245,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     }
     advancing = false;
     if (backlog.isEmpty() && context.channel().isActive() && decoder.canResume()) {
-      resuming = true;
       decoder.resume(context.pipeline());
-      resuming = false;
       weigh();
     }
     if (!inputEnded) {
@@ -341,7 +315,6 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
     HttpHeaders headers = head.headers();
-    long afterNs = sentAfterNs.remove();
     headOnly = head.method().equals(HttpMethod.HEAD);
     boolean waiting = HttpUtil.is100ContinueExpected(head);
     replyFormat = Format.named(headers.get(HttpHeaderNames.ACCEPT));
@@ -372,8 +345,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
             client,
             calls.bodyBudget,
             // Whoever has no token gets no share of the memory.
-            client == null ? 0 : calls.config.maxBodyBytes(),
-            new Arrival(connectedAfterNs, afterNs));
+            client == null ? 0 : calls.config.maxBodyBytes());
     call.checkSize(HttpUtil.getContentLength(head, 0L));
     receiving = call;
     if (waiting) {
@@ -642,11 +614,6 @@ final class Exchange extends ChannelInboundHandlerAdapter {
           response,
           () -> {
             stopWatching();
-            if (call.route.kind() == Route.Kind.WRITE
-                && response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
-                && System.nanoTime() - connectedAfterNs > OLD_NS) {
-              keepAlive = false;
-            }
             send(context, response, null);
           },
           () -> {});

@@ -35,10 +35,9 @@ final class Request {
   private final Route route;
   private final @Nullable Client client;
   private final long startNs;
-  private final Arrival arrival;
   private final Duration timeout;
 
-  Request(Route route, Map<?, ?> given, @Nullable Client client, long startNs, Arrival arrival) {
+  Request(Route route, Map<?, ?> given, @Nullable Client client, long startNs) {
     given.forEach((key, value) -> {
       String name = name(key);
       if (!route.fields().contains(name)) {
@@ -55,7 +54,6 @@ final class Request {
     this.route = route;
     this.client = client;
     this.startNs = startNs;
-    this.arrival = arrival;
     this.timeout =
         Duration.ofMillis(number("timeoutMs", 0, MAX_TIMEOUT_MS, Basis.DEFAULT_TIMEOUT.toMillis()));
     flag("longsAsStrings");
@@ -80,7 +78,7 @@ final class Request {
       inputs.remove("$");
     }
     return index < inputs.size() && inputs.get(index).startsWith("$")
-        ? new Request(route, given, client, startNs, arrival)
+        ? new Request(route, given, client, startNs)
         : null;
   }
 
@@ -107,17 +105,6 @@ final class Request {
 
   Duration timeout() {
     return timeout;
-  }
-
-  /**
-   * Returns how long ago its client may have sent it, since it may have been held up on its way.
-   */
-  Duration age() {
-    return Duration.ofNanos(System.nanoTime() - arrival.sentAfterNs());
-  }
-
-  Duration connectionAge() {
-    return Duration.ofNanos(System.nanoTime() - arrival.connectedAfterNs());
   }
 
   Duration timeLeft() {

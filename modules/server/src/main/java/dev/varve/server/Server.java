@@ -95,7 +95,6 @@ public final class Server implements AutoCloseable {
   private final Channel listener;
   private final Exchange.Stop firstStop;
   private final Startup startup;
-  private final Wakefulness awake = new Wakefulness(System::nanoTime);
 
   /**
    * Starts listening. A peer's calls wait until it is given a connection.
@@ -191,8 +190,6 @@ public final class Server implements AutoCloseable {
           bound.cause());
     }
     this.listener = bound.channel();
-    long paceNs = Wakefulness.PACE.toNanos();
-    listener.eventLoop().scheduleWithFixedDelay(awake::tick, 0, paceNs, TimeUnit.NANOSECONDS);
   }
 
   /** Starts answering the database's calls. The connection stays the caller's to close. */
@@ -264,7 +261,7 @@ public final class Server implements AutoCloseable {
     connections.add(channel);
     Lobby lobby = Objects.requireNonNull(lobbies.get(channel.eventLoop()));
     channel.pipeline().addLast(new WriteRetry(calls.config.stall()));
-    Exchange exchange = new Exchange(routes, gate, calls, lobby, awake.connectedAfterNs());
+    Exchange exchange = new Exchange(routes, gate, calls, lobby);
     if (ssl != null && loopback) {
       channel
           .pipeline()

@@ -16,19 +16,17 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A request that is held up before it reaches its peer is no newer than its connection. */
+/** A request that is held up before it reaches its peer is judged by its attempt alone. */
 class LateRequestTest {
   private static final String SWAP =
       "{'key': 'k', 'data': [['db/cas', ':x/y', 'db/doc', 'a', 'b']]}";
   private static final String ANEW = SWAP.replace("{'key'", "{'attempt': 1, 'key'");
-  private static final long MS = 1_000_000;
 
   @Test
-  void oneWhoseKeyWasRefusedMeanwhileSavesNothingUntilItIsSentAgain(@TempDir Path dir)
+  void oneWhoseKeyWasRefusedMeanwhileSavesNothingUntilItIsSentAnew(@TempDir Path dir)
       throws IOException {
     try (Connection varve = Embedded.open(dir.resolve("db"));
         TestServer http = new TestServer(dir, varve, ServerConfig.defaults());
@@ -37,7 +35,6 @@ class LateRequestTest {
       assertThat(http.post("transact", SWAP).outcome()).isEqualTo("409 conflict");
       long t = varve.transact("[[:db/add :x/y :db/doc \"a\"]]").t();
 
-      assertThat(send(held, http, ANEW)).contains(" 503 ", "may have begun before");
       assertThat(send(held, http, SWAP)).contains(" 409 ", "\"cas\"");
       assertThat(varve.db().t()).isEqualTo(t);
       assertThat(send(held, http, ANEW)).contains(" 200 ");
@@ -75,25 +72,10 @@ class LateRequestTest {
               });
       try (TestServer http = new TestServer(dir, slow, ServerConfig.defaults())) {
         http.token = http.addToken("operator", Access.ADMIN);
-        assertThat(http.post("transact", ANEW).text()).contains("may have begun before");
+        assertThat(http.post("transact", SWAP).outcome()).isEqualTo("409 conflict");
         assertThat(varve.db().pull("[:db/doc]", ":x/y")).containsValue("a");
       }
     }
-  }
-
-  @Test
-  void aConnectionThatIsAcceptedAfterAPauseIsAsOldAsThePause() {
-    AtomicLong now = new AtomicLong();
-    Wakefulness awake = new Wakefulness(now::get);
-    now.set(50 * MS);
-    assertThat(awake.connectedAfterNs()).isEqualTo(50 * MS);
-
-    now.set(9000 * MS);
-    assertThat(awake.connectedAfterNs()).isEqualTo(50 * MS);
-    now.set(9200 * MS);
-    assertThat(awake.connectedAfterNs()).isEqualTo(50 * MS);
-    now.set(9400 * MS);
-    assertThat(awake.connectedAfterNs()).isEqualTo(9400 * MS);
   }
 
   /** Forbids every write without an admin's token, and says so only once something has happened. */

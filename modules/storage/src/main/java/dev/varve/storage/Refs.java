@@ -7,6 +7,12 @@ public interface Refs extends RefReader {
   /** The start of the names of the only refs that transactors may read and set. */
   String WRITERS = "varve/writer/";
 
+  /**
+   * Setting this has each log member begin a new journal file. Values that refs no longer hold then
+   * go with the older files, once the transactions in those have been sealed.
+   */
+  String PURGE = WRITERS + "purge";
+
   /** Returns the newest committed value. */
   CompletableFuture<Ref> read(String name);
 

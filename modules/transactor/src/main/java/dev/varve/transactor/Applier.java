@@ -72,7 +72,7 @@ final class Applier implements AutoCloseable {
   private final TxRules rules;
   private final Committer committer;
   private final Retries retries;
-  private final Tickets tickets;
+  private final RefusalGuard guard;
   private final RevokedTokens tokens;
   private final TransactorConfig config;
   private final Consumer<Throwable> fail;
@@ -99,7 +99,7 @@ final class Applier implements AutoCloseable {
       TxRules rules,
       Committer committer,
       Retries retries,
-      Tickets tickets,
+      RefusalGuard guard,
       RevokedTokens tokens,
       TransactorConfig config,
       Consumer<Throwable> fail) {
@@ -109,7 +109,7 @@ final class Applier implements AutoCloseable {
     this.rules = rules;
     this.committer = committer;
     this.retries = retries;
-    this.tickets = tickets;
+    this.guard = guard;
     this.tokens = tokens;
     this.config = config;
     this.fail = fail;
@@ -135,8 +135,8 @@ final class Applier implements AutoCloseable {
     return recent;
   }
 
-  Tickets tickets() {
-    return tickets;
+  RefusalGuard guard() {
+    return guard;
   }
 
   void offer(Work work) {
@@ -417,7 +417,7 @@ final class Applier implements AutoCloseable {
    * otherwise hand its successor verdicts on a state that had passed.
    */
   private CompletableFuture<Unit> binding(Attempt attempt, VarveException refusal) {
-    return TxRules.isVerdict(refusal) ? tickets.binding(attempt) : Unit.done();
+    return TxRules.isVerdict(refusal) ? guard.binding(attempt) : Unit.done();
   }
 
   /** A refusal that could not be stored is no answer, so its sender is left to ask again. */
@@ -449,22 +449,14 @@ final class Applier implements AutoCloseable {
     try {
       outcome = applyRules(db, attempt, after);
     } catch (VarveException e) {
-      if (TxRules.isVerdict(e)) {
-        requireAccess(attempt);
-        tickets.repeatRefusal(attempt);
+      if (!TxRules.isVerdict(e)) {
+        throw e;
       }
-      if (e.code() == ErrorCode.FORBIDDEN && attempt.origin.by() != Long.MAX_VALUE) {
-        // An HTTP peer of release 0.3.0 answers this with an admin's call that passes for new.
-        tickets.requireNoRefusalSince(attempt);
-      }
-      if (TxRules.isVerdict(e)) {
-        tickets.refused(attempt, e);
-      }
-      throw e;
+      requireAccess(attempt);
+      throw guard.refuse(attempt, e);
     }
     requireAccess(attempt);
-    tickets.repeatRefusal(attempt);
-    tickets.requireNoRefusalSince(attempt);
+    guard.requireSentAnew(attempt);
     requireRoom(outcome.frame(), after);
     return outcome;
   }

@@ -33,7 +33,7 @@ final class Attempt implements Applier.Work {
 
   final EncodedRequest request;
   final Author author;
-  final Tickets.Origin origin;
+  final Origin origin;
   final CompletableFuture<TxResult> reply = new CompletableFuture<>();
 
   /** Follows {@link #reply} once the attempt holds nothing, so that its key is free again. */
@@ -76,8 +76,11 @@ final class Attempt implements Applier.Work {
   /** Whether the serial stage waits for its predicates, however slow. They have then been tried. */
   boolean isWaitedFor = true;
 
-  /** The moment by which its refusal, if any, was recorded. */
-  long refusedMoment = Long.MIN_VALUE;
+  /** Whether its key has been refused, if that was looked up. */
+  RefusalGuard.@Nullable Past past;
+
+  /** The last of the {@link Refusals} that must be stored before it is answered. */
+  long refusalNumber;
 
   /** When it was first worked on, was ready for the serial stage, and left that stage. */
   OptionalLong startedNs = OptionalLong.empty();
@@ -91,7 +94,7 @@ final class Attempt implements Applier.Work {
   /** Set if the request's body was let go. */
   private final OptionalLong keptDigest;
 
-  Attempt(long number, EncodedRequest request, Author author, Tickets.Origin origin) {
+  Attempt(long number, EncodedRequest request, Author author, Origin origin) {
     this.origin = origin;
     this.number = number;
     this.request = request;
@@ -104,7 +107,7 @@ final class Attempt implements Applier.Work {
     this.number = number;
     this.request = new EncodedRequest(request.key(), new byte[0]);
     this.author = new Author("", false);
-    this.origin = Tickets.Origin.UNKNOWN;
+    this.origin = new Origin.Numbered(0);
     this.refusal = refusal;
     this.keptDigest = OptionalLong.of(request.digest());
   }

@@ -106,7 +106,7 @@ final class Load {
   final long session;
   private final Host host;
   private final Author author;
-  private final Tickets.Origin origin;
+  private final Origin origin;
   private final Preparation preparation;
   private final Applier applier;
   private final Retries retries;
@@ -134,7 +134,7 @@ final class Load {
     this.host = host;
     this.session = session;
     this.author = author;
-    this.origin = applier.tickets().session();
+    this.origin = applier.guard().tickets.session();
     this.preparation = preparation;
     this.applier = applier;
     this.retries = retries;

@@ -1,255 +1,285 @@
 package dev.varve.transactor;
 
+import dev.varve.index.refusal.HashSegment.Row;
+import dev.varve.index.refusal.RefusalRefs;
+import dev.varve.index.refusal.RefusalRefs.Batch;
+import dev.varve.index.refusal.RefusalRefs.Period;
+import dev.varve.index.refusal.RefusedKey;
+import dev.varve.index.refusal.RefusedKey.Name;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
-import dev.varve.storage.Refs;
-import java.util.ArrayDeque;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentStore;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * When the rules last refused each of the keys that they have refused lately. Thread-safe.
+ * Every key that has ever been refused, and for ten minutes what each request was told. One writer
+ * has it for one term. Thread-safe.
  *
- * <p>A refusal is stored before anyone hears of it, so every later writer knows of it. One ref has
- * the newest few, and a second takes them over in bulk. A writer begins by putting its epoch in the
- * first, after which its predecessor can store nothing more there.
- *
- * <p>This list is short, and a call that is older than it fails safe. {@link Verdicts} has what
- * must be kept for calls that cannot be dated.
- *
- * <p>A writer's moments go on from the last one stored. The time between two writers is thus lost,
- * which makes a refusal seem more recent than it was, and never older.
+ * <p>A refusal waits in a {@link RefusalQueue}, is stored in the {@link RefusalJournal} before
+ * anyone hears of it, and moves on to the {@link RefusalTables}. It reaches each before it leaves
+ * the last, so a lookup that goes in that order misses none.
  */
-final class Refusals {
-  /**
-   * The last refusal of a key, or of one request under a key.
-   *
-   * @param key the hash of that
-   * @param digest for a key, that of the refused request or {@link #SEVERAL}. For a request, the
-   *     highest attempt that was refused
-   */
-  record Entry(long key, long digest, long moment) {
-    boolean covers(long request) {
-      return digest == request || digest == SEVERAL;
-    }
-  }
+final class Refusals implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
-  private record Unconfirmed(Entry entry, boolean lasting) {}
-
-  private record Stored(int format, long epoch, long moment, long forgotten, List<Entry> entries) {}
-
-  private static final String NEWEST = Refs.WRITERS + "refusals";
-  private static final String OLDER = Refs.WRITERS + "older-refusals";
-  private static final Codec<Stored> CODEC = Codec.of(Stored.class);
-  static final long SEVERAL = 0;
-  private static final long NEVER = Long.MIN_VALUE;
-
-  /** A refusal takes two entries at most. */
-  private static final int MOST = 2 << 13;
-
-  private static final int MOST_NEWEST = 2 * 128;
-
-  private static final long KEEP_TIME_NS = 2_000_000_000;
-
-  final Verdicts verdicts;
   private final Host host;
+  private final RefusalConfig config;
+  private final RefusalQueue queue;
+  private final RefusalJournal journal;
+  private final RefusalTables tables;
+  private final RefusalCompactor compactor;
+  private final ReplyCipher cipher;
+  private final ReplyExpiry expiry;
 
-  /** Only one write is under way at a time, and it owns these. */
-  private final WritersRefs refs;
+  /** The levels that the tables may lack. */
+  private final Map<Name, Long> unflushed = new ConcurrentHashMap<>();
 
-  // Guarded by this.
-  private final LinkedHashMap<Long, Entry> entries = new LinkedHashMap<>();
-  private final List<Entry> newest = new ArrayList<>();
-  private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
-  private final Map<Long, Entry> lastUnconfirmed = new HashMap<>();
-  private long lastMoment;
-  private boolean changed;
-  private CompletableFuture<Unit> writing = Unit.done();
-  private @Nullable CompletableFuture<Unit> next;
+  private volatile @Nullable OldRefusals old;
+  private volatile boolean cannotFlush;
+  private volatile boolean closed;
 
-  private volatile long forgotten = NEVER;
-
-  private Refusals(Host host, WritersRefs refs, Verdicts verdicts) {
-    this.host = host;
-    this.refs = refs;
-    this.verdicts = verdicts;
-  }
+  // The task of the upkeep owns these.
+  private long sweptNs;
+  private String lastTrouble = "";
 
   /** Shuts earlier writers out, and reads what they refused. Blocks. */
-  static Refusals inherit(Host host, Refs storage, long epoch, Verdicts.Shelf shelf) {
-    WritersRefs refs = new WritersRefs(host, storage, epoch);
-    Stored first;
-    do {
-      first = read(refs, NEWEST);
-    } while (!refs.swap(
-        NEWEST,
-        CODEC.encode(new Stored(WritersRefs.FORMAT, epoch, first.moment, NEVER, first.entries))));
-    Refusals refusals = new Refusals(host, refs, Verdicts.inherit(refs, shelf));
-    refusals.start(first, read(refs, OLDER));
-    return refusals;
+  Refusals(
+      Host host,
+      WritersRefs refs,
+      SegmentStore store,
+      RefusalFilters filters,
+      RefusalConfig config) {
+    this.host = host;
+    this.config = config;
+    CompletableFuture<OldRefusals> earlier = host.spawn(() -> new OldRefusals(host, refs));
+    CompletableFuture<RefusalRefs.Head> head = host.spawn(() -> refs.takeOver(RefusalRefs.HEAD));
+    this.tables = new RefusalTables(host, refs, store, filters);
+    this.journal =
+        new RefusalJournal(
+            host, refs, config.pageBytes(), host.await(head), tables.listed().firstPage());
+    this.cipher = new ReplyCipher(host, store);
+    this.expiry = new ReplyExpiry(host);
+    this.compactor =
+        new RefusalCompactor(host, store, tables, filters, expiry, config.keysPerPart());
+    this.queue = new RefusalQueue(host, this::awaitJournal, this::append);
+    // The first sweep comes early, or a run of short terms would never have one.
+    this.sweptNs = host.nowNs() - config.sweepEvery().toNanos() * 9 / 10;
+    journal.batches().forEach(batch -> batch.keys().forEach(this::raise));
+    OldRefusals found = host.await(earlier);
+    found.keys.forEach(this::raise);
+    this.old = found.keys.isEmpty() ? null : found;
   }
 
-  private synchronized void start(Stored first, Stored older) {
-    lastMoment = first.moment;
-    // The second ref may be ahead, by refusals that nobody has heard of.
-    forgotten = Math.min(older.forgotten, lastMoment);
-    for (Entry entry : older.entries) {
-      keep(new Entry(entry.key, entry.digest, Math.min(entry.moment, lastMoment)));
-    }
-    first.entries.forEach(this::keep);
-    newest.addAll(first.entries);
-    lastMoment = Math.max(lastMoment, verdicts.lastMoment());
-  }
-
-  synchronized long lastMoment() {
-    return lastMoment;
-  }
-
-  /** Returns the moment up to which any key may have been refused. */
-  long forgotten() {
-    return forgotten;
-  }
-
-  synchronized @Nullable Entry of(long key) {
-    return lastUnconfirmed.getOrDefault(key, entries.get(key));
-  }
-
-  /** Takes whether the refusal must outlast this writer. Moments rise. */
-  synchronized void add(Entry entry, boolean lasting) {
-    unconfirmed.add(new Unconfirmed(entry, lasting));
-    lastUnconfirmed.put(entry.key, entry);
-    lastMoment = Math.max(lastMoment, entry.moment);
-  }
-
-  /** Stores the moment now and then while verdicts age, or a successor would count it all again. */
-  synchronized void keepTime(long moment) {
-    if (moment - lastMoment >= KEEP_TIME_NS && verdicts.holdsRoomAt(lastMoment)) {
-      lastMoment = moment;
-      changed = true;
-      stored();
-    }
-  }
-
-  /**
-   * Lets the refusals up to a moment be stored, since the log has the state that they rest on. A
-   * later one may rest on transactions that never commit, and must not bind a successor.
-   */
-  synchronized void confirm(long moment) {
-    verdicts.confirm(moment);
-    while (!unconfirmed.isEmpty() && unconfirmed.getFirst().entry.moment <= moment) {
-      Unconfirmed next = unconfirmed.removeFirst();
-      lastUnconfirmed.remove(next.entry.key, next.entry);
-      Entry kept = keep(next.entry);
-      if (next.lasting) {
-        // Past their bound they are all written from the entries.
-        if (newest.size() <= MOST_NEWEST) {
-          newest.add(kept);
+  /** Starts to flush, merge and erase, until it is closed. */
+  void startUpkeep() {
+    host.spawn(() -> {
+      while (!closed) {
+        boolean flushed = attempt(this::flush);
+        boolean swept = attempt(this::sweep);
+        boolean merged = attempt(compactor::step);
+        if (!flushed && !swept && !merged) {
+          host.await(host.delay(POLL));
         }
-        changed = true;
       }
-    }
+      return Unit.UNIT;
+    });
   }
 
-  private Entry keep(Entry entry) {
-    Entry before = entries.get(entry.key);
-    Entry kept = before == null || entry.moment > before.moment ? entry : before;
-    entries.putLast(kept.key, kept);
-    if (entries.size() > MOST) {
-      forgotten = Math.max(forgotten, entries.pollFirstEntry().getValue().moment);
-    }
-    return kept;
+  @Override
+  public void close() {
+    closed = true;
+    queue.close();
+  }
+
+  /** Tells, from memory and without blocking, that a key has never been refused. */
+  boolean rulesOut(Name name) {
+    return unflushedLevel(name) == RefusedKey.NEVER && !tables.mayHold(name.hash());
+  }
+
+  /** Returns the highest level at which a key was refused. Blocks unless {@link #rulesOut}. */
+  long level(Name name) {
+    return Math.max(unflushedLevel(name), tables.level(name));
+  }
+
+  /** Returns what a request under a key was told, unless that has been erased. Blocks. */
+  Optional<byte[]> reply(Name name, long request) {
+    List<Row> queued = queue.replies(name);
+    OldRefusals earlier = old;
+    Stream<Row> journaled =
+        journal.batches().stream()
+            .filter(batch -> batch.keys().stream().anyMatch(key -> key.name().equals(name)))
+            .flatMap(batch -> open(batch).stream());
+    return Stream.of(
+            earlier == null ? Stream.<Row>of() : earlier.replies.stream(),
+            journaled,
+            queued.stream())
+        .flatMap(rows -> rows)
+        .filter(row -> row.hash() == request)
+        .findFirst()
+        .or(() -> tables.replies(request, expiry).stream().findFirst())
+        .map(Row::value);
   }
 
   /**
-   * Completes once every lasting refusal that is confirmed is stored. Those who wait share a write.
+   * Notes a refusal at once, and returns the number to {@link #store} it by. Throws {@code
+   * OVERLOADED} if there is no room, and then it must not be given.
    */
-  synchronized CompletableFuture<Unit> stored() {
-    if (next != null) {
-      return next;
+  long add(RefusedKey key, @Nullable Row reply) {
+    if (queue.isFull() || isStuck()) {
+      throw new VarveException(
+          ErrorCode.OVERLOADED,
+          "this transaction would be refused, and the transactor cannot store any more refusals just now");
     }
-    if (!changed) {
-      return writing;
-    }
-    CompletableFuture<Unit> done = new CompletableFuture<>();
-    next = done;
-    writing
-        .exceptionally(_ -> Unit.UNIT)
-        .thenCompose(_ -> host.spawn(() -> write(done)))
-        .whenComplete((_, failure) -> {
-          if (failure == null) {
-            done.complete(Unit.UNIT);
-          } else {
-            failed(done, VarveException.from(failure));
-          }
-        });
-    return done;
+    raise(key);
+    return queue.add(key, reply);
   }
 
-  private void failed(CompletableFuture<Unit> done, VarveException cause) {
-    synchronized (this) {
-      changed = true;
-    }
-    done.completeExceptionally(
-        new VarveException(
-            ErrorCode.UNAVAILABLE, "a refusal could not be stored: " + cause.getMessage(), cause));
+  /** Returns the number of the last refusal that was added. */
+  long last() {
+    return queue.last();
   }
 
-  private Unit write(CompletableFuture<Unit> done) {
-    refs.rest();
-    List<Entry> few;
-    List<Entry> all;
-    long moment;
-    long horizon;
-    synchronized (this) {
-      writing = done;
-      next = null;
-      changed = false;
-      moment = lastMoment;
-      horizon = forgotten;
-      few = List.copyOf(newest);
-      all = few.size() > MOST_NEWEST ? List.copyOf(entries.values()) : List.of();
-      if (!all.isEmpty()) {
-        newest.clear();
-      }
-    }
-    if (all.isEmpty()) {
-      verdicts.store();
-    } else {
-      fold(few, all, moment, horizon);
-    }
-    replace(NEWEST, moment, NEVER, all.isEmpty() ? few : List.of());
-    return Unit.UNIT;
+  /** As {@link RefusalQueue#store}. */
+  CompletableFuture<Unit> store(long number) {
+    return queue.store(number);
   }
 
-  /** After a failure the list of the newest is too long again, so the next write starts over. */
-  private void fold(List<Entry> few, List<Entry> all, long moment, long horizon) {
+  private void raise(RefusedKey key) {
+    unflushed.merge(key.name(), key.level(), Math::max);
+  }
+
+  private long unflushedLevel(Name name) {
+    return Math.max(
+        unflushed.getOrDefault(name, RefusedKey.NEVER),
+        unflushed.getOrDefault(Name.unchecked(name.hash()), RefusedKey.NEVER));
+  }
+
+  private List<Row> open(Batch batch) {
+    return expiry.hasPassed(batch.period().untilMicros()) ? List.of() : cipher.open(batch);
+  }
+
+  /** A secret that its writer failed to store cannot be ruled out while a keeper is down. */
+  private List<Row> openToFlush(Batch batch) {
     try {
-      verdicts.store();
-      replace(OLDER, moment, horizon, all);
+      return open(batch);
     } catch (VarveException e) {
-      synchronized (this) {
-        newest.addAll(0, few);
+      if (journal.isFull()) {
+        cipher.giveUp(batch.period());
       }
       throw e;
     }
   }
 
-  private void replace(String name, long moment, long horizon, List<Entry> list) {
-    refs.replace(name, CODEC, new Stored(WritersRefs.FORMAT, refs.epoch, moment, horizon, list));
+  private boolean isStuck() {
+    return (cannotFlush || closed) && journal.isFull();
   }
 
-  private static Stored read(WritersRefs refs, String name) {
-    return Objects.requireNonNullElse(
-        refs.read(name, CODEC), new Stored(WritersRefs.FORMAT, 0, 0, NEVER, List.of()));
+  private void awaitJournal() {
+    journal.rest();
+    while (journal.isFull()) {
+      if (isStuck()) {
+        throw new VarveException(ErrorCode.UNAVAILABLE, "the keepers take no segments");
+      }
+      host.await(host.delay(POLL.dividedBy(10)));
+    }
+  }
+
+  private void append(List<RefusedKey> keys, List<Row> replies) {
+    journal.append(cipher.seal(keys, replies));
+  }
+
+  /** Runs one duty of the upkeep, and tells whether it did anything. An Error ends only that. */
+  private boolean attempt(BooleanSupplier duty) {
+    try {
+      return !closed && duty.getAsBoolean();
+    } catch (RuntimeException | Error thrown) {
+      VarveException e = VarveException.from(thrown);
+      if (!closed && e.code() != ErrorCode.FENCED && !e.code().label().equals(lastTrouble)) {
+        LOG.warn("{} cannot keep up its tables of refusals: {}", host.name(), e.getMessage());
+      }
+      lastTrouble = e.code().label();
+      host.await(host.delay(AFTER_FAILURE));
+      return false;
+    }
+  }
+
+  private boolean flush() {
+    RefusalJournal.Backlog backlog = journal.backlog();
+    OldRefusals earlier = old;
+    if (earlier == null && backlog.pages().size() < config.flushPages()) {
+      return false;
+    }
+    List<RefusedKey> keys = new ArrayList<>();
+    Map<Long, List<Row>> replies = new TreeMap<>();
+    if (earlier != null) {
+      keys.addAll(earlier.keys);
+      replies.put(cipher.untilMicros(), new ArrayList<>(earlier.replies));
+    }
+    boolean failed = true;
+    try {
+      for (RefusalRefs.Page page : backlog.pages()) {
+        for (Batch batch : page.batches()) {
+          keys.addAll(batch.keys());
+          replies
+              .computeIfAbsent(batch.period().untilMicros(), _ -> new ArrayList<>())
+              .addAll(openToFlush(batch));
+        }
+      }
+      replies.values().removeIf(List::isEmpty);
+      compactor.flush(keys, replies, backlog.nextPage());
+      failed = false;
+    } finally {
+      cannotFlush = failed;
+    }
+    journal.drop(backlog);
+    keys.forEach(key -> unflushed.remove(key.name(), key.level()));
+    if (earlier != null) {
+      earlier.erase();
+      old = null;
+    }
+    return true;
+  }
+
+  private boolean sweep() {
+    if (host.nowNs() - sweptNs < config.sweepEvery().toNanos()) {
+      return false;
+    }
+    sweptNs = host.nowNs();
+    compactor.sweep(this::secretsInUse);
+    return true;
+  }
+
+  /** Also forgets the others. */
+  private Set<SegmentId.Job> secretsInUse() {
+    Set<Period> periods = new HashSet<>();
+    Optional.ofNullable(cipher.current()).ifPresent(periods::add);
+    journal.batches().forEach(batch -> periods.add(batch.period()));
+    Set<Long> dates = new HashSet<>();
+    periods.forEach(period -> dates.add(period.untilMicros()));
+    tables.listed().replies().forEach(table -> dates.add(table.untilMicros()));
+    expiry.forgetAllBut(dates);
+    periods.removeIf(period -> expiry.hasPassed(period.untilMicros()));
+    cipher.forgetAllBut(periods);
+    return periods.stream().map(Period::secret).collect(Collectors.toSet());
   }
 }

@@ -6,7 +6,6 @@ import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Position;
 import dev.varve.model.TxRequest;
-import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
@@ -24,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -70,6 +70,7 @@ final class Term {
   private final TransactorConfig config;
   private final Committer committer;
   private final Applier applier;
+  private final RefusalGuard guard;
   private final Tickets tickets;
   private final Admission admission;
   private final Returns returns;
@@ -112,7 +113,8 @@ final class Term {
     this.config = config;
     this.committer = committer;
     this.applier = applier;
-    this.tickets = applier.tickets();
+    this.guard = applier.guard();
+    this.tickets = guard.tickets;
     this.returns = new Returns(host::nowNs);
     this.admission = new Admission(config, host.nowNs());
     Metrics metrics = host.metrics();
@@ -132,26 +134,34 @@ final class Term {
   }
 
   /**
-   * Takes an offer. One that began in its peer's own process is the attempt {@link
-   * Tickets.Origin#DIRECT}.
+   * Takes an offer.
    *
+   * @param number its sender's count of attempts, or null if it began in its peer's own process
    * @param cleared has to succeed before anything is done for it
    */
   CompletableFuture<TxProtocol.Answer> offer(
-      TxProtocol.Forwarded call, Author author, CompletableFuture<?> cleared) {
-    TxProtocol.Offer offer = call.relayed().offer();
-    if (tickets.isExpired(offer.ticket())) {
+      TxProtocol.Offer offer,
+      @Nullable Long number,
+      Author author,
+      @Nullable String tokenHash,
+      CompletableFuture<?> cleared) {
+    if (!tickets.isOwn(offer.ticket())) {
       returns.note(offer.submit().encoded().key(), returns.now(true));
       return CompletableFuture.completedFuture(new TxProtocol.Answer(tickets.issue(), null, null));
     }
-    Attempt attempt =
-        admit(
-            offer.submit().encoded(),
-            author,
-            tickets.origin(
-                offer.ticket(), offer.waitedNs(), call.relayed().attempt(), call.openNs()),
-            call.tokenHash(),
-            cleared);
+    boolean isKeyless = offer.waitedNs() == TxProtocol.Offer.ONLY_CALL;
+    long least = isKeyless ? 0 : TxProtocol.Relayed.INQUIRY;
+    if (number != null && (number < least || number > TxProtocol.Relayed.HIGHEST)) {
+      throw VarveException.invalid(
+          "the attempt of a transaction %s must be from %d to %d"
+              .formatted(
+                  isKeyless ? "without a key" : "with a key", least, TxProtocol.Relayed.HIGHEST));
+    }
+    Origin origin =
+        number == null || isKeyless
+            ? tickets.origin(offer.ticket(), offer.waitedNs())
+            : new Origin.Numbered(number);
+    Attempt attempt = admit(offer.submit().encoded(), author, origin, tokenHash, cleared);
     return attempt.released.handle((result, failure) ->
         failure == null
             ? new TxProtocol.Answer(tickets.issue(), result, null)
@@ -168,10 +178,6 @@ final class Term {
     throw failure;
   }
 
-  CompletableFuture<TxResult> transact(EncodedRequest request, Author author) {
-    return admit(request, author, Tickets.Origin.UNKNOWN, null, Unit.done()).released;
-  }
-
   CompletableFuture<TxProtocol.Ticket> ticket() {
     return sync().thenApply(_ -> tickets.issue());
   }
@@ -179,7 +185,7 @@ final class Term {
   private Attempt admit(
       EncodedRequest request,
       Author author,
-      Tickets.Origin origin,
+      Origin origin,
       @Nullable String tokenHash,
       CompletableFuture<?> cleared) {
     long arrivedNs = host.nowNs();
@@ -432,23 +438,35 @@ final class Term {
   /** A request that needs nothing from storage does not wait behind those that do. */
   private void plan(Attempt attempt) {
     attempt.startedNs = OptionalLong.of(host.nowNs());
-    VarveException told = attempt.refusal == null ? tickets.told(attempt) : null;
-    if (told != null && told.code() == ErrorCode.TOO_LARGE) {
-      // It would be told the same after its functions had run, and that may take too long.
-      attempt.refusal = told;
-    }
     List<String> named = new ArrayList<>(0);
     Consumer<TxRequest> decoded = request -> findKeys(request.data(), named);
-    if (preparation.planIfKnown(attempt, decoded)) {
+    boolean isKnown = guard.isKnown(attempt);
+    if (isKnown && preparation.planIfKnown(attempt, decoded)) {
       rehearse(attempt, named);
     } else {
       pass(
           fetching,
           attempt,
           () -> {
+            if (!isKnown && attempt.refusal == null) {
+              lookUpRefusals(attempt);
+            }
             preparation.fetch(List.of(attempt), decoded);
             rehearse(attempt, named);
           });
+    }
+  }
+
+  private void lookUpRefusals(Attempt attempt) {
+    try {
+      VarveException told =
+          guard.lookUp(attempt, Objects.requireNonNull(attempt.request.key())).told();
+      if (told != null && told.code() == ErrorCode.TOO_LARGE) {
+        // It would be told the same after its functions had run, and that may take too long.
+        attempt.refusal = told;
+      }
+    } catch (VarveException e) {
+      Preparation.failed(attempt, e);
     }
   }
 

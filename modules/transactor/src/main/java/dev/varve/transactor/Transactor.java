@@ -6,6 +6,7 @@ import dev.varve.db.TieredDb;
 import dev.varve.feed.FeedServer;
 import dev.varve.feed.FeedWriter;
 import dev.varve.feed.Follower;
+import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
@@ -22,6 +23,7 @@ import dev.varve.storage.LogStore;
 import dev.varve.storage.LogWriter;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
+import dev.varve.storage.SegmentStore;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.access.RevokedTokens;
 import dev.varve.storage.tail.TailClient;
@@ -67,7 +69,7 @@ public final class Transactor implements AutoCloseable {
   private static final Duration KEEP_IN_TOUCH_EVERY = Duration.ofSeconds(2);
 
   /** How often a standby reads what the writer has refused. */
-  private static final Duration READ_VERDICTS_EVERY = Duration.ofSeconds(10);
+  private static final Duration READ_REFUSALS_EVERY = Duration.ofSeconds(2);
 
   /** How long a closing writer waits for the requests that it has taken. */
   private static final Duration DRAIN_LIMIT = Duration.ofSeconds(2);
@@ -83,7 +85,8 @@ public final class Transactor implements AutoCloseable {
   private final Retries retries;
   private final Lookout lookout;
   private final PresentStore files;
-  private final Verdicts.Shelf verdicts = new Verdicts.Shelf();
+  private final SegmentStore segments;
+  private final RefusalFilters refusalFilters;
   private final List<String> extensions = new TxRules().extensions();
   private final CompletableFuture<Unit> closing = new CompletableFuture<>();
   private final CompletableFuture<Unit> closed = new CompletableFuture<>();
@@ -106,11 +109,14 @@ public final class Transactor implements AutoCloseable {
       Cluster cluster,
       LogStore log,
       Refs refs,
+      SegmentStore segments,
       StoredDatabase stored,
       RevokedTokens tokens,
       TransactorConfig config) {
     this.tokens = tokens;
     this.refs = refs;
+    this.segments = segments;
+    this.refusalFilters = new RefusalFilters(host, segments, config.refusals().filterBytes());
     this.host = host;
     this.cluster = cluster;
     this.log = log;
@@ -128,9 +134,10 @@ public final class Transactor implements AutoCloseable {
       Cluster cluster,
       LogStore log,
       Refs refs,
+      SegmentStore segments,
       StoredDatabase stored,
       TransactorConfig config) {
-    return start(host, cluster, log, refs, stored, RevokedTokens.NONE, config);
+    return start(host, cluster, log, refs, segments, stored, RevokedTokens.NONE, config);
   }
 
   /** Starts one that saves nothing for a revoked token. */
@@ -139,15 +146,17 @@ public final class Transactor implements AutoCloseable {
       Cluster cluster,
       LogStore log,
       Refs refs,
+      SegmentStore segments,
       StoredDatabase stored,
       RevokedTokens tokens,
       TransactorConfig config) {
-    Transactor transactor = new Transactor(host, cluster, log, refs, stored, tokens, config);
+    Transactor transactor =
+        new Transactor(host, cluster, log, refs, segments, stored, tokens, config);
     tokens.confirmAfter(transactor::settled);
     tokens.guard(() -> transactor.committed.get().t());
     transactor.serve();
     transactor.exportGauges();
-    host.spawn(transactor::followVerdicts);
+    host.spawn(transactor::followRefusals);
     transactor.keepInTouch();
     host.spawn(transactor::run).whenComplete((_, _) -> transactor.closed.complete(Unit.UNIT));
     return transactor;
@@ -167,18 +176,19 @@ public final class Transactor implements AutoCloseable {
 
   private void serve() {
     Network network = host.network();
-    network.serve(TxProtocol.OFFER, (caller, offer) -> offer(caller, direct(offer, null)));
+    network.serve(TxProtocol.OFFER, (caller, offer) -> offer(caller, offer, null, null, null));
     network.serve(
-        TxProtocol.RELAYED,
-        (caller, asked) -> offer(caller, new TxProtocol.Forwarded(asked, 0, null)));
-    network.serve(TxProtocol.FORWARDED, this::offer);
-    network.serve(
-        TxProtocol.TRANSACT,
-        (caller, submit) ->
-            writing(submit).transact(submit.encoded(), author(caller, submit.onBehalfOf())));
+        TxProtocol.FORWARDED,
+        (caller, call) ->
+            offer(
+                caller,
+                call.relayed().offer(),
+                call.relayed().attempt(),
+                call.relayed().adminToken(),
+                call.tokenHash()));
     network.serve(
         AdminProtocol.OFFER,
-        (caller, asked) -> offer(caller, direct(asked.offer(), asked.token())));
+        (caller, asked) -> offer(caller, asked.offer(), null, asked.token(), null));
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(TxProtocol.LOAD, (caller, load) -> writing().load(load, author(caller, null)));
     network.serve(SavedKeys.FIND, (_, keys) -> keys.findIn(newest(), host));
@@ -197,6 +207,10 @@ public final class Transactor implements AutoCloseable {
     metrics.gauge("active", "1 while this transactor writes", () -> active() ? 1 : 0);
     metrics.gauge(
         "transactor_warm", "1 once recent writes' entities are loaded", () -> isWarm() ? 1 : 0);
+    metrics.gauge(
+        "transactor_refusal_filter_bytes",
+        "Memory for the filters of refused keys",
+        refusalFilters::bytes);
     metrics.gauge("t", "The last committed transaction", () -> committed.get().t());
     metrics.gauge("indexed_t", "The last indexed transaction", () -> measure(LiveDb::indexedT));
     metrics.gauge("unindexed_facts", "Facts not yet indexed", () -> measure(LiveDb::noveltyDatoms));
@@ -243,22 +257,20 @@ public final class Transactor implements AutoCloseable {
     return writing;
   }
 
-  private static TxProtocol.Forwarded direct(TxProtocol.Offer offer, @Nullable String adminToken) {
-    return new TxProtocol.Forwarded(
-        new TxProtocol.Relayed(offer, Tickets.Origin.DIRECT, adminToken), 0, null);
-  }
-
   /** The peer's word for a token is not taken, or any peer's credentials would be an admin's. */
   private CompletableFuture<TxProtocol.Answer> offer(
-      Network.Caller caller, TxProtocol.Forwarded call) {
-    TxProtocol.Submit submit = call.relayed().offer().submit();
-    String adminToken = call.relayed().adminToken();
+      Network.Caller caller,
+      TxProtocol.Offer offer,
+      @Nullable Long attempt,
+      @Nullable String adminToken,
+      @Nullable String tokenHash) {
+    TxProtocol.Submit submit = offer.submit();
     Author author = author(caller, submit.onBehalfOf());
     Term writing = writing(submit);
     CompletableFuture<Unit> informed =
-        call.tokenHash() == null || tokens.isRecent() ? Unit.done() : tokens.refresh();
+        tokenHash == null || tokens.isRecent() ? Unit.done() : tokens.refresh();
     if (adminToken == null) {
-      return writing.offer(call, author, informed);
+      return writing.offer(offer, attempt, author, tokenHash, informed);
     }
     CompletableFuture<?> cleared =
         new TailClient(host, cluster)
@@ -273,7 +285,12 @@ public final class Transactor implements AutoCloseable {
             .thenCompose(_ -> informed);
     // It takes its place among the arrivals now, since the next may name its key.
     CompletableFuture<TxProtocol.Answer> answer =
-        writing.offer(call, new Author(author.name(), true, author.isRevoked()), cleared);
+        writing.offer(
+            offer,
+            attempt,
+            new Author(author.name(), true, author.isRevoked()),
+            tokenHash,
+            cleared);
     return cleared.thenCompose(_ -> answer);
   }
 
@@ -368,13 +385,15 @@ public final class Transactor implements AutoCloseable {
         });
   }
 
-  /** This only shortens a takeover, which reads whatever is missing. */
-  private Unit followVerdicts() {
+  /** This only spares a new writer some fetches. */
+  private Unit followRefusals() {
     while (!closing.isDone()) {
-      host.await(atMost(READ_VERDICTS_EVERY, closing));
+      host.await(atMost(READ_REFUSALS_EVERY, closing));
       try {
         if (!holdsEpoch && !closing.isDone()) {
-          verdicts.refresh(host, refs);
+          refusalFilters.follow(
+              RefusalRefs.TABLES.decode(host.await(refs.peek(RefusalRefs.TABLES.name()))),
+              Integer.MAX_VALUE);
         }
       } catch (VarveException e) {
         LOG.debug("{} cannot read the refusals: {}", host.name(), e.getMessage());
@@ -436,8 +455,14 @@ public final class Transactor implements AutoCloseable {
       Consumer<Throwable> fail = failure -> ended.complete(VarveException.from(failure));
       feed.open(start, new FeedWriter(host.name(), writer.epoch()));
       try (Committer committer = new Committer(host, writer, start, feed, config, fail)) {
-        CompletableFuture<Refusals> refusals =
-            host.spawn(() -> Refusals.inherit(host, refs, writer.epoch(), verdicts));
+        CompletableFuture<Refusals> inherited =
+            host.spawn(() ->
+                new Refusals(
+                    host,
+                    new WritersRefs(host, refs, writer.epoch()),
+                    segments,
+                    refusalFilters,
+                    config.refusals()));
         // It may have been frozen while a certificate was revoked, and those go by the list it has.
         CompletableFuture<Unit> informed = tokens.isRecent() ? Unit.done() : tokens.refresh();
         catchUp(follower, live, start, ended);
@@ -445,13 +470,15 @@ public final class Transactor implements AutoCloseable {
           awaitUnlessClosing(informed);
         }
         progress.set(committer::committed);
-        Tickets tickets = new Tickets(writer.epoch(), host::nowNs, awaitUnlessClosing(refusals));
+        Refusals refusals = awaitUnlessClosing(inherited);
+        RefusalGuard guard = new RefusalGuard(new Tickets(writer.epoch(), host::nowNs), refusals);
         DatabaseInfo database = opened.root().database();
-        try (Applier applier =
+        try (refusals;
+            Applier applier =
                 new Applier(
-                    host, database, live, rules, committer, retries, tickets, tokens, config,
-                    fail);
+                    host, database, live, rules, committer, retries, guard, tokens, config, fail);
             SlowAnswers slow = new SlowAnswers(host, this::background, LOG::warn)) {
+          refusals.startUpkeep();
           return write(
               new Term(
                   host,
@@ -553,7 +580,6 @@ public final class Transactor implements AutoCloseable {
           return new VarveException(
               ErrorCode.INTERNAL, "one transaction has run for more than " + config.stallLimit());
         }
-        applier.tickets().keepTime();
         Optional<String> better = adopter.step().or(lookout::betterWriter);
         if (better.isPresent()) {
           host.await(atMost(DRAIN_LIMIT, CompletableFuture.anyOf(begun.drain(), ended)));

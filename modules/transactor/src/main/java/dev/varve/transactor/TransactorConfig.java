@@ -35,7 +35,8 @@ public record TransactorConfig(
     Duration rootEvery,
     Duration stallLimit,
     DbConfig db,
-    FeedConfig feed) {
+    FeedConfig feed,
+    RefusalConfig refusals) {
   /** Returns the defaults, with the bounds on memory fitted to the heap. */
   public static TransactorConfig defaults() {
     return forHeap(Runtime.getRuntime().maxMemory());
@@ -57,7 +58,8 @@ public record TransactorConfig(
         Duration.ofMillis(250),
         Duration.ofMinutes(2),
         DbConfig.defaults().withCacheBytes(heap / 16),
-        FeedConfig.defaults());
+        FeedConfig.defaults(),
+        RefusalConfig.forHeap(heap));
   }
 
   long noveltyLimit(Position at) {
@@ -78,7 +80,8 @@ public record TransactorConfig(
         rootEvery,
         stallLimit,
         db,
-        feed);
+        feed,
+        refusals);
   }
 
   /**
@@ -101,7 +104,8 @@ public record TransactorConfig(
         rootEvery,
         stallLimit,
         db,
-        feed);
+        feed,
+        refusals);
   }
 
   public TransactorConfig withParts(DbConfig newDb, FeedConfig newFeed) {
@@ -118,6 +122,25 @@ public record TransactorConfig(
         rootEvery,
         stallLimit,
         newDb,
-        newFeed);
+        newFeed,
+        refusals);
+  }
+
+  public TransactorConfig withRefusals(RefusalConfig newRefusals) {
+    return new TransactorConfig(
+        queuedBytes,
+        noveltyBytes,
+        importNoveltyBytes,
+        presentBytes,
+        saveAfter,
+        groupBytes,
+        appendsInFlight,
+        watermarkEvery,
+        acquireEvery,
+        rootEvery,
+        stallLimit,
+        db,
+        feed,
+        newRefusals);
   }
 }

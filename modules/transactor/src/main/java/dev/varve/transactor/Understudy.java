@@ -93,7 +93,7 @@ final class Understudy implements LiveDb {
             0,
             EncodedRequest.of(requestFor(frame, firstNew)),
             new Author("understudy", true),
-            Tickets.Origin.UNKNOWN);
+            new Origin.Numbered(0));
     Db db = live.latest();
     RecentChanges recent = new RecentChanges(0);
     Preparation preparation = new Preparation(host, () -> db, rules, () -> 0, recent);

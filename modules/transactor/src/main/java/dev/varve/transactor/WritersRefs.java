@@ -1,64 +1,56 @@
 package dev.varve.transactor;
 
+import dev.varve.index.refusal.RefusalRefs.Slot;
+import dev.varve.index.refusal.RefusalRefs.Start;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
-import dev.varve.model.codec.ByteReader;
-import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Host;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * One writer's use of the refs that hold refusals. Each value starts with a format and an epoch,
- * and no writer replaces that of a later one. Its methods block, and one task at a time calls them.
+ * One writer's use of the refs that hold refusals. It never replaces a later writer's value. Each
+ * ref is for one task at a time, and the methods that return no future block.
  */
 final class WritersRefs {
-  private record Start(int format, long epoch) {}
-
-  static final int FORMAT = 1;
-  private static final Codec<Start> START = Codec.of(Start.class);
-
-  /** A flood of refusals writes 2 MB a second at most, so that it does not hold up commits. */
-  private static final long REST_NS_PER_BYTE = 500;
-
   final long epoch;
   private final Host host;
   private final Refs refs;
-  private final Map<String, Long> versions = new HashMap<>();
-  private long restedNs;
+  private final Map<String, Long> versions = new ConcurrentHashMap<>();
 
   WritersRefs(Host host, Refs refs, long epoch) {
     this.host = host;
     this.refs = refs;
     this.epoch = epoch;
-    this.restedNs = host.nowNs();
   }
 
-  static <T> @Nullable T decode(RefReader.Ref ref, Codec<T> codec) {
-    if (ref.version() == 0) {
-      return null;
-    }
-    int format = START.read(new ByteReader(ref.bytes())).format;
-    if (format != FORMAT) {
-      throw VarveException.invalid(
-          "the list of refusals has format " + format + ", which needs a later release");
-    }
-    return codec.decode(ref.bytes());
+  long recoveries() {
+    return refs.recoveries();
   }
 
-  <T> @Nullable T read(String name, Codec<T> codec) {
-    RefReader.Ref ref = host.await(refs.read(name));
-    T value = decode(ref, codec);
-    long writer = value == null ? 0 : START.read(new ByteReader(ref.bytes())).epoch;
-    if (writer > epoch) {
-      throw new VarveException(ErrorCode.FENCED, "epoch " + writer + " has begun");
+  CompletableFuture<RefReader.Ref> read(String name) {
+    return refs.read(name)
+        .thenApply(ref -> {
+          long writer = Start.of(ref).epoch();
+          if (writer > epoch) {
+            throw new VarveException(ErrorCode.FENCED, "epoch " + writer + " has begun");
+          }
+          versions.put(name, ref.version());
+          return ref;
+        });
+  }
+
+  /** Returns a ref's value, which no earlier writer can change from now on. */
+  <T> T takeOver(Slot<T> slot) {
+    while (true) {
+      T value = slot.decode(host.await(read(slot.name())));
+      if (swap(slot.name(), slot.encode(epoch, value))) {
+        return value;
+      }
     }
-    versions.put(name, ref.version());
-    return value;
   }
 
   /** Sets a ref, unless it has changed since this writer last read or set it. */
@@ -68,19 +60,19 @@ final class WritersRefs {
     if (swapped) {
       versions.put(name, version + 1);
     }
-    restedNs = Math.max(restedNs, host.nowNs()) + bytes.length * REST_NS_PER_BYTE;
     return swapped;
   }
 
-  <T> void replace(String name, Codec<T> codec, T value) {
-    byte[] bytes = codec.encode(value);
-    while (!swap(name, bytes)) {
-      read(name, codec);
-    }
+  /** Returns how many bytes that took. */
+  <T> int replace(Slot<T> slot, T value) {
+    byte[] bytes = slot.encode(epoch, value);
+    replace(slot.name(), bytes);
+    return bytes.length;
   }
 
-  /** Waits until it may write again. */
-  void rest() {
-    host.await(host.delay(Duration.ofNanos(Math.max(0, restedNs - host.nowNs()))));
+  void replace(String name, byte[] bytes) {
+    while (!swap(name, bytes)) {
+      host.await(read(name));
+    }
   }
 }

@@ -58,6 +58,9 @@ final class DistantLog implements LogStore {
   private final Host trueClock;
   private final MemoryLog log;
 
+  /** The last one that was won through this link. */
+  long epoch;
+
   DistantLog(Host host, Host trueClock, MemoryLog log) {
     this.host = host;
     this.trueClock = trueClock;
@@ -66,7 +69,11 @@ final class DistantLog implements LogStore {
 
   @Override
   public CompletableFuture<LogWriter> acquire(String writer, boolean force) {
-    return call(() -> log.acquire(writer, force)).thenApply(Writer::new);
+    return call(() -> log.acquire(writer, force))
+        .thenApply(won -> {
+          epoch = won.epoch();
+          return new Writer(won);
+        });
   }
 
   @Override

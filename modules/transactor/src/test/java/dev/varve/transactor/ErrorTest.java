@@ -51,6 +51,7 @@ class ErrorTest {
                 cluster,
                 faulty,
                 refs,
+                new MemorySegments(),
                 new StoredReader(host, log, refs, new MemorySegments(), RunConfig.defaults()),
                 TransactorConfig.defaults())) {
       while (!transactor.active()) {

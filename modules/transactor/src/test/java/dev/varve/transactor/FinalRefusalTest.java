@@ -1,11 +1,15 @@
 package dev.varve.transactor;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.varve.index.refusal.RefusalJobs;
+import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.storage.SegmentId;
 import dev.varve.tx.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once a key has been told of a conflict, no call that began before commits. */
 class FinalRefusalTest {
@@ -36,7 +39,7 @@ class FinalRefusalTest {
     assertThat(rig.outcome(rig.a.offer("k", SWAP, Duration.ZERO))).isEqualTo("cas");
   }
 
-  /** The refusal is then among the newest, among the older ones, and forgotten. */
+  /** The refusal is then in the head of the journal, in a page, and in a table. */
   @ParameterizedTest
   @ValueSource(ints = {0, 300, 9000})
   void aCallThatWaitsAcrossTwoFailoversSavesNothing(int laterRefusals) {
@@ -64,21 +67,11 @@ class FinalRefusalTest {
   }
 
   @Test
-  void aPeerThatShowsNoTicketCannotRepeatARefusedRequestButMayMendIt() {
-    rig.a.commit("undo", UNDO);
-    assertThat(rig.outcome(rig.a.send("k", SWAP))).isEqualTo("check");
-    rig.a.host.kill();
-    rig.failOver();
-    assertThat(rig.outcome(rig.b.send("k", SWAP))).isEqualTo("check");
-    assertThat(rig.outcome(rig.b.send("k", SWAP.replace("2]", "3]")))).isEqualTo("t=4");
-  }
-
-  @Test
   void theConflictOfARepeatedRequestIsAsFinalAsAnyOther() {
     rig.a.commit("undo", UNDO);
     long sentAnewNs = rig.peer.nowNs();
     rig.run(50);
-    assertThat(rig.outcome(rig.a.send("k", SWAP))).isEqualTo("check");
+    assertThat(rig.a.relay("k", SWAP, 0)).isEqualTo("cas");
 
     Duration heldUp = Duration.ofNanos(rig.peer.nowNs() - sentAnewNs);
     assertThat(rig.outcome(rig.a.offer("k", SWAP, heldUp))).isEqualTo("unavailable");
@@ -119,13 +112,13 @@ class FinalRefusalTest {
     rig.a.link.calls.hold();
     rig.a.send("lost", UNDO);
     rig.run(5);
-    rig.a.send("sound", sound);
+    rig.a.offer("sound", sound, Duration.ZERO);
     rig.run(5);
     rig.a.link.answers.release();
     assertThat(rig.outcome(confirmed)).isEqualTo("cas");
     rig.a.host.kill();
     rig.failOver();
-    assertThat(rig.outcome(rig.b.send("sound", sound))).isEqualTo("t=3");
+    assertThat(rig.b.relay("sound", sound, 0)).isEqualTo("t=3");
   }
 
   @ParameterizedTest
@@ -142,14 +135,14 @@ class FinalRefusalTest {
   @ParameterizedTest
   @ValueSource(strings = {SWAP, "[:db/add :made/later :db/doc \"a\"]"})
   void aCopyIsToldWhatTheFirstWasThoughTheRulesWouldNowSayOtherwise(String request) {
-    TxProtocol.Refusal first = told(rig.a.forward("copied", request, 0, Duration.ZERO));
+    TxProtocol.Refusal first = told(rig.a.forward("copied", request, 0));
     rig.a.commit("change", "{:claim/number \"C\" :claim/count 7} {:db/ident :made/later}");
     refuseOthers(9000);
     rig.run(11_000);
     refuseOthers(600);
     rig.a.host.kill();
     rig.failOver();
-    assertThat(told(rig.b.forward("copied", request, 0, Duration.ZERO))).isEqualTo(first);
+    assertThat(told(rig.b.forward("copied", request, 0))).isEqualTo(first);
   }
 
   @Test
@@ -162,26 +155,85 @@ class FinalRefusalTest {
   }
 
   @Test
-  void aFloodIsOverloadedBeforeAnyRefusalIsForgottenEarly() {
-    assertThat(rig.a.relay("held", SWAP, 0)).isEqualTo("cas");
+  void aFloodIsAnsweredInFullAndCostsNoCopyItsReply() {
     rig.a.commit("undo", UNDO);
-    assertThat(flood(rig.a, "first")).contains("cas", "overloaded");
+    assertThat(flood(rig.a, "first")).containsOnly("cas");
     rig.a.host.kill();
     rig.failOver();
-    assertThat(flood(rig.b, "second")).contains("overloaded");
-    rig.run(1000);
-    assertThat(rig.b.relay("held", SWAP, 0)).isIn("cas", "overloaded");
-    assertThat(rig.b.relay("fresh", UNDO, 0)).isEqualTo("t=4");
-
-    rig.run(TxProtocol.REFUSALS_KEPT.toMillis());
-    assertThat(flood(rig.b, "third")).contains("cas");
-    assertThat(rig.outcome(rig.b.forward("k", UNDO, 0, waited()))).isEqualTo("unavailable");
-    assertThat(rig.outcome(rig.b.forward("new", SWAP, 0, TxProtocol.REFUSALS_KEPT)))
-        .isEqualTo("t=5");
+    assertThat(flood(rig.b, "second")).containsOnly("cas");
+    assertThat(rig.b.relay("k", SWAP, 0)).isEqualTo("cas");
   }
 
   @Test
-  @ExpectedToFail("W18: a copy on a new connection commits once its refusal has been forgotten")
+  void aCallWithAnotherKeyOutlastsAnyNumberOfRefusals() {
+    for (int round = 0; round < 8; round++) {
+      refuse("round-" + round + "-", 9000);
+    }
+    assertThat(rig.outcome(rig.a.offer("k", UNDO, waited()))).isEqualTo("unavailable");
+    assertThat(rig.outcome(rig.a.offer("patient", UNDO, waited()))).isEqualTo("t=3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9000})
+  void valuesAreErasedAfterTenMinutesHoweverManyCopiesCome(int laterRefusals) {
+    String swap = "[:db/cas [:claim/number \"C\"] :claim/text \"Ada Lovelace\" \"\"]";
+    assertThat(rig.a.relay("name", swap, 0)).isEqualTo("cas");
+    assertThat(new String(rig.refs.read(RefusalRefs.HEAD.name()).join().bytes(), ISO_8859_1))
+        .doesNotContain("Lovelace");
+    refuseOthers(laterRefusals);
+    rig.a.commit("cause", "{:claim/number \"C\" :claim/text \"Ada Lovelace\"}");
+    rig.run(300_000);
+    rig.a.host.kill();
+    rig.failOver();
+    rig.run(290_000);
+    assertThat(rig.b.relay("name", swap, 0)).isEqualTo("cas");
+    List<SegmentId.Job> holders = temporaryJobs();
+
+    rig.run(60_000);
+    // What is left is the secret of the copy's own period, under which it stored no reply.
+    assertThat(temporaryJobs()).hasSize(1).hasSizeLessThan(holders.size());
+    assertThat(rig.b.relay("name", swap, 0)).isEqualTo("refused-before");
+    rig.run(660_000);
+    assertThat(temporaryJobs()).isEmpty();
+  }
+
+  @Test
+  void aKeyThatWasNeverRefusedCostsNoFetchEvenAfterAFailover() {
+    refuseOthers(30_000);
+    rig.run(5000);
+    rig.a.host.kill();
+    rig.failOver();
+    for (int i = 0; i < 500; i++) {
+      assertThat(rig.b.relay("fresh-" + i, UNDO, 0)).startsWith("t=");
+    }
+    assertThat(rig.b.figure("transactor_refusal_fetches")).isZero();
+    assertThat(rig.b.relay("k", UNDO, 0)).isEqualTo("refused-before");
+    assertThat(rig.b.figure("transactor_refusal_fetches")).isOne();
+  }
+
+  @Test
+  void anInquiryGivesTheHighestRefusedAttemptAndChangesNothing() {
+    assertThat(rig.a.relay("k", SWAP, 5)).isEqualTo("cas");
+    assertThat(told(rig.a.forward("k", SWAP, -1)).conflict().actual()).isEqualTo(5L);
+    assertThat(told(rig.a.forward("new", UNDO, -1)).conflict().actual()).isEqualTo(-1L);
+    assertThat(rig.a.relay("new", UNDO, -2)).isEqualTo("invalid");
+    assertThat(rig.a.relay("new", UNDO, Long.MAX_VALUE)).isEqualTo("invalid");
+    assertThat(rig.a.relay("new", UNDO, 0)).isEqualTo("t=3");
+    assertThat(rig.a.relay("new", UNDO, -1)).isEqualTo("t=3");
+  }
+
+  @Test
+  void aCopyOfAForbiddenRequestSavesNothingOnceItWouldBeAllowed() {
+    String index = "[:db/add :claim/count :db/index true]";
+    assertThat(rig.a.relay("index", index + UNDO, 0)).isEqualTo("forbidden");
+    assertThat(rig.outcome(rig.a.offer(rig.admin, "own", index, Duration.ZERO))).isEqualTo("t=3");
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(rig.b.relay("index", index + UNDO, 0)).isEqualTo("forbidden");
+    assertThat(rig.b.relay("index", index + UNDO, 1)).isEqualTo("t=4");
+  }
+
+  @Test
   void aCopyOnANewConnectionSavesNothingHoweverLongItWasHeldUp() {
     assertThat(rig.a.relay("held", SWAP, 0)).isEqualTo("cas");
     rig.a.commit("undo", UNDO);
@@ -193,20 +245,6 @@ class FinalRefusalTest {
     }
     rig.a.relay("held", SWAP, 0);
     assertThat(rig.logged(BuiltIns.TX_KEY)).doesNotContain("held");
-  }
-
-  @Test
-  void aFloodThatIsOverTakesNoRoomFromASuccessor() {
-    assertThat(flood(rig.a, "first")).contains("overloaded");
-    rig.run(TxProtocol.REFUSALS_KEPT.toMillis() + 5000);
-    rig.a.host.kill();
-    rig.failOver();
-    assertThat(
-            IntStream.range(0, 3000)
-                .mapToObj(i -> rig.b.offer("later-" + i, SWAP, Duration.ZERO))
-                .toList())
-        .extracting(rig::outcome)
-        .containsOnly("cas");
   }
 
   /** The first is handed back for its ticket's age, or for its key's refusal. */
@@ -228,15 +266,25 @@ class FinalRefusalTest {
         .containsExactlyElementsOf(IntStream.range(3, 24).mapToObj(t -> "t=" + t).toList());
   }
 
+  private List<SegmentId.Job> temporaryJobs() {
+    return rig.segments.jobs().join().stream()
+        .filter(job -> job.holdsRefusals() && !RefusalJobs.isKeyTable(job))
+        .toList();
+  }
+
   private void refuseOthers(int count) {
+    refuse("other-", count);
+  }
+
+  private void refuse(String prefix, int count) {
     assertThat(
             IntStream.range(0, count)
-                .mapToObj(i -> rig.a.offer("other-" + i, SWAP, Duration.ZERO))
+                .mapToObj(i -> rig.a.offer(prefix + i, SWAP, Duration.ZERO))
                 .toList())
         .allSatisfy(reply -> assertThat(rig.outcome(reply)).isEqualTo("cas"));
   }
 
-  /** Sends more refusals than there is room for, each with a value that does not compress. */
+  /** Sends more refusals than refs have room for, each with a value that does not compress. */
   private Set<String> flood(Rig.Node writer, String name) {
     Random random = new Random(name.hashCode());
     Set<String> outcomes = new HashSet<>();

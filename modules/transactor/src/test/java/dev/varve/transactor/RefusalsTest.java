@@ -2,63 +2,194 @@ package dev.varve.transactor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.index.refusal.HashSegment.Row;
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.refusal.RefusalJobs;
+import dev.varve.index.refusal.RefusalRefs;
+import dev.varve.index.refusal.RefusedKey;
+import dev.varve.index.refusal.RefusedKey.Name;
 import dev.varve.memstore.MemoryRefs;
+import dev.varve.memstore.MemorySegments;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
+import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
+import dev.varve.storage.SegmentStore;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.params.IntRangeSource;
 
+/** The store of refusals alone, with tiny pages, over storage whose calls are slow and fail. */
 class RefusalsTest {
-  private static final int BURST = 300;
+  private static final RefusalConfig TINY =
+      new RefusalConfig(4000, 300, 2, 64, Duration.ofSeconds(1));
 
-  private final Host host = new SimWorld(1).host("transactor", Role.TRANSACTOR);
-  private final MemoryRefs stored = new MemoryRefs();
-  private int writesLeft = Integer.MAX_VALUE;
+  private final SimWorld world = new SimWorld(1);
+  private final Host host = world.host("transactor", Role.TRANSACTOR);
+  private final Random random = new Random(1);
+  private final MemoryRefs refs = new MemoryRefs();
+  private final MemorySegments segments = new MemorySegments();
+  private final RefusalFilters filters = new RefusalFilters(host, segments, TINY.filterBytes());
 
-  private final Refs dying =
-      new Refs() {
-        @Override
-        public CompletableFuture<Ref> peek(String name) {
-          return stored.peek(name);
-        }
+  /** The highest level of each key whose refusal a caller may have heard. */
+  private final Map<Name, Long> given = new HashMap<>();
 
-        @Override
-        public CompletableFuture<Ref> read(String name) {
-          return stored.read(name);
-        }
+  private double refFailures;
+  private double segmentFailures;
+  private long recoveries;
+  private long epoch;
 
-        @Override
-        public CompletableFuture<Boolean> compareAndSet(String name, long version, byte[] bytes) {
-          return writesLeft-- > 0
-              ? stored.compareAndSet(name, version, bytes)
-              : CompletableFuture.failedFuture(new VarveException(ErrorCode.UNAVAILABLE, "killed"));
-        }
-      };
-
+  /** Deposed writers do not know it, and go on. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 100})
-  void aSuccessorKnowsTheVerdictOfEachRefusalThatItKnowsOf(int writes) {
-    Refusals first = Refusals.inherit(host, dying, 1, new Verdicts.Shelf());
-    for (long key = 1; key <= BURST; key++) {
-      first.verdicts.offer(new Verdicts.Verdict(key, -key, 0, key, new byte[] {7}));
-      first.add(new Refusals.Entry(key, 1, key), true);
-    }
-    first.confirm(BURST);
-    writesLeft = writes;
-    boolean wasHeard = host.await(first.stored().handle((_, failure) -> failure == null));
-
-    Refusals next = Refusals.inherit(host, stored, 2, new Verdicts.Shelf());
-
-    for (long key = 1; key <= BURST; key++) {
-      if (wasHeard || next.of(key) != null) {
-        assertThat(next.of(key)).isNotNull();
-        assertThat(next.verdicts.refusal(-key)).containsExactly(7);
+  @IntRangeSource(from = 0, to = 40)
+  void noGivenRefusalIsLostWhateverFailsAndWhoeverStillWrites(int seed) {
+    random.setSeed(seed);
+    List<Refusals> writers = new ArrayList<>();
+    for (int term = 0; term < 6; term++) {
+      writers.add(takeOver());
+      assertKnowsAll(writers.getLast());
+      refFailures = random.nextInt(3) * 0.03;
+      segmentFailures = random.nextInt(3) * 0.03;
+      for (int left = random.nextInt(600); left > 0; left--) {
+        Refusals writer =
+            random.nextInt(5) > 0 ? writers.getLast() : writers.get(random.nextInt(writers.size()));
+        refuse(writer, "k" + random.nextInt(1500), random.nextInt(8));
+        world.runFor(Duration.ofMillis(random.nextInt(30)));
       }
+      refFailures = 0;
+      segmentFailures = 0;
     }
+    Refusals last = takeOver();
+    writers.forEach(Refusals::close);
+    world.runFor(Duration.ofSeconds(30));
+    assertKnowsAll(last);
+    assertThat(given).hasSizeGreaterThan(200);
+    assertThat(segments.jobs().join().stream().filter(RefusalJobs::isKeyTable))
+        .hasSizeBetween(1, 15)
+        .containsExactlyInAnyOrderElementsOf(
+            RefusalRefs.keyTables(host, refs).stream().map(KeyTable::job).toList());
+  }
+
+  @Test
+  void aSuccessorKnowsTheReplyToEachRefusalThatItKnowsOf() {
+    Refusals first = takeOver();
+    refFailures = 0.05;
+    refuseInTurn(first, 0, 1000);
+    refFailures = 0;
+    Refusals next = takeOver();
+    assertKnowsAll(next);
+    for (int i = 0; i < 1000; i++) {
+      Name name = Name.of("k" + i);
+      assertThat(next.reply(name, ~name.hash()).isPresent()).isEqualTo(next.level(name) == 1);
+    }
+  }
+
+  @Test
+  void filtersStayWithinTheirMemoryAndRefsWithinTheirs() {
+    Refusals writer = takeOver();
+    refuseInTurn(writer, 0, 20_000);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(given).hasSize(20_000);
+    assertKnowsAll(writer);
+    assertThat(writer.level(Name.of("never"))).isEqualTo(RefusedKey.NEVER);
+    assertThat(filters.bytes()).isBetween(1L, TINY.filterBytes() * 5 / 4);
+    assertThat(RefusalRefs.snapshot(host, refs).journal()).hasSizeLessThan(2000);
+  }
+
+  @Test
+  void withoutKeepersItGivesWhatItCanStoreAndThenRecovers() {
+    Refusals writer = takeOver();
+    segmentFailures = 1;
+    refuseInTurn(writer, 0, 3000);
+    assertThat(given).hasSizeBetween(100, 2000);
+    segmentFailures = 0;
+    world.runFor(Duration.ofSeconds(10));
+    refuse(writer, "later", 1);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(given).containsKey(Name.of("later"));
+    assertKnowsAll(takeOver());
+  }
+
+  @Test
+  void aRecoveryThatPutsTheListBackFindsTheTablesThatReplacedItsOwn() {
+    Refusals writer = takeOver();
+    refuseInTurn(writer, 0, 200);
+    RefReader.Ref early = refs.read(RefusalRefs.TABLES.name()).join();
+    refuseInTurn(writer, 200, 3000);
+    world.runFor(Duration.ofSeconds(30));
+    writer.close();
+    refs.putBack(RefusalRefs.TABLES.name(), early);
+    recoveries++;
+    assertKnowsAll(takeOver());
+  }
+
+  private Refusals takeOver() {
+    WritersRefs own = new WritersRefs(host, unreliable(Refs.class, refs), ++epoch);
+    Refusals refusals =
+        new Refusals(host, own, unreliable(SegmentStore.class, segments), filters, TINY);
+    refusals.startUpkeep();
+    return refusals;
+  }
+
+  private void refuseInTurn(Refusals writer, int from, int to) {
+    for (int i = from; i < to; i++) {
+      refuse(writer, "k" + i, 1);
+      world.runFor(Duration.ofMillis(5));
+    }
+  }
+
+  private void refuse(Refusals writer, String key, long level) {
+    Name name = Name.of(key);
+    try {
+      writer
+          .store(writer.add(new RefusedKey(name, level), new Row(~name.hash(), new byte[] {7})))
+          .thenRun(() -> given.merge(name, level, Math::max));
+    } catch (VarveException e) {
+      assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+  }
+
+  private void assertKnowsAll(Refusals writer) {
+    new HashMap<>(given)
+        .forEach((name, level) -> assertThat(writer.level(name)).isGreaterThanOrEqualTo(level));
+  }
+
+  /** A call that fails may have taken effect, or may yet. */
+  private <T> T unreliable(Class<T> type, T target) {
+    InvocationHandler handler =
+        (_, method, args) -> {
+          if (method.getName().equals("recoveries")) {
+            return recoveries;
+          }
+          boolean fails =
+              random.nextDouble() < (type == Refs.class ? refFailures : segmentFailures);
+          boolean arrives = !fails || (segmentFailures < 1 && random.nextBoolean());
+          Duration way = Duration.ofMillis(random.nextInt(fails ? 3000 : 6));
+          CompletableFuture<Object> call =
+              host.spawn(() -> {
+                host.await(host.delay(way));
+                Object reply =
+                    arrives ? host.await((CompletableFuture<?>) method.invoke(target, args)) : way;
+                host.await(host.delay(way));
+                return reply;
+              });
+          return fails
+              ? CompletableFuture.failedFuture(
+                  new VarveException(ErrorCode.UNAVAILABLE, "no reply"))
+              : call;
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 }

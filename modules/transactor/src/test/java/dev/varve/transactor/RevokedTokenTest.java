@@ -9,7 +9,6 @@ import dev.varve.runtime.Network;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.TxProtocol;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,7 @@ class RevokedTokenTest {
   @Test
   void aWriterWithAnOldListAsksBeforeItSaves() {
     rig.a.tokens.recent = false;
-    CompletableFuture<TxResult> write = rig.a.forward("late", OPEN, 0, Duration.ZERO);
+    CompletableFuture<TxResult> write = rig.a.forward("late", OPEN, 0);
     rig.run(500);
     assertThat(write).isNotDone();
     rig.a.tokens.revoked = true;
@@ -49,7 +48,7 @@ class RevokedTokenTest {
   void aWriterThatLearnsNothingByAskingHandsTheCallBack() {
     rig.a.tokens.recent = false;
     rig.a.tokens.refreshed.complete(Unit.UNIT);
-    assertThat(rig.world.await(rig.a.forward("late", OPEN, 0, Duration.ZERO))).isNull();
+    assertThat(rig.world.await(rig.a.forward("late", OPEN, 0))).isNull();
     assertThat(rig.logged(BuiltIns.TX_KEY)).doesNotContain("late");
   }
 
@@ -59,7 +58,7 @@ class RevokedTokenTest {
     Host app = rig.world.host(new Network.Caller("app", Role.PEER, -1, revoked::get), null);
     // The second waits behind the first, which has its key and waits to learn about its token.
     rig.a.tokens.recent = false;
-    rig.a.forward("late", OPEN, 0, Duration.ZERO);
+    rig.a.forward("late", OPEN, 0);
     rig.run(100);
     CompletableFuture<TxResult> write = rig.a.send(app, "late", OPEN, null);
     rig.run(100);

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -88,7 +89,7 @@ final class Rig {
       host = world.host(cluster.node(name));
       link = new DistantLog(host, peer, log);
       StoredReader stored = new StoredReader(host, log, refs, segments, RunConfig.defaults());
-      transactor = Transactor.start(host, cluster, link, refs, stored, tokens, config);
+      transactor = Transactor.start(host, cluster, link, refs, segments, stored, tokens, config);
     }
 
     CompletableFuture<TxResult> send(String key, String operations) {
@@ -98,7 +99,26 @@ final class Rig {
     CompletableFuture<TxResult> send(Host from, String key, String operations, String onBehalfOf) {
       TxRequest request = TxRequest.of(Edn.parseAll(operations)).withKey(key);
       TxProtocol.Submit submit = new TxProtocol.Submit(request, onBehalfOf);
-      return from.network().call(address, TxProtocol.TRANSACT, submit, Duration.ofSeconds(20));
+      return send(from, submit, new TxProtocol.Ticket(link.epoch, 0), attempts++);
+    }
+
+    private CompletableFuture<TxResult> send(
+        Host from, TxProtocol.Submit submit, TxProtocol.Ticket ticket, long attempt) {
+      var relayed = new TxProtocol.Relayed(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
+      var call = new TxProtocol.Forwarded(relayed, 0, null);
+      return from.network()
+          .call(address, TxProtocol.FORWARDED, call, Duration.ofSeconds(20))
+          .thenCompose(answer -> resultOf(answer, next -> send(from, submit, next, attempt)));
+    }
+
+    private static CompletableFuture<TxResult> resultOf(
+        TxProtocol.Answer answer, Function<TxProtocol.Ticket, CompletableFuture<TxResult>> again) {
+      if (answer.refusal() != null) {
+        throw answer.refusal().toException("");
+      }
+      return answer.result() == null
+          ? again.apply(answer.ticket())
+          : CompletableFuture.completedFuture(answer.result());
     }
 
     /** Makes a call that began so long ago, and sends it again while it is handed back. */
@@ -126,24 +146,15 @@ final class Rig {
       return sender
           .network()
           .call(address, TxProtocol.OFFER, offer, Duration.ofSeconds(20))
-          .thenCompose(answer -> {
-            if (answer.refusal() != null) {
-              throw answer.refusal().toException("");
-            }
-            return answer.result() == null
-                ? offer(sender, submit, answer.ticket(), startNs)
-                : CompletableFuture.completedFuture(answer.result());
-          });
+          .thenCompose(answer -> resultOf(answer, next -> offer(sender, submit, next, startNs)));
     }
 
     /** Passes on a request that has just come over HTTP, and returns its outcome. */
     String relay(String key, String operations, long attempt) {
-      return outcome(forward(key, operations, attempt, Duration.ZERO));
+      return outcome(forward(key, operations, attempt));
     }
 
-    /** Passes on a request that has just come over a connection of some age. */
-    CompletableFuture<TxResult> forward(
-        String key, String operations, long attempt, Duration connectionAge) {
+    CompletableFuture<TxResult> forward(String key, String operations, long attempt) {
       TxProtocol.Submit submit =
           new TxProtocol.Submit(TxRequest.of(Edn.parseAll(operations)).withKey(key), null);
       Duration limit = Duration.ofSeconds(20);
@@ -152,8 +163,7 @@ final class Rig {
           .thenCompose(ticket -> {
             TxProtocol.Relayed relayed =
                 new TxProtocol.Relayed(new TxProtocol.Offer(submit, ticket, 0), attempt, null);
-            TxProtocol.Forwarded call =
-                new TxProtocol.Forwarded(relayed, connectionAge.toNanos(), TOKEN);
+            TxProtocol.Forwarded call = new TxProtocol.Forwarded(relayed, 0, TOKEN);
             return peer.network().call(address, TxProtocol.FORWARDED, call, limit);
           })
           .thenApply(answer -> {
@@ -186,8 +196,9 @@ final class Rig {
   final SimHost peer;
   final Node a;
   final Node b;
-  private final MemoryRefs refs = new MemoryRefs();
-  private final MemorySegments segments = new MemorySegments();
+  final MemoryRefs refs = new MemoryRefs();
+  final MemorySegments segments = new MemorySegments();
+  private long attempts;
   final Cluster cluster = new Cluster(new UUID(0, 1), List.of(node("a"), node("b")));
   private final TransactorConfig config;
   final SimHost admin;

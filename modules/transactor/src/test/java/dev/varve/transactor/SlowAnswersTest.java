@@ -45,7 +45,7 @@ class SlowAnswersTest {
             1,
             new EncodedRequest(null, new byte[0]),
             new Author("p", false),
-            Tickets.Origin.UNKNOWN);
+            new Origin.Numbered(0));
     attempt.startedNs = OptionalLong.of(arrivedNs + MS);
     attempt.preparedNs = OptionalLong.of(arrivedNs + 3 * MS);
     attempt.judgedNs = OptionalLong.of(arrivedNs + 6 * MS);

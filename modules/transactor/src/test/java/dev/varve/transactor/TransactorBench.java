@@ -44,6 +44,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -151,11 +152,15 @@ class TransactorBench {
                 cluster,
                 log,
                 refs,
+                segments,
                 new StoredReader(host, log, refs, segments, RunConfig.forTransactor()),
                 TransactorConfig.defaults())) {
       while (!transactor.active()) {
         Thread.sleep(10);
       }
+      Duration limit = Duration.ofMinutes(1);
+      TxProtocol.Ticket ticket =
+          peer.network().call(ADDRESS, TxProtocol.TICKET, Unit.UNIT, limit).join();
       Semaphore room = new Semaphore(window);
       long[] waitsNs = new long[submits.size()];
       List<CompletableFuture<TxResult>> replies = new ArrayList<>();
@@ -173,7 +178,12 @@ class TransactorBench {
                 .getOrDefault(claim, Unit.done())
                 .thenCompose(_ ->
                     peer.network()
-                        .call(ADDRESS, TxProtocol.TRANSACT, submit, Duration.ofMinutes(1)))
+                        .call(
+                            ADDRESS,
+                            TxProtocol.OFFER,
+                            new TxProtocol.Offer(submit, ticket, 0),
+                            limit))
+                .thenApply(answer -> Objects.requireNonNull(answer.result(), () -> "" + answer))
                 .whenComplete((_, _) -> {
                   waitsNs[i] = System.nanoTime() - due;
                   room.release();

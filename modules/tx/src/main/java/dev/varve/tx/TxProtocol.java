@@ -60,6 +60,12 @@ public final class TxProtocol {
    * @param adminToken as in {@link AdminProtocol.Offer}
    */
   public record Relayed(Offer offer, long attempt, @Nullable String adminToken) {
+    /** The attempt that never commits, and whose conflict gives the highest that was refused. */
+    public static final long INQUIRY = -1;
+
+    /** One more than this is still exact in JSON. */
+    public static final long HIGHEST = (1L << 53) - 2;
+
     @Override
     public String toString() {
       return offer + " as attempt " + attempt;
@@ -69,7 +75,7 @@ public final class TxProtocol {
   /**
    * A relayed offer, with what else the writer must know to judge it.
    *
-   * @param openNs how long before its call may have begun its connection was opened
+   * @param openNs is not read. It keeps its place for peers that have not been upgraded
    * @param tokenHash that of the token which its client showed, in hex. If that has been revoked
    *     and the key is not saved, the offer is {@code UNAUTHORIZED}
    */
@@ -149,7 +155,7 @@ public final class TxProtocol {
     }
   }
 
-  /** The least time for which writers know what they told a request that they refused. */
+  /** How long writers know what they told a request that they refused. */
   public static final Duration REFUSALS_KEPT = Duration.ofMinutes(10);
 
   /** Is answered at once, by a writer or a standby. */
@@ -176,17 +182,9 @@ public final class TxProtocol {
   public static final Rpc<Forwarded, Answer> FORWARDED =
       Rpc.restricted("tx.forwardedOffer", Forwarded.class, Answer.class, Role.PEER);
 
-  /** As {@link #FORWARDED}, from a peer of the release before. */
-  public static final Rpc<Relayed, Answer> RELAYED =
-      Rpc.restricted("tx.relayedOffer", Relayed.class, Answer.class, Role.PEER);
-
   /** Returns a ticket, once the transactor has made sure that it still writes. */
   public static final Rpc<Unit, Ticket> TICKET =
       Rpc.restricted("tx.ticket", Unit.class, Ticket.class, Role.PEER);
-
-  /** As {@link #OFFER} with no ticket, which is how a peer of release 0.2 writes. */
-  public static final Rpc<Submit, TxResult> TRANSACT =
-      Rpc.restricted("tx.transact", Submit.class, TxResult.class, Role.PEER);
 
   /** Returns a committed position that covers everything acknowledged before the call. */
   public static final Rpc<Unit, Position> SYNC = Rpc.open("tx.sync", Unit.class, Position.class);

@@ -43,6 +43,7 @@ final class Nemesis {
           "relay.readBy",
           "relay.valuesBy",
           "tx.offer",
+          "tx.forwardedOffer",
           "tx.sync",
           "feed.poll");
 
@@ -151,7 +152,10 @@ final class Nemesis {
                   case 0 -> m -> m.from().equals(target);
                   case 1 -> m -> m.rpc().equals(rpc) && m.reply() == replies;
                   // The other peers can then settle these writes before they arrive.
-                  default -> m -> m.from().equals(peer) && m.rpc().equals("tx.offer");
+                  default ->
+                      m ->
+                          m.from().equals(peer)
+                              && List.of("tx.offer", "tx.forwardedOffer").contains(m.rpc());
                 });
         world.schedule(Chance.upTo(random, 50, 1000), trap::disarm);
         later(trap::close);

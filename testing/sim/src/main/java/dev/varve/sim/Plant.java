@@ -23,6 +23,8 @@ public enum Plant {
   NO_WATERMARK,
   /** The writer lets an attempt commit after its key has been told of a conflict. */
   FORGETTING_CONFLICTS,
+  /** The writer forgets a refusal once it has moved from refs to segments. */
+  IGNORING_STORED_REFUSALS,
   /** A keeper counts no missing copy, and waits for its next pass to repair one. */
   RECOVERED_TOO_SOON,
   /** A peer keeps a cached history current although its relay says that the key has changed. */
@@ -83,8 +85,14 @@ public enum Plant {
           List.of(
               new Patch(
                   "dev.varve.transactor.Applier",
-                  "Tickets.refused",
-                  (code, _) -> code.pop2().pop()));
+                  "RefusalGuard.refuse",
+                  (code, _) -> code.swap().pop().swap().pop()));
+      case IGNORING_STORED_REFUSALS ->
+          List.of(
+              new Patch(
+                  "dev.varve.transactor.Refusals",
+                  "RefusalTables.level",
+                  (code, _) -> code.pop2().loadConstant(-1L)));
       case RECOVERED_TOO_SOON ->
           List.of(
               new Patch(

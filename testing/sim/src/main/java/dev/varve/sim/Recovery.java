@@ -2,6 +2,9 @@ package dev.varve.sim;
 
 import dev.varve.api.Basis;
 import dev.varve.index.log.Stretch;
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.refusal.RefusalRefs;
+import dev.varve.index.refusal.RefusedKey;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
 import dev.varve.model.Instants;
@@ -98,6 +101,30 @@ final class Recovery {
     await("dead jobs to be deleted", () -> catalog().dead(world.await(segments.jobs())).isEmpty());
     readEverything();
     rig.model.judgeConflicts();
+    await("the stored refusals to be read", this::hasEveryRefusal);
+  }
+
+  /** Reads them as a backup would. Returns false if a merge got in the way. */
+  private boolean hasEveryRefusal() {
+    Map<RefusedKey.Name, Long> lacking = writers.refusedLevels();
+    try {
+      RefusalRefs.Snapshot stored = RefusalRefs.snapshot(rig.admin, rig.quorum.refs()::read);
+      KeyTable whole = KeyTable.plan(world.random(), 1, 1);
+      Stream.concat(
+              stored.journal().stream(),
+              whole.gather(0, stored.tables(), rig.admin, segments).stream())
+          .forEach(key ->
+              lacking.computeIfPresent(
+                  key.name(), (_, level) -> key.level() >= level ? null : level));
+    } catch (VarveException e) {
+      return false;
+    }
+    rig.referee.require(
+        Invariant.REFUSED_MEANS_NOT_SAVED,
+        lacking.isEmpty(),
+        "storage has lost the refusals %s",
+        lacking);
+    return true;
   }
 
   void readEverything() {

@@ -111,7 +111,19 @@ record Setup(
         Parts.with(
             peer, "feed", vary(random, feed(random), "maxNoveltyBytes", 120_000L, 192L << 20));
     List<String> peers = names("p", random.nextInt(2, 5));
-    return new Setup(cluster, peers, config, peer, random.nextInt(10) == 0);
+    boolean importing = random.nextInt(10) == 0;
+    config = vary(random, config, "transactor.refusals.filterBytes", 1L, 100L, 1L << 20);
+    config = vary(random, config, "transactor.refusals.pageBytes", 1, 1, 500, 16 << 10);
+    config = vary(random, config, "transactor.refusals.flushPages", 1, 1, 3);
+    config = vary(random, config, "transactor.refusals.keysPerPart", 8, 1 << 17);
+    config =
+        vary(
+            random,
+            config,
+            "transactor.refusals.sweepEvery",
+            Duration.ofMillis(500),
+            Duration.ofSeconds(20));
+    return new Setup(cluster, peers, config, peer, importing);
   }
 
   /** Also fixes every default that follows the size of the machine. */
@@ -130,6 +142,7 @@ record Setup(
         Parts.with(config, "transactor", TransactorConfig.defaults().withMemory(1 << 20, 16 << 20));
     config = Parts.with(config, "relay", RelayConfig.forHeap(128 << 20));
     config = Parts.with(config, "transactor.saveAfter", 10L);
+    config = Parts.with(config, "transactor.refusals.filterBytes", 1L << 20);
     return Parts.with(config, "transactorRuns", RunConfig.defaults().withPreloadedFilters());
   }
 

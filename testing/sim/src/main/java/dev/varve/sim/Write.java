@@ -3,6 +3,7 @@ package dev.varve.sim;
 import dev.varve.model.TxRequest;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** One request, and what its senders have been told. Its user field names it in the log. */
 final class Write {
@@ -18,6 +19,12 @@ final class Write {
   final NavigableSet<Integer> maySave = new TreeSet<>();
 
   int calls;
+
+  /** Its sender's count, if it is sent as over HTTP. */
+  @Nullable Long attempt;
+
+  /** Whether that attempt has been told of a conflict, so that no copy of it may be saved. */
+  boolean isRefused;
 
   /** Calls that a client would count as unsettled. It is sent again only while there is one. */
   int callsInDoubt;

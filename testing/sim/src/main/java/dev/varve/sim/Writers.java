@@ -5,6 +5,8 @@ import static dev.varve.sim.Invariant.ONE_HISTORY;
 import static dev.varve.sim.Invariant.REFUSED_MEANS_NOT_SAVED;
 
 import dev.varve.api.Basis;
+import dev.varve.api.Sender;
+import dev.varve.index.refusal.RefusedKey;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -13,6 +15,7 @@ import dev.varve.model.VarveException;
 import dev.varve.simhost.SimHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +29,7 @@ final class Writers {
   private final Rig rig;
   private final RandomGenerator random;
   private final List<Write> keyed = new ArrayList<>();
+  private final List<Write> refused = new ArrayList<>();
   private long serial = 1000;
   private final int paceMs;
   private boolean resting;
@@ -38,6 +42,17 @@ final class Writers {
 
   void rest(boolean rest) {
     resting = rest;
+  }
+
+  /** Returns the level that storage must have for each key whose last attempt was refused. */
+  Map<RefusedKey.Name, Long> refusedLevels() {
+    Map<RefusedKey.Name, Long> levels = new HashMap<>();
+    for (Write write : refused) {
+      levels.put(
+          RefusedKey.Name.of(Objects.requireNonNull(write.request.key())),
+          RefusedKey.level(Objects.requireNonNull(write.attempt), true));
+    }
+    return levels;
   }
 
   Write prepare(List<Object> data, boolean withKey) {
@@ -71,9 +86,14 @@ final class Writers {
       }
       return;
     }
+    if (!refused.isEmpty() && random.nextInt(4) == 0) {
+      Write earlier = Chance.among(random, refused);
+      rig.spawn(client.host(), () -> replay(client, earlier, timeout));
+    }
     Write write = prepare(data(client), random.nextInt(5) > 0);
     if (write.request.key() != null) {
       keyed.add(write);
+      write.attempt = random.nextBoolean() ? Long.valueOf(0) : null;
     }
     if (send(client, write, timeout) == ErrorCode.UNKNOWN_OUTCOME && write.request.key() != null) {
       tempt(write);
@@ -104,6 +124,24 @@ final class Writers {
     }
   }
 
+  /** Makes a refused swap possible, delivers a late copy of it, and may then send it anew. */
+  private void replay(Rig.Client client, Write write, Duration timeout) {
+    if (write.request.data().getFirst() instanceof List<?> swap
+        && swap.getFirst().equals("db/cas")) {
+      List<Object> back = List.of(List.of("db/add", swap.get(1), swap.get(2), swap.get(3)));
+      send(client, prepare(back, true), Basis.DEFAULT_TIMEOUT);
+    }
+    rig.referee.count("refused write delivered again");
+    send(client, write, timeout);
+    if (write.isRefused && random.nextInt(4) == 0) {
+      rig.referee.count("refused write sent anew");
+      write.attempt = Objects.requireNonNull(write.attempt) + 1;
+      write.isRefused = false;
+      refused.remove(write);
+      send(client, write, timeout);
+    }
+  }
+
   private List<Object> data(Rig.Client client) {
     int number = random.nextInt(random.nextBoolean() ? 2 : Claims.CLAIMS);
     int kind = random.nextInt(30);
@@ -126,7 +164,11 @@ final class Writers {
     int unknownBefore = write.unknownCalls;
     write.callsInDoubt++;
     int call = write.calls++;
-    write.maySave.add(call);
+    if (!write.isRefused) {
+      write.maySave.add(call);
+    }
+    Long attempt = write.attempt;
+    Sender sender = new Sender(null, null, null, Duration.ZERO, attempt);
     try {
       TxResult result =
           client
@@ -134,7 +176,7 @@ final class Writers {
               .await(
                   client
                       .peer()
-                      .transactAsync(write.request, null, timeout)
+                      .transactFor(sender, write.request, timeout)
                       .thenApply(client::acknowledged));
       Frame frame = Objects.requireNonNull(rig.ledger.frame(result.t()));
       referee.require(
@@ -155,7 +197,14 @@ final class Writers {
           return e.code();
         }
         case CONFLICT -> {
-          rig.model.conflicted(write, fromT, rig.ledger.proposedT());
+          // A copy is told of the first one's conflict.
+          rig.model.conflicted(
+              write, attempt == null ? fromT : write.afterT, rig.ledger.proposedT());
+          if (attempt != null && attempt.equals(write.attempt) && !write.isRefused) {
+            write.isRefused = true;
+            write.maySave.clear();
+            refused.add(write);
+          }
           write.maySave.headSet(call).clear();
           // A late conflict may be heard after a call that was made anew has saved the key.
           write.settle(write.savedT == 0 ? unknownBefore : 0);

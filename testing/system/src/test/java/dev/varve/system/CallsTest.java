@@ -66,12 +66,10 @@ class CallsTest {
             "tx.hail",
             "tx.load",
             "tx.offer",
-            "tx.relayedOffer",
             "tx.savedDigests",
             "tx.savedKeys",
             "tx.sync",
-            "tx.ticket",
-            "tx.transact");
+            "tx.ticket");
   }
 
   @Test

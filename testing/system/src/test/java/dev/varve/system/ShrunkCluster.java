@@ -114,7 +114,8 @@ final class ShrunkCluster {
         usual.rootEvery(),
         usual.stallLimit(),
         db(),
-        feed());
+        feed(),
+        usual.refusals());
   }
 
   /** Half of them have a cache that is large enough to share. */

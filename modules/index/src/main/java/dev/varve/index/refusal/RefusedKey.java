@@ -1,0 +1,53 @@
+package dev.varve.index.refusal;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.varve.model.codec.ByteReader;
+import dev.varve.model.codec.ByteWriter;
+
+/**
+ * All that is kept for good of a refusal.
+ *
+ * @param level twice the attempt, plus one unless it was refused only for want of the admin role
+ */
+public record RefusedKey(Name name, long level) {
+  /** The level of a key that has never been refused. */
+  public static final long NEVER = -1;
+
+  /** Two hashes of a key. One alone would collide among billions of keys. */
+  public record Name(long hash, long check) {
+    public static Name of(String key) {
+      return new Name(hashOf(key), Hashing.komihash5_0().hashCharsToLong(key));
+    }
+
+    public static long hashOf(String key) {
+      return Hashing.xxh3_64().hashCharsToLong(key);
+    }
+
+    /** Stands for every key with this first hash, which is all that format 1 stored. */
+    public static Name unchecked(long hash) {
+      return new Name(hash, 0);
+    }
+
+    public boolean covers(Name key) {
+      return hash == key.hash && (check == key.check || check == 0);
+    }
+  }
+
+  public static long level(long attempt, boolean bindsAdmins) {
+    return 2 * attempt + (bindsAdmins ? 1 : 0);
+  }
+
+  public static long attempt(long level) {
+    return level >> 1;
+  }
+
+  public static RefusedKey of(HashSegment.Row row) {
+    ByteReader in = new ByteReader(row.value());
+    return new RefusedKey(new Name(row.hash(), in.readLong()), in.readVarLong());
+  }
+
+  HashSegment.Row row() {
+    return new HashSegment.Row(
+        name.hash, new ByteWriter(20).writeLong(name.check).writeVarLong(level).toArray());
+  }
+}

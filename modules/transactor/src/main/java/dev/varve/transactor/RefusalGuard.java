@@ -1,0 +1,207 @@
+package dev.varve.transactor;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.varve.index.refusal.HashSegment.Row;
+import dev.varve.index.refusal.RefusedKey;
+import dev.varve.index.refusal.RefusedKey.Name;
+import dev.varve.model.ConflictException;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.model.codec.Codec;
+import dev.varve.runtime.Unit;
+import dev.varve.tx.TxProtocol;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a refusal final: once the rules have refused a key, only an attempt that was sent anew may
+ * commit. A {@link Origin.Numbered numbered} one shows that by a higher number than any that was
+ * refused, and a {@link Origin.Call call} by having begun after the last refusal.
+ *
+ * <p>Only the serial stage calls {@link #refuse} and {@link #requireSentAnew}. The rest is
+ * thread-safe.
+ */
+final class RefusalGuard {
+  /**
+   * What was known of an attempt's key at some moment.
+   *
+   * @param told the reply to the request that it is a copy of
+   */
+  record Past(long moment, long level, @Nullable VarveException told) {}
+
+  private static final Codec<TxProtocol.Refusal> REFUSALS = Codec.of(TxProtocol.Refusal.class);
+
+  /** A few refusals that quote long values would otherwise hold up all others. */
+  private static final int LONGEST_KEPT_BYTES = 4096;
+
+  final Tickets tickets;
+  private final Refusals refusals;
+
+  RefusalGuard(Tickets tickets, Refusals refusals) {
+    this.tickets = tickets;
+    this.refusals = refusals;
+  }
+
+  /** Tells whether an attempt needs no {@link #lookUp}. It does not block. */
+  boolean isKnown(Attempt attempt) {
+    String key = attempt.request.key();
+    if (key == null
+        || (attempt.origin instanceof Origin.Call call
+            && (!call.shared() || call.after() > tickets.horizon()))) {
+      return true;
+    }
+    long moment = tickets.now();
+    if (!refusals.rulesOut(Name.of(key))) {
+      return false;
+    }
+    attempt.past = new Past(moment, RefusedKey.NEVER, null);
+    return true;
+  }
+
+  /** Finds out whether an attempt's key has been refused. Blocks. */
+  Past lookUp(Attempt attempt, String key) {
+    Name name = Name.of(key);
+    long moment = tickets.now();
+    long level = refusals.level(name);
+    Past past = new Past(moment, level, told(attempt, name, level));
+    attempt.past = past;
+    return past;
+  }
+
+  private @Nullable VarveException told(Attempt attempt, Name name, long level) {
+    if (!(attempt.origin instanceof Origin.Numbered(long number))
+        || number == TxProtocol.Relayed.INQUIRY
+        || level < RefusedKey.level(number, attempt.author.admin())) {
+      return null;
+    }
+    return refusals
+        .reply(name, request(name, attempt, level >= RefusedKey.level(number, true)))
+        .map(bytes -> REFUSALS.decode(bytes).toException(""))
+        .orElse(null);
+  }
+
+  /**
+   * Notes the rules' verdict on an attempt, and returns what its sender is to hear. Throws {@code
+   * OVERLOADED} if there is no room to.
+   */
+  VarveException refuse(Attempt attempt, VarveException verdict) {
+    String key = attempt.request.key();
+    if (key == null) {
+      return verdict;
+    }
+    if (attempt.origin instanceof Origin.Numbered(long number)) {
+      Past past = past(attempt, key, lastRefusal(attempt, key));
+      if (past.told != null || number == TxProtocol.Relayed.INQUIRY) {
+        return refuseAgain(attempt, key, past);
+      }
+    }
+    return note(attempt, key, verdict, true);
+  }
+
+  /** Throws unless an attempt may commit, and says in it whether its sender should try again. */
+  void requireSentAnew(Attempt attempt) {
+    String key = attempt.request.key();
+    if (key == null) {
+      return;
+    }
+    long refused = lastRefusal(attempt, key);
+    long level = RefusedKey.level(number(attempt), attempt.author.admin());
+    switch (attempt.origin) {
+      case Origin.Numbered _ -> {
+        Past past = past(attempt, key, refused);
+        if (past.level >= level) {
+          throw refuseAgain(attempt, key, past);
+        }
+      }
+      case Origin.Call call -> {
+        if (call.after() <= refused
+            && (!call.shared() || past(attempt, key, refused).level >= level)) {
+          throw turnAway(attempt, call.by() < refused);
+        }
+      }
+    }
+  }
+
+  /**
+   * Call it once the log has confirmed the state. Completes once an attempt's refusal binds later
+   * writers, so that its caller may hear of it.
+   */
+  CompletableFuture<Unit> binding(Attempt attempt) {
+    return refusals.store(attempt.refusalNumber);
+  }
+
+  private long lastRefusal(Attempt attempt, String key) {
+    return tickets.lastRefusal(Name.hashOf(key), attempt.author.admin());
+  }
+
+  /** Attempts with one key go one after another, so a second look is rare. */
+  private Past past(Attempt attempt, String key, long lastRefusal) {
+    Past past = attempt.past;
+    return past != null && past.moment >= lastRefusal ? past : lookUp(attempt, key);
+  }
+
+  private VarveException refuseAgain(Attempt attempt, String key, Past past) {
+    if (past.told != null) {
+      // Its reply is not stored again, or copies would keep its values for ever.
+      return note(attempt, key, past.told, false);
+    }
+    long number = number(attempt);
+    long highest = RefusedKey.attempt(past.level);
+    String remedy = ": to send it anew, give it an attempt above " + highest;
+    if (past.level == RefusedKey.level(number, false)) {
+      // A conflict would stop its peer from going on with an admin's token.
+      String why = "a request with this key was refused before, for want of the admin role";
+      return note(attempt, key, new VarveException(ErrorCode.FORBIDDEN, why + remedy), false);
+    }
+    ConflictException.Detail detail =
+        new ConflictException.Detail(
+            ConflictException.Reason.REFUSED_BEFORE, List.of("attempt"), number, highest);
+    if (number == TxProtocol.Relayed.INQUIRY) {
+      attempt.refusalNumber = refusals.last();
+      return new ConflictException("attempt " + number + " never commits" + remedy, detail);
+    }
+    String why =
+        "a request with this key was refused before, and this one may have been held up since";
+    return note(attempt, key, new ConflictException(why + remedy, detail), true);
+  }
+
+  private VarveException note(
+      Attempt attempt, String key, VarveException refusal, boolean keepsReply) {
+    Name name = Name.of(key);
+    boolean bindsAdmins = refusal.code() != ErrorCode.FORBIDDEN;
+    if (!(attempt.origin instanceof Origin.Call call) || call.shared()) {
+      attempt.refusalNumber =
+          refusals.add(
+              new RefusedKey(name, RefusedKey.level(number(attempt), bindsAdmins)),
+              keepsReply ? reply(request(name, attempt, bindsAdmins), refusal) : null);
+    }
+    // Only now, so that a lookup which began after this moment finds it.
+    tickets.noteRefusal(name.hash(), bindsAdmins);
+    return refusal;
+  }
+
+  private static @Nullable Row reply(long request, VarveException refusal) {
+    byte[] told = REFUSALS.encode(TxProtocol.Refusal.of(refusal));
+    return told.length > LONGEST_KEPT_BYTES ? null : new Row(request, told);
+  }
+
+  /** A call that may or may not be older than the refusal is handed back for a newer ticket. */
+  private static VarveException turnAway(Attempt attempt, boolean isOlder) {
+    attempt.fate = isOlder ? Attempt.Fate.OVERTAKEN : Attempt.Fate.HANDED_BACK;
+    return new VarveException(
+        ErrorCode.UNAVAILABLE,
+        "this call may have begun before its key was refused, so it saved nothing: send it again if it is still meant");
+  }
+
+  private static long number(Attempt attempt) {
+    return attempt.origin instanceof Origin.Numbered(long number) ? number : 0;
+  }
+
+  /** Returns the hash that an attempt shares with its copies. */
+  private static long request(Name name, Attempt attempt, boolean bindsAdmins) {
+    long hash =
+        Hashing.xxh3_64().hashLongLongLongToLong(name.hash(), attempt.digest(), number(attempt));
+    return bindsAdmins ? hash : ~hash;
+  }
+}

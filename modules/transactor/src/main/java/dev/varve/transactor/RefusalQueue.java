@@ -1,0 +1,160 @@
+package dev.varve.transactor;
+
+import dev.varve.index.refusal.HashSegment.Row;
+import dev.varve.index.refusal.RefusedKey;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Unit;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Refusals on their way to storage. Those that wait together share a write. Thread-safe. */
+final class RefusalQueue implements AutoCloseable {
+  private record Entry(RefusedKey key, @Nullable Row reply) {
+    int bytes() {
+      return 32 + (reply == null ? 0 : reply.value().length);
+    }
+  }
+
+  private static final int MOST_BYTES = 16 << 20;
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
+
+  private final Host host;
+  private final Runnable awaitTurn;
+  private final BiConsumer<List<RefusedKey>, List<Row>> write;
+
+  // Guarded by this. Refusals are numbered from 1.
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private final NavigableMap<Long, CompletableFuture<Unit>> waiting = new TreeMap<>();
+  private long bytes;
+  private long stored;
+  private long confirmed;
+  private boolean writing;
+  private boolean closed;
+
+  /** Takes two steps that block, and that it runs in one task at a time. */
+  RefusalQueue(Host host, Runnable awaitTurn, BiConsumer<List<RefusedKey>, List<Row>> write) {
+    this.host = host;
+    this.awaitTurn = awaitTurn;
+    this.write = write;
+  }
+
+  synchronized boolean isFull() {
+    return bytes >= MOST_BYTES;
+  }
+
+  synchronized long add(RefusedKey key, @Nullable Row reply) {
+    Entry entry = new Entry(key, reply);
+    entries.add(entry);
+    bytes += entry.bytes();
+    return last();
+  }
+
+  synchronized long last() {
+    return stored + entries.size();
+  }
+
+  synchronized List<Row> replies(RefusedKey.Name name) {
+    return entries.stream()
+        .filter(entry -> entry.key.name().equals(name))
+        .map(Entry::reply)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /**
+   * Completes once the refusals up to a number bind later writers. Call it only when the log has
+   * the state that they rest on: a later one may rest on transactions that never commit.
+   */
+  CompletableFuture<Unit> store(long number) {
+    CompletableFuture<Unit> done;
+    synchronized (this) {
+      if (number <= stored) {
+        return Unit.done();
+      }
+      confirmed = Math.max(confirmed, number);
+      done = waiting.computeIfAbsent(number, _ -> new CompletableFuture<>());
+      if (writing) {
+        return done;
+      }
+      writing = true;
+    }
+    writeNext();
+    return done;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+  }
+
+  private void writeNext() {
+    synchronized (this) {
+      writing = !closed && stored < confirmed;
+      if (!writing) {
+        return;
+      }
+    }
+    host.spawn(this::writeBatch)
+        .whenComplete((upTo, failure) -> {
+          if (failure == null) {
+            writeNext();
+            takeWaiting(upTo).forEach(done -> done.complete(Unit.UNIT));
+          } else {
+            host.schedule(AFTER_FAILURE, this::writeNext);
+            VarveException cause = VarveException.from(failure);
+            VarveException e =
+                new VarveException(
+                    ErrorCode.UNAVAILABLE,
+                    "a refusal could not be stored: " + cause.getMessage(),
+                    cause);
+            takeWaiting(Long.MAX_VALUE).forEach(done -> done.completeExceptionally(e));
+          }
+        });
+  }
+
+  private long writeBatch() {
+    awaitTurn.run();
+    List<Entry> batch = nextBatch();
+    write.accept(
+        batch.stream().map(Entry::key).toList(),
+        batch.stream().map(Entry::reply).filter(Objects::nonNull).toList());
+    synchronized (this) {
+      batch.forEach(_ -> bytes -= entries.remove().bytes());
+      stored += batch.size();
+      return stored;
+    }
+  }
+
+  private synchronized List<Entry> nextBatch() {
+    List<Entry> batch = new ArrayList<>();
+    int size = 0;
+    for (Entry entry : entries) {
+      if (stored + batch.size() == confirmed || size >= BATCH_BYTES) {
+        break;
+      }
+      batch.add(entry);
+      size += entry.bytes();
+    }
+    return batch;
+  }
+
+  private synchronized List<CompletableFuture<Unit>> takeWaiting(long upTo) {
+    Map<Long, CompletableFuture<Unit>> due = waiting.headMap(upTo, true);
+    List<CompletableFuture<Unit>> taken = List.copyOf(due.values());
+    due.clear();
+    return taken;
+  }
+}

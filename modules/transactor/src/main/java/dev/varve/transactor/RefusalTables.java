@@ -1,0 +1,142 @@
+package dev.varve.transactor;
+
+import dev.varve.index.refusal.HashSegment;
+import dev.varve.index.refusal.KeyTable;
+import dev.varve.index.refusal.RefusalJobs;
+import dev.varve.index.refusal.RefusalRefs;
+import dev.varve.index.refusal.RefusalRefs.Tables;
+import dev.varve.index.refusal.RefusedKey;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
+import dev.varve.storage.BlockRequest;
+import dev.varve.storage.SegmentId;
+import dev.varve.storage.SegmentReader;
+import dev.varve.storage.SegmentReader.Priority;
+import dev.varve.storage.SegmentStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The refusals that are in segments, as one writer lists and reads them. Thread-safe. */
+final class RefusalTables {
+  private final Host host;
+  private final WritersRefs refs;
+  private final SegmentStore store;
+  private final RefusalFilters filters;
+  private final LongAdder fetches;
+  private volatile Tables listed;
+
+  /** Shuts earlier writers out of the list. Blocks. */
+  RefusalTables(Host host, WritersRefs refs, SegmentStore store, RefusalFilters filters) {
+    this.host = host;
+    this.refs = refs;
+    this.store = store;
+    this.filters = filters;
+    this.fetches =
+        host.metrics()
+            .counter("transactor_refusal_fetches", "Keys that were looked for in stored refusals");
+    this.listed = refs.takeOver(RefusalRefs.TABLES);
+    if (listed.recoveries() != refs.recoveries()) {
+      relist();
+    }
+  }
+
+  Tables listed() {
+    return listed;
+  }
+
+  /** Blocks. One task at a time may call it. */
+  void publish(Tables tables) {
+    refs.replace(RefusalRefs.TABLES, tables);
+    listed = tables;
+  }
+
+  boolean mayHold(long hash) {
+    return !requests(hash).isEmpty();
+  }
+
+  /** Blocks only if {@link #mayHold}. */
+  long level(RefusedKey.Name name) {
+    List<BlockRequest> requests = requests(name.hash());
+    if (requests.isEmpty()) {
+      return RefusedKey.NEVER;
+    }
+    fetches.increment();
+    return HashSegment.rows(
+            host.await(store.read(requests, Priority.SHORT)), name.hash(), name.hash())
+        .stream()
+        .map(RefusedKey::of)
+        .filter(key -> key.name().covers(name))
+        .mapToLong(RefusedKey::level)
+        .max()
+        .orElse(RefusedKey.NEVER);
+  }
+
+  /** Returns what a request was told, oldest first. Blocks. */
+  List<HashSegment.Row> replies(long request, ReplyExpiry expiry) {
+    var reads =
+        listed.replies().stream()
+            .filter(table -> !expiry.hasPassed(table.untilMicros()))
+            .flatMap(table -> table.segments().stream())
+            .filter(segment -> filters.mayHold(segment, request))
+            .map(segment -> readUnlessGone(store, HashSegment.rowsOf(segment, request, request)))
+            .toList();
+    return reads.stream()
+        .flatMap(read -> HashSegment.rows(host.await(read), request, request).stream())
+        .toList();
+  }
+
+  static CompletableFuture<List<BlockRequest.Reply>> readUnlessGone(
+      SegmentReader reader, BlockRequest request) {
+    return readUnlessGone(reader, request, Priority.SHORT);
+  }
+
+  /** Returns one reply, or none if the segment has been deleted or lost. */
+  static CompletableFuture<List<BlockRequest.Reply>> readUnlessGone(
+      SegmentReader reader, BlockRequest request, Priority priority) {
+    return reader
+        .read(List.of(request), priority)
+        .exceptionally(failure -> {
+          VarveException e = VarveException.from(failure);
+          if (e.code() != ErrorCode.GONE && e.code() != ErrorCode.CORRUPT) {
+            throw e;
+          }
+          return List.of();
+        });
+  }
+
+  private List<BlockRequest> requests(long hash) {
+    List<BlockRequest> requests = new ArrayList<>(0);
+    for (KeyTable table : listed.keys()) {
+      SegmentId segment = table.segmentOf(hash);
+      if (filters.mayHold(segment, hash)) {
+        requests.add(HashSegment.rowsOf(segment, hash, hash));
+      }
+    }
+    return requests;
+  }
+
+  /**
+   * A recovery may have put back a list whose tables have been merged and deleted since. Whatever
+   * whole tables the keepers have take their place.
+   */
+  private void relist() {
+    List<KeyTable> keys = new ArrayList<>();
+    for (KeyTable table : listed.keys()) {
+      BlockRequest first = HashSegment.filterOf(table.segments().getFirst());
+      if (!host.await(readUnlessGone(store, first)).isEmpty()) {
+        keys.add(table);
+      }
+    }
+    for (SegmentId.Job job : host.await(store.jobs())) {
+      if (RefusalJobs.isKeyTable(job)
+          && keys.stream().noneMatch(table -> table.job().equals(job))
+          && host.await(store.unseen(KeyTable.found(job).segments())).isEmpty()) {
+        keys.add(KeyTable.found(job));
+      }
+    }
+    publish(new Tables(listed.firstPage(), refs.recoveries(), keys, listed.replies()));
+  }
+}
