@@ -30,25 +30,9 @@ class PlantedFaultTest {
     @Nullable Object apply(Object[] arguments, Callable<@Nullable Object> real) throws Exception;
   }
 
-  /** Members that have kept nothing at all do not vote, so this shows as a run that stalls. */
   @Test
   void syncsThatNeverDoAnything() {
-    long seed =
-        LongStream.range(0, 100)
-            .map(n -> 6 * n)
-            .filter(PlantedFaultTest::failsWithoutSyncs)
-            .findFirst()
-            .orElseThrow();
-    SimulationTest.simulate(seed, host -> host);
-  }
-
-  private static boolean failsWithoutSyncs(long seed) {
-    try {
-      SimulationTest.simulate(seed, host -> syncingFor(0, host));
-      return false;
-    } catch (AssertionError | VarveException _) {
-      return true;
-    }
+    caught(host -> syncingFor(0, host));
   }
 
   @Test

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.Batch;
 import dev.varve.model.Position;
+import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Disk;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
+import dev.varve.simhost.SimWorld;
 import dev.varve.storage.tail.Group;
 import dev.varve.storage.tail.TailProtocol;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,10 +67,22 @@ class SimulationTest {
     long epoch = history.newestEpoch();
     rig.run(2000);
     rig.restartAll();
+    History.check("PowerLossKeepsAllCommitted", lastOnDisks(rig) >= known.t(), known);
     rig.run(2000);
     history.acquired(rig.writer("last"), known, epoch);
     rig.run(500);
     everyMemberHoldsTheTail(rig, history, workload.trimmedT());
+  }
+
+  /** Reads copies of the disks in another world, which leaves the seed's own run as it is. */
+  private static long lastOnDisks(Rig rig) {
+    SimWorld aside = new SimWorld(0);
+    Map<String, Disk> disks = new TreeMap<>();
+    for (Cluster.Node node : rig.cluster.nodes()) {
+      aside.disk(node.name()).restore(rig.world.disk(node.name()).copy());
+      disks.put(node.name(), aside.host(node).disk());
+    }
+    return aside.run(() -> new StoppedLog(rig.cluster, disks).lastT());
   }
 
   private static void everyMemberHoldsTheTail(Rig rig, History history, long trimmedT) {
