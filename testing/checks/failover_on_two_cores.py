@@ -30,8 +30,8 @@ def check() -> None:
                 harness.terminate()
     said = [line for line in printed.splitlines() if not line.startswith("\t") and " INFO " not in line]
     print(*said, sep="\n")
-    if not any(map(NOTHING_WRONG.fullmatch, said)):
-        print(next((line for line in said if line.startswith("BROKEN: ")), "the record was not audited"))
+    if not any(map(NOTHING_WRONG.fullmatch, said)) or "FAILED: WRONG" in printed:
+        print("a write was lost, an answer was wrong, or the record was not audited")
         sys.exit(2)
     found.expect(harness.returncode == 0, "every trial passes", said[-3:])
     found.finish(f"the harness exited with {harness.returncode}")

@@ -74,7 +74,7 @@ final class Auditor implements AutoCloseable {
           folder.resolve(kept.incrementAndGet() + ".checkpoint"), checkpoint.toString());
     } catch (VarveException e) {
       if (!PASSING.contains(e.code())) {
-        errors.add("a checkpoint failed as " + e.code().label() + ": " + e.getMessage());
+        errors.add("WRONG: a checkpoint failed as " + e.code().label() + ": " + e.getMessage());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -83,6 +83,7 @@ final class Auditor implements AutoCloseable {
 
   /**
    * Once writes have ended, holds the subscription against a fresh peer's log, and lists faults.
+   * Those that no delay could explain begin with WRONG.
    */
   List<String> finish() {
     List<String> failures = new ArrayList<>(errors);
@@ -99,7 +100,7 @@ final class Auditor implements AutoCloseable {
         logged = logged.then(transaction);
       }
       if (!logged.equals(last)) {
-        failures.add("the subscription gave " + last + ", but the log has " + logged);
+        failures.add("WRONG: the subscription gave " + last + ", but the log has " + logged);
       }
       LOG.info("The subscription gave {} transactions", last.t() - start.t());
     }
