@@ -7,6 +7,11 @@ package dev.varve.faults.check;
 public sealed interface Call {
   String peer();
 
+  /** A peer that is called over HTTP has its node's name, and an embedded one has another. */
+  default boolean isOverHttp() {
+    return peer().startsWith("peer-");
+  }
+
   /** Taken before the call was sent. */
   long sentNs();
 

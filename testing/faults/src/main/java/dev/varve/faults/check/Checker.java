@@ -71,6 +71,9 @@ public final class Checker {
   /** For each key, the first attempt that was not refused. */
   private final Map<String, Call.Swap> firstAttempts = new HashMap<>();
 
+  /** For each key, when the first attempt with an unknown outcome was sent. */
+  private final Map<String, Long> firstDoubtsSentNs = new HashMap<>();
+
   /** For each saved key, when the last attempt that can have saved it was sent. */
   private final Map<String, Long> lastSaversSentNs = new HashMap<>();
 
@@ -119,6 +122,9 @@ public final class Checker {
       case Call.Swap swap -> {
         (isRefusal(swap.outcome()) ? refusals : firstAttempts)
             .merge(swap.key(), swap, (a, b) -> a.sentNs() <= b.sentNs() ? a : b);
+        if (swap.outcome().equals(new Outcome.Failed(ErrorCode.UNKNOWN_OUTCOME))) {
+          firstDoubtsSentNs.merge(swap.key(), swap.sentNs(), Math::min);
+        }
         Entry entry = log.withKey(swap.key());
         if (!isRefusal(swap.outcome())
             && entry != null
@@ -165,9 +171,11 @@ public final class Checker {
       }
       case Outcome.Conflict(long actual) -> {
         // Over HTTP a resend is told what an earlier attempt was, whose answer may have been lost.
-        Call.Swap judged =
-            connections.contains(swap.peer()) ? swap : firstAttempts.getOrDefault(swap.key(), swap);
-        long fromT = shown.highestBefore(Math.min(swap.sentNs(), judged.sentNs()));
+        long judgedNs =
+            swap.isOverHttp()
+                ? firstDoubtsSentNs.getOrDefault(swap.key(), swap.sentNs())
+                : swap.sentNs();
+        long fromT = shown.highestBefore(Math.min(swap.sentNs(), judgedNs));
         long toT = sent.firstAbove(swap.doneNs()) - 1;
         if (entry != null && firstAttempts.containsKey(swap.key()) && !isSentAnew(swap, entry)) {
           report(Kind.REFUSED_BUT_SAVED, swap, "is in the log as " + entry);

@@ -112,14 +112,21 @@ class CheckerTest {
 
   @Test
   void catchesAStaleConflictUnlessItRepeatsALostAnswerOverHttp() {
-    calls.add(swap(50, 60, 0, 9, new Outcome.Conflict(1)));
+    calls.add(new Call.Swap("peer-1", 50, 60, "a9", "a", 0, 9, 7, new Outcome.Conflict(1)));
     assertThat(broken()).containsExactly(Kind.FALSE_CONFLICT);
+
+    calls.add(swap(22, 28, 0, 9, failed(ErrorCode.UNAVAILABLE)));
+    assertThat(broken()).as("after a call with no verdict").containsExactly(Kind.FALSE_CONFLICT);
 
     calls.add(swap(22, 28, 0, 9, failed(ErrorCode.UNKNOWN_OUTCOME)));
     assertThat(broken()).isEmpty();
+  }
 
-    calls.add(read(70, 71, new Moment.AfterOwnWrite(3), 3, 2));
-    assertThat(broken()).as("on a Java connection").containsExactly(Kind.FALSE_CONFLICT);
+  @Test
+  void catchesAStaleConflictOnAJavaConnectionEvenAfterALostAnswer() {
+    calls.add(swap(22, 28, 0, 9, failed(ErrorCode.UNKNOWN_OUTCOME)));
+    calls.add(swap(50, 60, 0, 9, new Outcome.Conflict(1)));
+    assertThat(broken()).containsExactly(Kind.FALSE_CONFLICT);
   }
 
   @Test
