@@ -44,6 +44,7 @@ NUMBERED = {
 PROMISE = {kind: f"promise {number}" for kind, number in NUMBERED.items()} | {
     "OVERDUE": "docs/limits.md, the time of a call",
     "READ_FAILED_IN_FAULT": "docs/operations.md, when something fails",
+    "READ_FAILED_BETWEEN_FAULTS": "promises 4 and 11",
     "BAD_STOP": "docs/deployment.md, SIGTERM",
     "WRITES_STOPPED": "docs/promises.md, what is assumed",
     "INSTANT_AHEAD": "docs/promises.md, what is assumed",
@@ -191,15 +192,11 @@ class Checker:
             timeout = tags.get("timeout_ms", TIMEOUT_MS) / 1000
             limit = timeout + GRACE_S
             if is_embedded(call.peer) and call.call not in ("transact", "checkpoint"):
-                # Reaching the basis is a call of its own.
-                parts = {"basisMs": limit}
-                if isinstance(call.body.get("asOf"), str):  # So is looking a date up.
-                    parts["dateMs"] = READ_LIMIT_S + GRACE_S
-                limit, at = (timeout if call.call == "query" else READ_LIMIT_S) + GRACE_S, start
-                for part, most in parts.items():
-                    took = (call.reply.get(part) or 0) / 1000
-                    self._check_span(call, at, at + took, most + allowed)
-                    limit, at = limit + (min(took, most) if call.status else most), at + took
+                # Reaching the basis is a call of its own. Looking a date up is part of the read.
+                took = (call.reply.get("basisMs") or 0) / 1000
+                self._check_span(call, start, start + took, limit + allowed)
+                limit = min(took, limit) if call.status else limit
+                limit += (timeout if call.call == "query" else READ_LIMIT_S) + GRACE_S
         if end - start > 1:
             start = self._awake_from(call.peer, start, end)
             kind = f"{'Java' if is_embedded(call.peer) else 'HTTP'} {call.call}"
@@ -263,16 +260,17 @@ class Checker:
         fault = found.fault_at(call.sent)
         if call.call == "checkpoint" and fault.get("no_indexer"):
             return
-        if not fault and not found.fault_at(call.done):
+        waited = call.tags.get("stream_began", call.done) - call.sent
+        failed = call.status != 200 or (not is_embedded(call.peer) and waited > 5 + call.tags.get("stalled", 0))
+        if not fault and not any(each["began"] <= call.done and call.sent <= each["at"] for each in found.faults):
             found.counts["held reads between faults"] += 1
-            found.counts["held reads between faults, failed"] += call.status != 200
+            if failed:
+                found.add("READ_FAILED_BETWEEN_FAULTS", call.code, call)
         elif fault.get("writers_only") or fault.get("harmless"):
             where = "failover" if fault.get("writers_only") else "fault"
             found.counts[f"held reads in {where}s"] += 1
             # A read that outlasts its fault is judged too, unless the next fault has begun.
-            waited = call.tags.get("stream_began", call.done) - call.sent
-            slow = not is_embedded(call.peer) and waited > 5 + call.tags.get("stalled", 0)
-            if (call.status != 200 or slow) and found.fault_at(call.done) in (fault, {}):
+            if failed and found.fault_at(call.done) in (fault, {}):
                 found.add(f"READ_FAILED_IN_{where.upper()}", call.code, call)
 
     def _check_read(self, call: Call) -> None:
@@ -455,14 +453,14 @@ class Checker:
     def _check_conflict(self, call: Call, saved_t: int | None, same: list[Call]) -> None:
         """Some state between the call's ends, before its key was saved, must give that conflict.
 
-        Over HTTP it may be the refusal of an earlier call with that attempt, told again.
+        Over HTTP it may be the refusal of an earlier call with that attempt, told again. That call must
+        have been told the same, or be in doubt.
         """
-        error = call.reply["error"]
-        refusable = (c for c in same if c.attempt == call.attempt and (c.status == 409 or c.is_open))
+        cause = call.conflict
+        refusable = (c for c in same if c.attempt == call.attempt and (c.conflict == cause or c.is_open))
         judged = call.sent if is_embedded(call.peer) else min(c.sent for c in refusable)
         first = self.known.before(judged)
         last = min(self._possible_by(call.done), (saved_t or 2**62) - 1)
-        cause = error["reason"], error["actual"]
         states = range(first, last + 1)
         if not any(cause in Effect(self.model, call.body["data"], t).conflicts for t in states):
             self.found.add("FALSE_CONFLICT", f"no t in {first}..{last} gives it", call)

@@ -77,15 +77,23 @@ def _fail_in(demand: str, name: str, fits: Callable[[Call], Any] = _is_held) -> 
     return spoil
 
 
+def _fail_between_faults(s: Sample) -> None:
+    """The faults just before and after it are of the kind that would excuse it."""
+    call = s.call("pull", _is_held)
+    _refuse(call)
+    for began in call.sent - 0.2, call.done + 0.1:
+        s.events.append({"event": "fault", "names": [], "began": began, "at": began + 0.1})
+
+
 def _is_settled(call: Call) -> bool:
     return _is_plain(call) and _is_date(call) and call.reply["t"] < call.tags.get("known", 0)
 
 
-def _delay(name: str, embedded: bool, seconds: float) -> Spoil:
+def _delay(name: str, embedded: bool, seconds: float, fits: Callable[[Call], Any] = bool) -> Spoil:
     def spoil(s: Sample) -> None:
-        call = s.call(name, lambda c: is_embedded(c.peer) == embedded and _is_plain(c))
+        call = s.call(name, lambda c: is_embedded(c.peer) == embedded and _is_plain(c) and fits(c))
         call.tags.pop("stalled", None)
-        call.done = call.tags["wrote"] + seconds + sum(call.reply.get(part, 0) for part in ("basisMs", "dateMs")) / 1000
+        call.done = call.tags["wrote"] + seconds + call.reply.get("basisMs", 0) / 1000
 
     return spoil
 
@@ -222,16 +230,12 @@ def _unlogged_after_excused(s: Sample) -> None:
     s.calls.append(replace(call, sent=call.sent + 60, done=call.done + 60))
 
 
-def _slow_part(part: str, ms: int) -> Spoil:
-    """One of a Java read's own calls overruns, though they are in time together."""
-
-    def spoil(s: Sample) -> None:
-        call = s.call("pull", lambda c: is_embedded(c.peer) and _is_plain(c) and _is_date(c))
-        call.tags.pop("stalled", None)
-        call.reply |= {"basisMs": 0, "dateMs": 0, part: ms}
-        call.done = call.tags["wrote"] + ms / 1000
-
-    return spoil
+def _slow_basis(s: Sample) -> None:
+    """A Java read is late in reaching its basis, though it is in time as a whole."""
+    call = s.call("pull", lambda c: is_embedded(c.peer) and _is_plain(c) and _is_date(c))
+    call.tags.pop("stalled", None)
+    call.reply["basisMs"] = 5100
+    call.done = call.tags["wrote"] + 5.1
 
 
 def _saved_with_the_same_attempt(s: Sample) -> None:
@@ -272,6 +276,16 @@ def _stale_conflict_after(status: int, code: str, attempt: int) -> Spoil:
         s.calls[-2] = replace(s.calls[-2], status=status, reply={"error": {"code": code}})
 
     return spoil
+
+
+def _stale_conflict_that_is_no_repeat(s: Sample) -> None:
+    """The earlier call with that attempt met another value. It is as late as the first change of the register."""
+    _stale_conflict(attempt=0)(s)
+    first = s.calls[-2]
+    swaps = (c for c in s.calls if c.call == "transact" and c.status == 200 and _is_swap(c))
+    change = [c for c in swaps if c.body["data"][0][:4] == [*first.body["data"][0][:3], 0]][0]
+    error = first.reply["error"] | {"actual": change.body["data"][0][4]}
+    s.calls[-2] = replace(first, done=change.done, reply={"error": error})
 
 
 def _fail_at_last(s: Sample) -> None:
@@ -316,6 +330,7 @@ PLANTS: list[tuple[str, Spoil]] = [
     ("READ_FAILED_IN_FAILOVER", _fail_in("writers_only", "log")),
     ("READ_FAILED_IN_FAILOVER", _fail_in("writers_only", "pull", _is_settled)),
     ("READ_FAILED_IN_FAULT", _fail_in("harmless", "query")),
+    ("READ_FAILED_BETWEEN_FAULTS", _fail_between_faults),
     ("OVERDUE", _delay("pull", embedded=False, seconds=5.1)),
     ("OVERDUE", _delay("transact", embedded=False, seconds=5.1)),
     ("OVERDUE", _delay("query", embedded=True, seconds=5.1)),
@@ -342,14 +357,16 @@ PLANTS: list[tuple[str, Spoil]] = [
     ("CONFLICT_NOT_FINAL", _conflict_on_a_retry_then_save),
     ("UNEXPECTED_ERROR", lambda s: s.call("pull").reply.update(error={"code": "corrupt"})),
     ("NODE_EXITED", lambda s: s.events.append({"event": "exit", "node": "relay-1", "at": 0})),
-    ("OVERDUE", _slow_part("basisMs", 5100)),
-    ("OVERDUE", _slow_part("dateMs", 7100)),
+    ("OVERDUE", _slow_basis),
+    ("OVERDUE", _delay("pull", embedded=True, seconds=7.1, fits=_is_date)),
+    ("OVERDUE", _delay("query", embedded=True, seconds=5.1, fits=_is_date)),
     ("CONFLICT_NOT_FINAL", _saved_with_the_same_attempt),
     ("FALSE_CONFLICT", _conflict_once_saved),
     ("FALSE_CONFLICT", _stale_conflict()),
     ("FALSE_CONFLICT", _stale_conflict(attempt=1)),
     ("FALSE_CONFLICT", _stale_conflict_after(503, "unavailable", attempt=0)),
     ("FALSE_CONFLICT", _stale_conflict_after(504, "unknown-outcome", attempt=1)),
+    ("FALSE_CONFLICT", _stale_conflict_that_is_no_repeat),
     ("NO_RECOVERY", _fail_at_last),
     ("HEALTH_WRONG", _note("health", peer="peer-1", status=200, said={"t": 4})),
     ("HEALTH_WRONG", _note("health", peer="peer-1", status=503, said={})),

@@ -234,16 +234,7 @@ public final class App {
     if (status == 500) {
       thrown.printStackTrace();
     }
-    return new Answer(
-        status,
-        json(
-            object(
-                "error",
-                error,
-                "basisMs",
-                partial.get("basisMs"),
-                "dateMs",
-                partial.get("dateMs"))));
+    return new Answer(status, json(object("error", error, "basisMs", partial.get("basisMs"))));
   }
 
   // The calls.
@@ -265,7 +256,6 @@ public final class App {
   private void read(String call, Map<?, ?> fields, Map<Object, @Nullable Object> reply) {
     Basis basis = basis(fields);
     Database db = timed(() -> varve.db(basis), "basisMs", reply);
-    reply.put("t", timed(db::t, "dateMs", reply));
     switch (call) {
       case "pull" ->
           reply.put("result", db.pull(given(fields, "pattern"), given(fields, "entity")));
@@ -300,6 +290,8 @@ public final class App {
       case "checkpoint" -> reply.put("checkpoint", varve.checkpoint(basis).toString());
       default -> throw new IllegalArgumentException(call);
     }
+    // Only now, so that the read has had to look its date up within its own time limit.
+    reply.computeIfAbsent("t", _ -> db.t());
   }
 
   /** Notes how long a call took that has a time limit of its own. */
