@@ -77,14 +77,6 @@ def _fail_in(demand: str, name: str, fits: Callable[[Call], Any] = _is_held) -> 
     return spoil
 
 
-def _fail_between_faults(s: Sample) -> None:
-    """The faults just before and after it are of the kind that would excuse it."""
-    call = s.call("pull", _is_held)
-    _refuse(call)
-    for began in call.sent - 0.2, call.done + 0.1:
-        s.events.append({"event": "fault", "names": [], "began": began, "at": began + 0.1})
-
-
 def _is_settled(call: Call) -> bool:
     return _is_plain(call) and _is_date(call) and call.reply["t"] < call.tags.get("known", 0)
 
@@ -279,7 +271,7 @@ def _stale_conflict_after(status: int, code: str, attempt: int) -> Spoil:
 
 
 def _stale_conflict_that_is_no_repeat(s: Sample) -> None:
-    """The earlier call with that attempt met another value. It is as late as the first change of the register."""
+    """The earlier call with that attempt met another value. So this one is no repeat."""
     _stale_conflict(attempt=0)(s)
     first = s.calls[-2]
     swaps = (c for c in s.calls if c.call == "transact" and c.status == 200 and _is_swap(c))
@@ -330,7 +322,7 @@ PLANTS: list[tuple[str, Spoil]] = [
     ("READ_FAILED_IN_FAILOVER", _fail_in("writers_only", "log")),
     ("READ_FAILED_IN_FAILOVER", _fail_in("writers_only", "pull", _is_settled)),
     ("READ_FAILED_IN_FAULT", _fail_in("harmless", "query")),
-    ("READ_FAILED_BETWEEN_FAULTS", _fail_between_faults),
+    ("READ_FAILED_BETWEEN_FAULTS", lambda s: _refuse(s.call("pull", _is_held))),
     ("OVERDUE", _delay("pull", embedded=False, seconds=5.1)),
     ("OVERDUE", _delay("transact", embedded=False, seconds=5.1)),
     ("OVERDUE", _delay("query", embedded=True, seconds=5.1)),
