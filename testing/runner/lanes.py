@@ -64,12 +64,13 @@ def run(lanes: list[Lane]) -> None:
     try:
         while True:
             ready = {None} | {lane.name for lane in lanes if lane.status == 0}
-            for lane in list(waiting):
+            for lane in [lane for lane in waiting if lane.after in ready]:
                 width = min(lane.cores, allowed)
-                if width <= len(free) and lane.after in ready:
-                    cores, free = free[:width], free[width:]
-                    running[lane] = start(lane, cores, isolate), cores, time.monotonic()
-                    waiting.remove(lane)
+                if width > len(free):
+                    break  # Narrower lanes would otherwise keep a wide one waiting to the end.
+                cores, free = free[:width], free[width:]
+                running[lane] = start(lane, cores, isolate), cores, time.monotonic()
+                waiting.remove(lane)
             if not running:
                 return
             time.sleep(0.1)

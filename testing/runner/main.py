@@ -77,6 +77,7 @@ def selected_tests(test_class: TestClass, names: list[str]) -> list[str]:
 
 def plan(rows: list[Row], names: list[str], properties: list[str]) -> list[Lane]:
     planned = []
+    left_out = {"named"} if os.environ.get("VARVE_TEST_ALL") else {"named", "ci"}
     for row in rows:
         if row.classes:
             tests = [test for each in row.classes for test in selected_tests(each, [] if row.name in names else names)]
@@ -84,7 +85,7 @@ def plan(rows: list[Row], names: list[str], properties: list[str]) -> list[Lane]
                 module = row.classes[0].module
                 command = junit.command(module, tests, properties, LOGS / row.name)
                 planned.append(Lane(row.name, row.cores, command, module, CLASSES, "online" in row.flags))
-        elif row.name in names if names else "ci" not in row.flags or os.environ.get("VARVE_TEST_ALL"):
+        elif row.name in names or (not names and not row.flags & left_out):
             after = None if "early" in row.flags else COMMANDS
             planned.append(Lane(row.name, row.cores, ["bash", "-c", row.command], Path(), after, "online" in row.flags))
     return planned
