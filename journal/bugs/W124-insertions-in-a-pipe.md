@@ -1,5 +1,4 @@
 # W124: an import that cannot be read twice saves inserted transactions before it fails
-Status: open
 
 ## Found by
 
@@ -20,18 +19,18 @@ Whether a new transaction is an insertion depends on input that has not come yet
 
 ## Fix
 
-None exists. The manual promises both that a pipe is saved as it arrives and that nothing is saved before an insertion is refused. Until Z comes, a pipe that must be refused is the same as one that must be saved.
-A file is rehearsed to its end, and is not affected.
+No fix could keep both promises: that a pipe is saved as it arrives, and that nothing is saved before an insertion is refused. Now [the caller chooses](../explicit-imports.md).
+An ordered import checks all its input first. A pipe is spooled for that, and Java gives an `Iterable`.
 
 ## Tried and failed
 
-By reading only. To copy the input to disk and rehearse it is exact, but saves nothing until the input ends, which a pipe need never do. To hold every pipe back for the look ahead, as `5672bfd0` did, closes only the second way,
+By reading only. To hold every pipe back for the look ahead, as `5672bfd0` did, closes only the second way,
 and stalls every slow pipe, also those that have no keys at all and so cannot go wrong. To wait only if something has been saved since the input's last saved transaction helps no first run and no live database.
 
 ## Cost
 
-None.
+An ordered pipe must end, and needs room on disk. Java's items are made twice. Neither applies while the database holds nothing else.
 
 ## Tests
 
-In `ImportOrderTest`, `aPauseBeforeTheFirstKeyHidesNoInsertion` and `aLongInsertionIsRefusedWithNoRehearsalToo` are expected to fail.
+In `ImportOrderTest`, `aPauseHidesNoInsertion`, `aLongInsertionIsRefusedBeforeAnyOfItIsSaved` and `aLargeInsertionIsRefusedBeforeAnyOfItIsSaved`; `FileImportTest`; `ImportPassesTest`.

@@ -1,5 +1,4 @@
 # W125: a copy of a file whose transactions have no keys can be saved again
-Status: open
 
 ## Found by
 
@@ -16,7 +15,9 @@ A transaction without a key has no identity. The command guards against copies b
 
 ## Fix
 
-None was found that keeps the log's format and the writer's protocol. The log keeps a request's digest, and not the request. A name, a keyword or an instant is a string in JSON and may be either in EDN, so a transaction with n of them
+Such transactions [need `--key`](../explicit-imports.md), and the writer's check of keys is their only identity. Under one name, copies that run at once are saved once, and a copy in the other format is a `conflict`.
+
+No way to recognise a copy by its content could keep the log's format and the writer's protocol. The log keeps a request's digest, and not the request. A name, a keyword or an instant is a string in JSON and may be either in EDN, so a transaction with n of them
 has 2^n spellings, each with its own digest. Only the writer could stop a command that has lost its turn, since it can stand still between any check of its own and its call. The call would have to carry the turn, and the log record who holds it.
 
 ## Tried and failed
@@ -25,8 +26,8 @@ By reading only. A digest that ignores spelling would not match those that are s
 
 ## Cost
 
-None.
+The user names each such import. A copy under a new name is saved again, as it always was with `--key`.
 
 ## Tests
 
-`ImportedRequestsTest.aRequestIsKnownInTheOtherFormatToo` and `ImportTurnTest.oneThatHasLostItSavesNothingMore` are expected to fail.
+`FileImportTest.theKeyIsTheOnlyIdentityOfTransactionsThatHaveNone`, `ImportOrderTest.aCopyThatIsSavedDuringTheCheckIsNoInsertion`.
