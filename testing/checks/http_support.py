@@ -77,7 +77,8 @@ def run(check: Callable[[], None]) -> None:
         check()
     except Exception as error:
         traceback.print_exc()
-        finish(False, f"could not finish: {' '.join(repr(error).split())[:200]}")
+        print(f"could not finish: {' '.join(repr(error).split())[:200]}")
+        sys.exit(2)  # With 1 it would pass for a known issue that showed.
 
 
 def many(ident: str, value_type: str, **more: Any) -> dict[str, Any]:
