@@ -14,7 +14,7 @@
       <groupId>dev.varve</groupId>
       <artifactId>varve-db</artifactId>
     </dependency>
-    <!-- For its copy of the time zones' rules. A newer one can change past answers: say so in the changelog. -->
+    <!-- It reads the time zones' rules that are copied below. -->
     <dependency>
       <groupId>joda-time</groupId>
       <artifactId>joda-time</artifactId>
@@ -35,4 +35,62 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- Past answers depend on these copies. Add a version here and to versions.txt, and never change one. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>time-zones</id>
+            <phase>generate-resources</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>joda-time</groupId>
+                  <artifactId>joda-time</artifactId>
+                  <version>2.15.1</version>
+                  <includes>org/joda/time/tz/data/**</includes>
+                  <outputDirectory>${project.build.outputDirectory}/dev/varve/time-zones/2026f</outputDirectory>
+                  <fileMappers>
+                    <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                      <pattern>^org/joda/time/tz/data</pattern>
+                      <replacement>.</replacement>
+                    </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                  </fileMappers>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+          <execution>
+            <id>other-time-zones-for-tests</id>
+            <phase>generate-test-resources</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>joda-time</groupId>
+                  <artifactId>joda-time</artifactId>
+                  <version>2.10</version>
+                  <includes>org/joda/time/tz/data/**</includes>
+                  <outputDirectory>${project.build.testOutputDirectory}/dev/varve/time-zones/2018e</outputDirectory>
+                  <fileMappers>
+                    <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                      <pattern>^org/joda/time/tz/data</pattern>
+                      <replacement>.</replacement>
+                    </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                  </fileMappers>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

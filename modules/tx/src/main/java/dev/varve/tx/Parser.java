@@ -8,6 +8,7 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
+import dev.varve.model.TimeZoneVersions;
 import dev.varve.model.TxRequest;
 import dev.varve.model.ValueType;
 import java.time.Instant;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * operation = map | [db/add e a v] | [db/retract e a v?] | [db/retractEntity e]
- *           | [db/cas e a old new] | [db/unchangedSince e t] | [function argument*]
+ *           | [db/cas e a old new] | [db/unchangedSince e t] | [db/adoptTimeZones version]
+ *           | [function argument*]
  * map       = {db/id e, attribute values, namespace/_name entities, db/ensure specs}
  * </pre>
  */
@@ -37,7 +39,8 @@ final class Parser {
           "db.fn/retractEntity",
           "db/cas",
           "db.fn/cas",
-          "db/unchangedSince");
+          "db/unchangedSince",
+          "db/adoptTimeZones");
 
   private final Db db;
   private final @Nullable Calls minded;
@@ -132,7 +135,19 @@ final class Parser {
         plan.unchanged.add(
             new Plan.UnchangedSince(reader.entity(op.get(1), place), Ids.number(t), place));
       }
+      case "db/adoptTimeZones" -> {
+        expect(op.size() == 2, "[db/adoptTimeZones version]", op, place);
+        adoptTimeZones(op.get(1), place);
+      }
       default -> call(op, place);
+    }
+  }
+
+  private void adoptTimeZones(@Nullable Object version, Place place) {
+    TimeZoneVersions.adoption(version).forEach(record -> map(record, place));
+    String current = TimeZoneVersions.of(db.schema());
+    if (TimeZoneVersions.ALL.indexOf(version) < TimeZoneVersions.ALL.indexOf(current)) {
+      throw place.invalid("the database has the newer time-zone rules " + current);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
+import dev.varve.model.TimeZoneVersions;
 import dev.varve.model.VarveException;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,9 @@ final class SchemaRights {
         Object name = Objects.requireNonNullElse(db.schema().ident(e), "spec " + e);
         throw forbidden(
             change, "changing the %s of %s".formatted(change.attribute().ident(), name), author);
+      }
+      if (change.a() == BuiltIns.IDENT && TimeZoneVersions.records((Keyword) change.v())) {
+        throw forbidden(change, "adopting time-zone rules", author);
       }
       if (change.a() == BuiltIns.TUPLE_ATTRS) {
         // A composite can constrain its sources, and keeps them single-valued for good.

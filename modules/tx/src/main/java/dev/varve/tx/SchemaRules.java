@@ -8,6 +8,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
 import dev.varve.model.Symbol;
+import dev.varve.model.TimeZoneVersions;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.util.ArrayList;
@@ -62,7 +63,8 @@ final class SchemaRules {
   /** Checks the definitions by themselves. */
   void check(List<Change> changes) {
     for (Change change : changes) {
-      if (change.e() < Ids.FIRST_USER_MEMBER) {
+      if (change.e() < Ids.FIRST_USER_MEMBER
+          || (schema.ident(change.e()) instanceof Keyword ident && isReserved(ident))) {
         throw change.place().invalid(schema.ident(change.e()) + " is built in, and cannot change");
       }
       Definition definition = definitions.computeIfAbsent(change.e(), _ -> before(change));
@@ -110,6 +112,10 @@ final class SchemaRules {
     return constraints;
   }
 
+  private static boolean isReserved(Keyword ident) {
+    return ident.namespace().equals("db") || ident.namespace().startsWith("db.");
+  }
+
   private static boolean marksAttribute(int a) {
     return a != BuiltIns.IDENT
         && (BuiltIns.shapesSchema(a) || a == BuiltIns.FULLTEXT || a == BuiltIns.ATTR_PREDS);
@@ -141,7 +147,7 @@ final class SchemaRules {
     } catch (VarveException e) {
       throw change.place().locate(e);
     }
-    if (ident.namespace().equals("db") || ident.namespace().startsWith("db.")) {
+    if (isReserved(ident) && !TimeZoneVersions.records(ident)) {
       throw change.place().invalid(ident + " is in a namespace that is kept for built-in names");
     }
     long owner = schema.entity(ident);
@@ -161,6 +167,9 @@ final class SchemaRules {
   private void checkAttribute(Definition attribute) {
     if (!(attribute.facts().get(BuiltIns.IDENT) instanceof Keyword ident)) {
       throw attribute.invalid("is an attribute, so it needs db/ident");
+    }
+    if (isReserved(ident)) {
+      throw attribute.invalid("is a built-in name, so it cannot be an attribute's");
     }
     ValueType type = attribute.type();
     if (type == null) {

@@ -16,6 +16,7 @@ class SchemaRightsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "[:db/adoptTimeZones \"2026f\"]",
         "[:db/retract :claim/code :db/unique]",
         "[:db/add :note/body :db/unique :db.unique/value]",
         "[:db/add :claim/status :db/ident :claim/state]",
