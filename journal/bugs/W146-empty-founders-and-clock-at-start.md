@@ -32,4 +32,4 @@ With the image and every node emptied, each byte that `create` can read is what 
 
 **Cost.** One small synced file at each start. After a real step of over a minute while they were down, as in that paused machine, a cluster's writes and `Embedded.open` wait a minute.
 
-**Tests.** `SteadyClockTest`, and the check `start_in_clock_jump`.
+**Tests.** `SteadyClockTest`, and the check `start_in_clock_jump`, in which the last release dated a write a year ahead.

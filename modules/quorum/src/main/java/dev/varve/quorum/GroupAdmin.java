@@ -62,10 +62,11 @@ final class GroupAdmin {
         writers.put(node.name, writer);
       }
     }
-    List<String> emptied =
-        RestartRule.emptied(
-            group, probed.stream().flatMap(node -> Stream.ofNullable(node.report)).toList());
-    List<LogStatus.Node> nodes = probed.stream().map(node -> describe(node, emptied)).toList();
+    List<Report> reports = reports(probed);
+    List<String> emptied = RestartRule.emptied(group, reports);
+    boolean blank = reports.size() == probed.size() && RestartRule.isBlank(reports);
+    List<LogStatus.Node> nodes =
+        probed.stream().map(node -> describe(node, emptied, blank)).toList();
     return new LogStatus(
         group,
         nodes.stream().mapToLong(LogStatus.Node::epoch).max().orElse(0),
@@ -81,7 +82,7 @@ final class GroupAdmin {
     Group group = view.group();
     List<Probed> probed =
         probe(Stream.concat(group.everyone().stream(), view.outsiders(group).stream()).toList());
-    List<Report> reports = probed.stream().flatMap(node -> Stream.ofNullable(node.report)).toList();
+    List<Report> reports = reports(probed);
     if (!RestartRule.isBlank(reports) || group.isQuorum(Stamp.votes(group, reports)::containsKey)) {
       return;
     }
@@ -141,7 +142,11 @@ final class GroupAdmin {
         .orElseThrow(() -> new VarveException(ErrorCode.UNAVAILABLE, "too few log nodes answered"));
   }
 
-  private static LogStatus.Node describe(Probed node, List<String> emptied) {
+  private static List<Report> reports(List<Probed> probed) {
+    return probed.stream().flatMap(node -> Stream.ofNullable(node.report)).toList();
+  }
+
+  private static LogStatus.Node describe(Probed node, List<String> emptied, boolean blank) {
     Report report = node.report;
     if (report == null) {
       return new LogStatus.Node(node.name, State.UNREACHABLE, 0, 0, node.failure);
@@ -158,6 +163,8 @@ final class GroupAdmin {
     } else if (emptied.contains(node.name)) {
       state = State.DAMAGED;
       detail = "it began on an empty folder, and too few others know what was saved";
+    } else if (blank && report.damage().beganEmpty()) {
+      detail = RestartRule.WHY_BLANK;
     }
     return new LogStatus.Node(node.name, state, report.promised(), report.committed().t(), detail);
   }

@@ -21,6 +21,9 @@ import java.util.function.Predicate;
  * since.
  */
 final class RestartRule {
+  static final String WHY_BLANK =
+      "every member is on an empty folder. A new cluster waits for varve create or varve restore. Otherwise, are their disks mounted?";
+
   private final Map<String, Report> owed = new TreeMap<>();
   private final Map<String, Report> latest = new TreeMap<>();
   private final Map<String, Report> covered = new TreeMap<>();

@@ -235,7 +235,7 @@ final class Standing {
       return "it has not heard from " + silent + " since it started";
     }
     if (rule.isBlank()) {
-      return "every member is on an empty folder. A new cluster waits for varve create or varve restore. Otherwise, are their disks mounted?";
+      return RestartRule.WHY_BLANK;
     }
     List<String> emptied = rule.emptied(store.group());
     return emptied.isEmpty()

@@ -518,6 +518,8 @@ class DiskTest {
     rig.cluster.nodes().forEach(node -> rig.startEmpty(node.name()));
     rig.run(3000);
     assertThat(rig.cluster.nodes()).noneMatch(node -> rig.votes(node.name()));
+    assertThat(rig.await(rig.admin().status()).nodes())
+        .allMatch(node -> node.detail().contains("waits for varve create"));
   }
 
   @Test
