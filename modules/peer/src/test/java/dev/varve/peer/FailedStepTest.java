@@ -96,7 +96,7 @@ class FailedStepTest {
         PeerDatabase.of(
             new PeerDatabase.Shared(
                 host,
-                new Bases(host, info, null, null, null),
+                new Bases(host, info, new Numbering(info, null), null, null),
                 new Patterns(),
                 new Datalog(host, newest::allowance, 1, Steering.NONE),
                 rules,

@@ -41,7 +41,8 @@ class OwnNamesTest {
     live.append(frame(attribute("claim/reserve")));
     live.append(frame(Map.of("db/ident", "claim/first", "claim/reserve", 100)));
     onItsWay.add(frame(attribute("claim/extra")));
-    Bases bases = new Bases(host, new DatabaseInfo(new UUID(1, 1)), null, feed(), null);
+    DatabaseInfo info = new DatabaseInfo(new UUID(1, 1));
+    Bases bases = new Bases(host, info, new Numbering(info, null), feed(), null);
     bases.acknowledged(3);
     past =
         PeerDatabase.of(

@@ -301,7 +301,7 @@ class ApiTest {
           transact | {'data': [], 'author': 'me'}                    | 400 invalid | unknown field "author"
           transact | {'data': [], 'key': 7}                          | 400 invalid | key must be a string
           transact | {'data': [], 'longsAsStrings': 1}               | 400 invalid | longsAsStrings must be
-          transact | {'data': [], 'db': '00000000-0000-0000-0000-000000000000'} | 400 invalid | this is database
+          transact | {'data': [], 'db': '00000000-0000-0000-0000-000000000000'} | 400 invalid | the request is for database 00000000-
           transact | {'key': 'k'}                                    | 400 invalid | data is missing
           transact | {'data': {}}                                    | 400 invalid | data must be a list
           transact | {'data': [null]}                                | 400 invalid | data[0]

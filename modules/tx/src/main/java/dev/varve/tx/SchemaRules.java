@@ -63,8 +63,8 @@ final class SchemaRules {
   /** Checks the definitions by themselves. */
   void check(List<Change> changes) {
     for (Change change : changes) {
-      if (change.e() < Ids.FIRST_USER_MEMBER
-          || (schema.ident(change.e()) instanceof Keyword ident && isReserved(ident))) {
+      Keyword ident = schema.ident(change.e());
+      if (change.e() < Ids.FIRST_USER_MEMBER || (ident != null && isReserved(ident))) {
         throw change.place().invalid(schema.ident(change.e()) + " is built in, and cannot change");
       }
       Definition definition = definitions.computeIfAbsent(change.e(), _ -> before(change));
