@@ -59,3 +59,25 @@ A Java refusal was going to count as one above the highest attempt, to settle he
 
 ## Measurements
 
+[`Storm.java`](experiments/refusal-storm/Storm.java) ran against `varve up --transactors 1 --peers 1`, with everything on four cores of a crowded machine. Each figure covers 10 s after 10 s of warm-up, and the
+builds took turns. The cores were full, so latencies are rough.
+
+| 2,000 keyed writes a second | Each run |
+| --- | --- |
+| The writer's processor time at 8a3900f3, s | 10.5, 10.8 |
+| With this change | 11.2, 9.7, 10.4 |
+
+| 2,000 clients swap one value, beside 200 other writes a second | Conflicts a second | Others' p50, ms | Others' p99, ms |
+| --- | --- | --- | --- |
+| 8a3900f3, before its room fills | 5,300, 6,600 | 17.6, 6.8 | 131, 96 |
+| Paced by bytes alone | 10,400 | 52.8 | 173 |
+| **5,000 a second, in batches of 128** | 4,500, 4,000 | 5.7, 10.4 | 37, 158 |
+
+With no storm, for 3 s, those other writes had a p50 of 3.2 and 5.8 ms, and 2.0 at 8a3900f3. So on full cores a storm still slows them, about as it did.
+
+The first build kept the old pace of 2 MB a second. A refusal now takes far fewer bytes, so clients that retry at once came back twice as fast, 1,400 at a time, and other writes queued behind them.
+The cap and the smaller batches were added together, and not measured apart.
+
+A rolling upgrade from 8a3900f3 ran under 5,656 refusals and 1,128 commits. Afterwards every copy got a conflict, and none was `refused-before`. A value that lay in clear in all three journals was gone from them.
+
+The largest store that was tried had about 160,000 keys. The bound on the filters' memory is tested only by shrinking it, in `RefusalsTest`.

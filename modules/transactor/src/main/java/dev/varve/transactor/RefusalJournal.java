@@ -22,6 +22,9 @@ final class RefusalJournal {
   /** A flood of refusals writes 2 MB a second at most, so that it does not hold up commits. */
   private static final long REST_NS_PER_BYTE = 500;
 
+  /** Clients that retry at once get 5,000 refusals a second, which leaves processors for others. */
+  private static final long TURN_NS_PER_KEY = 200_000;
+
   private static final int KEY_BYTES = 22;
 
   private final Host host;
@@ -75,6 +78,7 @@ final class RefusalJournal {
 
   /** Stores a batch, for which there must be room. Blocks. It may be repeated after a failure. */
   void append(Batch batch) {
+    long startNs = host.nowNs();
     Head before;
     synchronized (this) {
       before = head;
@@ -86,7 +90,8 @@ final class RefusalJournal {
         turns ? new Head(before.nextPage() + 1, List.of()) : new Head(before.nextPage(), batches);
     long written = turns ? refs.replace(RefusalRefs.page(before.nextPage()), page) : 0;
     written += refs.replace(RefusalRefs.HEAD, after);
-    restedNs = host.nowNs() + written * REST_NS_PER_BYTE;
+    restedNs =
+        startNs + Math.max(written * REST_NS_PER_BYTE, batch.keys().size() * TURN_NS_PER_KEY);
     synchronized (this) {
       head = after;
       if (turns) {

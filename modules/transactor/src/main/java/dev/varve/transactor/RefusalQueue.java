@@ -29,6 +29,13 @@ final class RefusalQueue implements AutoCloseable {
 
   private static final int MOST_BYTES = 16 << 20;
   private static final int BATCH_BYTES = 256 << 10;
+
+  /** Their requests hold room that other writes need. */
+  private static final int MOST_WAITING = 1 << 14;
+
+  /** Clients that are answered together come back together, and other writes wait behind them. */
+  private static final int MOST_IN_BATCH = 128;
+
   private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
 
   private final Host host;
@@ -52,7 +59,7 @@ final class RefusalQueue implements AutoCloseable {
   }
 
   synchronized boolean isFull() {
-    return bytes >= MOST_BYTES;
+    return bytes >= MOST_BYTES || entries.size() >= MOST_WAITING;
   }
 
   synchronized long add(RefusedKey key, @Nullable Row reply) {
@@ -142,7 +149,9 @@ final class RefusalQueue implements AutoCloseable {
     List<Entry> batch = new ArrayList<>();
     int size = 0;
     for (Entry entry : entries) {
-      if (stored + batch.size() == confirmed || size >= BATCH_BYTES) {
+      if (stored + batch.size() == confirmed
+          || size >= BATCH_BYTES
+          || batch.size() == MOST_IN_BATCH) {
         break;
       }
       batch.add(entry);

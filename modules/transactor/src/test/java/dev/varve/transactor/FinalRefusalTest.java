@@ -165,6 +165,16 @@ class FinalRefusalTest {
   }
 
   @Test
+  void aBacklogOfRefusalsLeavesRoomForOtherWrites() {
+    List<CompletableFuture<TxResult>> swaps =
+        IntStream.range(0, 20_000).mapToObj(i -> rig.a.send("swap-" + i, SWAP)).toList();
+    rig.run(500);
+    assertThat(rig.a.relay("other", UNDO, 0)).isEqualTo("t=3");
+    assertThat(swaps).anyMatch(swap -> !swap.isDone());
+    assertThat(swaps.stream().map(rig::outcome).distinct()).containsOnly("cas", "overloaded");
+  }
+
+  @Test
   void aCallWithAnotherKeyOutlastsAnyNumberOfRefusals() {
     for (int round = 0; round < 8; round++) {
       refuse("round-" + round + "-", 9000);
@@ -199,7 +209,8 @@ class FinalRefusalTest {
 
   @Test
   void aKeyThatWasNeverRefusedCostsNoFetchEvenAfterAFailover() {
-    refuseOthers(30_000);
+    refuse("first-", 15_000);
+    refuse("second-", 15_000);
     rig.run(5000);
     rig.a.host.kill();
     rig.failOver();
