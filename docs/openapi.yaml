@@ -358,7 +358,7 @@ components:
     Moment: { type: [integer, string], description: "A transaction's number or entity id, or an instant with an offset." }
     Db: { type: string, format: uuid, description: The identity of the database. A restored or recovered one needs it in every write and in every read that ends after its earliest fork. }
     Entity: { type: [integer, string, array], description: "An id, an ident with its colon or a lookup ref." }
-    Value: { description: Written as its attribute's type decides. }
+    Value: { description: "Written as its attribute's type decides. A date is a string such as 2024-03-01, with no other spelling." }
     With: { type: array, description: Operations to apply first without saving them. }
     MinT: { type: integer, format: int64, minimum: 0, description: The oldest basis to accept. }
     Sync: { type: boolean, description: Cover everything acknowledged before the call. }

@@ -227,7 +227,7 @@ class Reader:
         tag = self.take(1)[0]
         if tag <= 2:
             return [None, False, True][tag]
-        if tag in (3, 6):
+        if tag in (3, 6, 18):
             return self.signed()
         if tag in (4, 5, 13, 14):
             return self.take(self.varint()).decode()

@@ -77,7 +77,7 @@ export function parseToSend(text) {
  * limit on its silence shows that it has stopped.
  * @param {string} path
  * @param {object} [body]
- * @param {{edn?: boolean, patienceMs?: number, instant?: (text: string) => unknown}} options
+ * @param {{edn?: boolean, patienceMs?: number, instant?: (text: string, tag: string) => unknown}} options
  */
 export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS } = {}) {
   const silent = new AbortController();
@@ -148,7 +148,7 @@ export async function newestBasis() {
 
 /**
  * Streams a query's answer, so that the query runs once however many rows it has.
- * @param {object} query @param {(text: string) => unknown} instant makes the value of an instant
+ * @param {object} query @param {(text: string, tag: string) => unknown} instant makes the value of an instant or a date
  * @returns {Promise<Value[]>}
  */
 export async function allRows(query, instant) {

@@ -4,7 +4,7 @@
 import { Numeral } from "./edn.js";
 import { formatWithOffset } from "./moments.js";
 
-/** @typedef {Value | Numeral | Time} Cell a string is text, whatever it looks like */
+/** @typedef {Value | Numeral | Time | Day} Cell a string is text, whatever it looks like */
 
 const SPREADSHEET_DIGITS = 15;
 const EXACT_TYPES = ["long", "bigint", "bigdec"];
@@ -19,6 +19,18 @@ export class Time {
   /** @param {string} instant @param {string} zone */
   constructor(instant, zone) {
     this.text = formatWithOffset(instant, zone);
+  }
+
+  toJSON() {
+    return this.text;
+  }
+}
+
+/** A calendar day, which a spreadsheet should take for one. */
+export class Day {
+  /** @param {string} text */
+  constructor(text) {
+    this.text = text;
   }
 
   toJSON() {
@@ -59,7 +71,7 @@ function cell(value) {
   if (typeof value === "number") {
     return cell(new Numeral(String(value), true));
   }
-  if (value instanceof Time) {
+  if (value instanceof Time || value instanceof Day) {
     return `"${value.text}"`;
   }
   if (value instanceof Numeral) {
@@ -93,6 +105,9 @@ export function changesCsv(changes, attributes, name, zone) {
     }
     if (type === "instant") {
       return new Time(String(v), zone);
+    }
+    if (type === "date") {
+      return new Day(String(v));
     }
     const exact = EXACT_TYPES.includes(type);
     return exact || FLOATING_TYPES.includes(type) ? new Numeral(String(v), exact) : v;

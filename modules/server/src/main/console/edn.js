@@ -19,7 +19,7 @@ export class Numeral {
 
 /**
  * Gives what the same reply in JSON would, but with numerals.
- * @param {string} edn @param {(text: string) => unknown} instant makes the value of an instant
+ * @param {string} edn @param {(text: string, tag: string) => unknown} instant makes the value of an instant
  */
 export function parseEdn(edn, instant = String) {
   return items(edn.matchAll(TOKENS), instant)[0];
@@ -27,7 +27,7 @@ export function parseEdn(edn, instant = String) {
 
 /**
  * Reads up to a closing bracket.
- * @param {Iterator<RegExpMatchArray>} tokens @param {(text: string) => unknown} instant
+ * @param {Iterator<RegExpMatchArray>} tokens @param {(text: string, tag: string) => unknown} instant
  * @returns {any[]}
  */
 function items(tokens, instant) {
@@ -42,8 +42,8 @@ function items(tokens, instant) {
       found.push(Object.fromEntries(flat.flatMap((key, i) => (i % 2 ? [] : [[key, flat[i + 1]]]))));
     } else if (["[", "(", "#{"].includes(token)) {
       found.push(items(tokens, instant));
-    } else if (token === "#inst") {
-      found.push(instant(JSON.parse(tokens.next().value[0])));
+    } else if (token === "#inst" || token === "#date") {
+      found.push(instant(JSON.parse(tokens.next().value[0]), token));
     } else if (!token.startsWith("#")) {
       // Every other tag is followed by the text that JSON would have.
       found.push(atom(token));

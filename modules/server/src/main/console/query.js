@@ -3,7 +3,7 @@
 /** @import { Basis, Tree, Value } from "./api.js" */
 /** @import { Names } from "./values.js" */
 import { allRows, call, newestBasis, parseToSend } from "./api.js";
-import { csv, Time } from "./csv.js";
+import { csv, Day, Time } from "./csv.js";
 import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
 import { formatExactly } from "./moments.js";
 import { go, link, zone } from "./place.js";
@@ -119,7 +119,9 @@ async function run({ q, args = "", at, db }, newest) {
       h("h2", {}, `${size} · ${moment.note}`),
       pin({ at: moment }),
       saveButton("All rows as CSV", `query-t${moment.t}.csv`, async () => {
-        const options = { edn: true, instant: (/** @type {string} */ at) => new Time(at, zone()) };
+        /** @param {string} text @param {string} tag */
+        const instant = (text, tag) => (tag === "#date" ? new Day(text) : new Time(text, zone()));
+        const options = { edn: true, instant };
         const answer = shape.single
           ? (await call("v1/query", request, options)).result
           : await allRows(request, options.instant);

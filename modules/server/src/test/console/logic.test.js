@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { send } from "../../main/console/api.js";
 import { sample } from "../../main/console/cluster.js";
-import { csv } from "../../main/console/csv.js";
+import { changesCsv, csv } from "../../main/console/csv.js";
 import { Numeral, parseEdn } from "../../main/console/edn.js";
 import { tenureBy } from "../../main/console/holders.js";
 import { formatInstant, parseMoment } from "../../main/console/moments.js";
@@ -93,6 +93,25 @@ test("CSV guards the text that a spreadsheet would turn into something else, and
   }
   for (const text of ["C-1001", "2 Main Street", "May", "peer-1/admin", "2024-05-28T15:30:00Z"]) {
     assert.equal(await written(text), `"${text}"`);
+  }
+});
+
+test("a stored date reaches a spreadsheet as a date, and its look-alike as text", async () => {
+  const stamp = {
+    t: 1,
+    instant: "2024-05-01T00:00:00.000Z",
+    author: "x",
+    user: null,
+    reason: null,
+  };
+  const change = { ...stamp, e: 5, a: "a/b", v: "2024-03-31", added: true };
+  for (const [type, cell] of [
+    ["date", ',"2024-03-31",'],
+    ["string", `,"'2024-03-31",`],
+  ]) {
+    const attributes = /** @type {any} */ (new Map([["a/b", { type }]]));
+    const file = await changesCsv([change], attributes, () => undefined, "UTC").text();
+    assert.ok(file.includes(cell), file);
   }
 });
 

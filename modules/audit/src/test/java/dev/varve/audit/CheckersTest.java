@@ -82,6 +82,16 @@ class CheckersTest {
   }
 
   @Test
+  void bothReadADate() throws Exception {
+    peer.transact("[{:db/ident :claim/loss :db/valueType :date :db/cardinality :one}]");
+    peer.transact("[{:claim/number \"C-3\" :claim/loss \"1969-12-30\"}]");
+    byte[] file = history().toJson();
+    assertBothAccept(file);
+    assertThat(PythonChecker.run(dir, file).lines())
+        .anyMatch(line -> line.endsWith("\"claim/loss\",-2,true]"));
+  }
+
+  @Test
   void bothRefuseARepeatedFieldAndAnythingAfterTheEnd() throws Exception {
     String file = new String(history().toJson(), StandardCharsets.UTF_8);
     assertBothRefuse("{\"entity\": 5, " + file.substring(1));

@@ -1,8 +1,9 @@
 package dev.varve.model;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
  * The entities that every database has at t = 0. They are part of the stored format: changing or
@@ -34,6 +35,7 @@ public final class BuiltIns {
   public static final long UNIQUE_VALUE = 66;
   public static final long UNIQUE_IDENTITY = 67;
   private static final long FIRST_TYPE = 80;
+  private static final Set<ValueType> TYPES = EnumSet.range(ValueType.REF, ValueType.TUPLE);
 
   /** The facts of t = 0, in EAVT order. No run or frame holds them. */
   public static final List<Datom> DATOMS = datoms();
@@ -45,16 +47,13 @@ public final class BuiltIns {
     return a <= TUPLE_TYPES;
   }
 
-  /** Returns the entity that stands for a type. */
+  /** Returns the entity that stands for a type that exists at t = 0. */
   @SuppressWarnings("EnumOrdinal") // ValueType promises its order.
   public static long typeId(ValueType type) {
+    if (!TYPES.contains(type)) {
+      throw new IllegalArgumentException(type.ident() + " has no fixed entity");
+    }
     return FIRST_TYPE + type.ordinal();
-  }
-
-  /** Returns the type that an entity stands for, or null. */
-  public static @Nullable ValueType type(long e) {
-    ValueType[] types = ValueType.values();
-    return e >= FIRST_TYPE && e < FIRST_TYPE + types.length ? types[(int) (e - FIRST_TYPE)] : null;
   }
 
   private static List<Datom> datoms() {
@@ -87,7 +86,7 @@ public final class BuiltIns {
     fact(out, CARDINALITY_MANY, IDENT, new Keyword("db.cardinality/many"));
     fact(out, UNIQUE_VALUE, IDENT, new Keyword("db.unique/value"));
     fact(out, UNIQUE_IDENTITY, IDENT, new Keyword("db.unique/identity"));
-    for (ValueType type : ValueType.values()) {
+    for (ValueType type : TYPES) {
       fact(out, typeId(type), IDENT, type.ident());
     }
     out.sort(Index.EAVT.historyOrder());

@@ -5,8 +5,10 @@ import java.math.BigInteger;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
@@ -69,6 +71,7 @@ public final class Coercion {
       case FLOAT -> given instanceof Number number ? finite(nearestFloat(number) + 0.0f) : null;
       case UUID -> given instanceof String text ? uuid(text) : given instanceof UUID ? given : null;
       case INSTANT -> inMicros(instant(given));
+      case DATE -> date(given);
       case BYTES ->
           switch (given) {
             case Bytes bytes -> bytes;
@@ -160,6 +163,27 @@ public final class Coercion {
     } catch (UnsupportedOperationException e) {
       return null;
     }
+  }
+
+  private static LocalDate date(Object given) {
+    try {
+      Object parsed = given instanceof String text ? LocalDate.parse(text) : given;
+      if (parsed instanceof LocalDate date
+          && date.getYear() >= 0
+          && date.getYear() <= 9999
+          // The JDK also accepts a longer year with a sign, such as +02024.
+          && !(given instanceof String text && text.startsWith("+"))) {
+        return date;
+      }
+    } catch (DateTimeParseException e) {
+      throw new VarveException(ErrorCode.INVALID, notADate(given), e);
+    }
+    throw VarveException.invalid(notADate(given));
+  }
+
+  private static String notADate(Object given) {
+    return mismatch(ValueType.DATE, given)
+        + ": write a real day of the years 0000 to 9999 with no time, such as 2024-03-01";
   }
 
   private static @Nullable Instant inMicros(@Nullable Instant instant) {

@@ -123,11 +123,11 @@ final class SchemaFold {
     List<ValueType> slots = new ArrayList<>();
     for (long source : sources) {
       Definition known = definitions.get(source, t);
-      slots.add(typeOf(known != null ? known.facts : Objects.requireNonNull(changed.get(source))));
+      slots.add(
+          typeOf(known != null ? known.facts : Objects.requireNonNull(changed.get(source)), t));
     }
     for (int slotTypes : new int[] {BuiltIns.TUPLE_TYPE, BuiltIns.TUPLE_TYPES}) {
-      named(facts.get(slotTypes), t)
-          .forEach(type -> slots.add(Objects.requireNonNull(BuiltIns.type(type))));
+      named(facts.get(slotTypes), t).forEach(type -> slots.add(type(type, t)));
     }
     boolean component = Objects.equals(facts.get(BuiltIns.IS_COMPONENT), true);
     PVector<Long> flips =
@@ -136,7 +136,7 @@ final class SchemaFold {
     return new Attribute(
         Math.toIntExact(e),
         before != null && before.attribute.ident().equals(ident) ? before.attribute.ident() : ident,
-        typeOf(facts),
+        typeOf(facts, t),
         many,
         many || (before != null && before.attribute.everMany()),
         uniqueness,
@@ -147,9 +147,14 @@ final class SchemaFold {
         List.copyOf(slots));
   }
 
-  private static ValueType typeOf(Map<Integer, Object> facts) {
+  private ValueType typeOf(Map<Integer, Object> facts, long t) {
+    return type((Long) Objects.requireNonNull(facts.get(BuiltIns.VALUE_TYPE)), t);
+  }
+
+  private ValueType type(long e, long t) {
+    Keyword ident = idents.ident(e, t);
     return Objects.requireNonNull(
-        BuiltIns.type((Long) Objects.requireNonNull(facts.get(BuiltIns.VALUE_TYPE))));
+        ValueType.named(ident), () -> ident + " is a type of a later release: upgrade this node");
   }
 
   /** Resolves an ident, a tuple of idents or nothing. */

@@ -1,6 +1,10 @@
 package dev.varve.model;
 
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The type of an attribute. The order fixes each type's built-in entity id, so it never changes.
@@ -20,7 +24,20 @@ public enum ValueType {
   BIGINT,
   URI,
   SYMBOL,
-  TUPLE;
+  TUPLE,
+  /**
+   * A calendar day. It is not among the {@link BuiltIns}: the first transaction that uses it makes
+   * its entity.
+   */
+  DATE;
+
+  private static final Map<Keyword, ValueType> BY_IDENT =
+      Stream.of(values()).collect(Collectors.toUnmodifiableMap(ValueType::ident, type -> type));
+
+  /** Returns the type that has this ident, or null. */
+  public static @Nullable ValueType named(@Nullable Object ident) {
+    return ident == null ? null : BY_IDENT.get(ident);
+  }
 
   /** Returns the short name, such as {@code bigdec}. */
   public String label() {

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -17,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A value is a {@link Boolean}, {@link Long} (refs too), {@link BigInteger}, {@link BigDecimal},
  * {@link Float}, {@link Double}, {@link Instant}, {@link String}, {@link Keyword}, {@link Symbol},
- * {@link UUID}, {@link URI}, {@link Bytes} or a tuple: a {@link List} of values and nulls. Kinds
- * sort in that order, after null. Text sorts by code point, which is the order of its UTF-8 bytes.
- * UUIDs sort as unsigned numbers. Decimals compare by value, so 1.0 and 1.00 tie.
+ * {@link UUID}, {@link URI}, {@link Bytes}, a tuple (a {@link List} of values and nulls) or a
+ * {@link LocalDate}. Kinds sort in that order, after null. Text sorts by code point, which is the
+ * order of its UTF-8 bytes. UUIDs sort as unsigned numbers. Decimals compare by value, so 1.0 and
+ * 1.00 tie.
  */
 public final class Values {
   /** Stands for a URI, whose own {@code equals} ignores the case of a host and of an escape. */
@@ -39,6 +41,7 @@ public final class Values {
       case String a -> compareText(a, (String) right);
       case Keyword a -> a.compareTo((Keyword) right);
       case Instant a -> a.compareTo((Instant) right);
+      case LocalDate a -> a.compareTo((LocalDate) right);
       case BigDecimal a -> a.compareTo((BigDecimal) right);
       case UUID a -> compareUuids(a, (UUID) right);
       case Boolean a -> a.compareTo((Boolean) right);
@@ -132,6 +135,7 @@ public final class Values {
       case URI _ -> 12;
       case Bytes _ -> 13;
       case List<?> _ -> 14;
+      case LocalDate _ -> 15;
       default ->
           throw VarveException.invalid("a " + value.getClass().getName() + " is not a value");
     };

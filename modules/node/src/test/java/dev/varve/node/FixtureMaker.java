@@ -57,6 +57,7 @@ class FixtureMaker {
                   List.of(
                       "#uuid \"f81d4fae-7dec-11d0-a765-00a0c91e6bf6\"",
                       "#uuid \"00000000-0000-0000-0000-000000000001\"")),
+              Map.entry("date", List.of("#date \"1969-07-20\"", "#date \"2024-02-29\"")),
               Map.entry("boolean", List.of("true", "false")),
               Map.entry("bytes", List.of("\"AP8Q\"", "\"\"")),
               Map.entry("double", List.of("1e300", "-0.25")),

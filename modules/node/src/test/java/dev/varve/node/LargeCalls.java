@@ -25,6 +25,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -175,7 +176,7 @@ final class LargeCalls {
       case STRING, BYTES, URI, TUPLE -> 1;
       case BOOLEAN -> 2;
       case KEYWORD, SYMBOL, BIGDEC, BIGINT -> 500;
-      case REF, LONG, INSTANT, UUID, DOUBLE, FLOAT -> 5_000;
+      case REF, LONG, INSTANT, DATE, UUID, DOUBLE, FLOAT -> 5_000;
     };
   }
 
@@ -192,6 +193,7 @@ final class LargeCalls {
       case REF -> Map.of("doc/id", -1 - i);
       case LONG -> (long) i;
       case INSTANT -> Instant.ofEpochSecond(i);
+      case DATE -> LocalDate.ofEpochDay(i);
       case UUID -> new UUID(i, random.nextLong());
       case DOUBLE -> (double) i;
       case FLOAT -> (float) i;

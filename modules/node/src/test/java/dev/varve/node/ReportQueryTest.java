@@ -51,7 +51,7 @@ class ReportQueryTest {
     assertThatThrownBy(() -> claims.ask(PARTS, "2024-01-01T00:00:00Z", "New York"))
         .hasMessageContaining("\"New York\" is not a time zone");
     assertThatThrownBy(() -> claims.ask("[:find ?y :where [_ :claim/loss ?at] [(year ?at) ?y]]"))
-        .hasMessageContaining("year takes 2 arguments");
+        .hasMessageContaining("an instant needs a time zone");
   }
 
   @Test

@@ -162,11 +162,11 @@ final class Builtins {
   }
 
   private static void dates() {
-    define("year", 2, 2, args -> (long) Dates.of(args).getYear());
-    define("quarter", 2, 2, args -> (Dates.of(args).getMonthValue() + 2L) / 3);
-    define("month", 2, 2, args -> (long) Dates.of(args).getMonthValue());
-    define("day", 2, 2, args -> (long) Dates.of(args).getDayOfMonth());
-    define("date", 2, 2, args -> Dates.of(args).toString());
+    define("year", 1, 2, args -> (long) Dates.of(args).getYear());
+    define("quarter", 1, 2, args -> (Dates.of(args).getMonthValue() + 2L) / 3);
+    define("month", 1, 2, args -> (long) Dates.of(args).getMonthValue());
+    define("day", 1, 2, args -> (long) Dates.of(args).getDayOfMonth());
+    define("date", 1, 2, args -> args.size() == 1 ? Dates.of(args) : Dates.of(args).toString());
   }
 
   private static void text() {

@@ -2,6 +2,7 @@ package dev.varve.query;
 
 import dev.varve.model.Coercion;
 import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -12,10 +13,22 @@ import org.joda.time.DateTimeZone;
  * basis, so every peer agrees.
  */
 final class Dates {
+  /** Stands for {@code (date instant zone)} where its result meets a date. Elsewhere it is text. */
+  static final Builtin AS_DATE = new Builtin("date", 2, 2, false, Dates::of);
+
   private Dates() {}
 
-  /** Takes an instant and the name of a zone. */
+  /** Takes a date, or else an instant and the name of a zone. */
   static LocalDate of(Builtin.Arguments args) {
+    if (args.size() == 1) {
+      if (args.value(0) instanceof Instant) {
+        throw VarveException.invalid("an instant needs a time zone after it, such as \"UTC\"");
+      }
+      return (LocalDate) Coercion.to(ValueType.DATE, args.value(0));
+    }
+    if (args.value(0) instanceof LocalDate) {
+      throw VarveException.invalid("a date has no time zone: leave the zone out");
+    }
     Instant instant =
         args.value(0) instanceof Instant exact
             ? exact

@@ -15,6 +15,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
@@ -185,6 +186,11 @@ record Given(
       return other instanceof Number same && Numbers.compare(number, same) == 0 ? same : number;
     }
     try {
+      if (given.value instanceof LocalDate date && type == ValueType.STRING) {
+        // The function date gives a text here. No other text compares with a date.
+        Coercion.to(ValueType.DATE, other);
+        return date.toString();
+      }
       return Coercion.to(type, raw);
     } catch (VarveException e) {
       return plain(held);
@@ -240,6 +246,7 @@ record Given(
       case String _ -> ValueType.STRING;
       case Keyword _ -> ValueType.KEYWORD;
       case Instant _ -> ValueType.INSTANT;
+      case LocalDate _ -> ValueType.DATE;
       case BigDecimal _ -> ValueType.BIGDEC;
       case UUID _ -> ValueType.UUID;
       case Boolean _ -> ValueType.BOOLEAN;
@@ -271,6 +278,7 @@ record Given(
       case Float number -> number + 0.0f;
       case Instant instant -> instant.truncatedTo(ChronoUnit.MICROS);
       case Date _, OffsetDateTime _, ZonedDateTime _ -> Coercion.to(ValueType.INSTANT, written);
+      case LocalDate date -> Coercion.to(ValueType.DATE, date);
       case byte[] bytes -> Bytes.copyOf(bytes);
       case BigDecimal number -> Coercion.to(ValueType.BIGDEC, number);
       case Object[] items -> normal(Arrays.asList(items), depth);

@@ -5,6 +5,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -180,6 +181,10 @@ final class TypeGraph {
   private final Map<String, Integer> namedKeys = new HashMap<>();
   private final Set<Passing> passing = new HashSet<>();
   private final IdentityHashMap<Clause, BitSet> givers = new IdentityHashMap<>();
+
+  /** The result of each call that finds an instant's day. */
+  private final IdentityHashMap<Clause, Node> days = new IdentityHashMap<>();
+
   private int places;
 
   TypeGraph(Context context, Program query, Map<Term, List<Given>> arguments) {
@@ -198,6 +203,38 @@ final class TypeGraph {
             .add(new Stored(ValueType.REF, facts.db(), true));
       }
     }
+    typeDays();
+  }
+
+  /** Makes a date of each instant's day that meets one, which others may then meet. */
+  private void typeDays() {
+    for (boolean changed = true; changed; ) {
+      changed = false;
+      for (Node day : days.values()) {
+        if (!day.hasOwnType() && meets(day, ValueType.DATE)) {
+          day.types.set(0, new Stored(ValueType.DATE, null));
+          found.clear();
+          changed = true;
+        }
+      }
+    }
+  }
+
+  /** Tells whether a call finds an instant's day, and has to give it as a date and not as text. */
+  boolean givesDate(Clause.Call call) {
+    Node day = days.get(call);
+    if (day == null || !day.hasOwnType()) {
+      return false;
+    }
+    if (meets(day, ValueType.STRING)) {
+      throw VarveException.invalid("this day meets both a date and a text: make its text with str");
+    }
+    return true;
+  }
+
+  private boolean meets(Node node, ValueType type) {
+    return met(node, List.of(), context.budget()).stream()
+        .anyMatch(met -> met.type() instanceof Stored stored && stored.type() == type);
   }
 
   /** Returns the bodies that will run: the query's own, and then those of its rules. */
@@ -585,6 +622,12 @@ final class TypeGraph {
       }
       case "entid", "t->tx" -> result.types.add(new Stored(ValueType.REF, db));
       case "ident", "keyword" -> result.types.add(new Stored(ValueType.KEYWORD, db));
+      case "date" -> {
+        result.types.add(args.size() == 1 ? new Stored(ValueType.DATE, db) : new Computed());
+        if (args.size() == 2) {
+          days.put(call, result);
+        }
+      }
       default -> result.types.add(new Computed());
     }
   }

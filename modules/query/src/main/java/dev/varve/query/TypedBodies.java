@@ -164,7 +164,12 @@ final class TypedBodies {
           ? ofTypedTuples(context, graph, body, pattern, tuples)
           : pattern;
     }
-    return clause.renamed(term -> {
+    Clause meant =
+        clause instanceof Clause.Call call && graph.givesDate(call)
+            ? new Clause.Call(
+                call.text(), call.source(), Dates.AS_DATE, call.args(), call.binding())
+            : clause;
+    return meant.renamed(term -> {
       if (!(term instanceof Term.Constant(Given given))) {
         return term;
       }

@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,8 +19,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query's answer as RFC 4180 text with a header. Numbers, booleans and instants are bare, text is
- * quoted, and null is an empty field. A pull or a collection is JSON text. What {@link
+ * A query's answer as RFC 4180 text with a header. Numbers, booleans, dates and instants are bare,
+ * text is quoted, and null is an empty field. A pull or a collection is JSON text. What {@link
  * Spreadsheets} would run or alter is text with a leading apostrophe.
  */
 final class CsvReply implements StreamedReply {
@@ -108,7 +109,7 @@ final class CsvReply implements StreamedReply {
       case BigDecimal number -> exact(number);
       case Keyword keyword -> quote(keyword.text());
       case Instant instant -> text.append(Instants.format(instant));
-      case Number _, Boolean _ -> text.append(value);
+      case Number _, Boolean _, LocalDate _ -> text.append(value);
       case Map<?, ?> _, Collection<?> _ -> {
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         Format.JSON.write(value, json);

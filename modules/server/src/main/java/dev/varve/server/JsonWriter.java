@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
@@ -96,7 +97,7 @@ final class JsonWriter implements BiConsumer<Object, @Nullable Object> {
         close(']');
       }
       case Boolean _, Double _, Float _, Integer _ -> characters(data.toString());
-      case UUID _, Bytes _, URI _, Symbol _, BigInteger _ -> quoted(data.toString());
+      case LocalDate _, UUID _, Bytes _, URI _, Symbol _, BigInteger _ -> quoted(data.toString());
       case TempId id -> quoted(Edn.print(id));
       default -> throw new IllegalArgumentException("JSON has no form for " + data.getClass());
     }

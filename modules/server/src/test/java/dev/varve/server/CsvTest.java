@@ -70,6 +70,15 @@ class CsvTest {
   }
 
   @Test
+  void aValueOfTypeDateIsBareAndInJsonIsItsText() {
+    assertThat(
+            csv(
+                "[:find ?day ?list :in $ ?text :where [(date ?text) ?day] [(tuple ?day) ?list]]",
+                "'0987-03-01'"))
+        .containsExactly("\"day\",\"list\"", "0987-03-01,\"[\"\"0987-03-01\"\"]\"");
+  }
+
+  @Test
   void everyFormOfFindHasAHeader() {
     assertThat(csv("[:find (sum ?r) . :where [_ :claim/reserve ?r]]", ""))
         .containsExactly("\"sum_r\"", "1200.50");

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -157,7 +158,7 @@ class SmallHeapTest {
             case STRING, BYTES, URI, TUPLE -> 1;
             case BOOLEAN -> 2;
             case KEYWORD, SYMBOL, BIGDEC, BIGINT -> 500;
-            case REF, LONG, INSTANT, UUID, DOUBLE, FLOAT -> 2_000;
+            case REF, LONG, INSTANT, DATE, UUID, DOUBLE, FLOAT -> 2_000;
           };
       String values =
           IntStream.range(0, count)
@@ -188,6 +189,7 @@ class SmallHeapTest {
       case REF -> "{'doc/id': " + (-1 - i) + "}";
       case LONG, DOUBLE, FLOAT -> Integer.toString(i);
       case INSTANT -> "'" + Instant.ofEpochSecond(i) + "'";
+      case DATE -> "'" + LocalDate.ofEpochDay(i) + "'";
       case UUID -> "'" + new UUID(i, i) + "'";
       case BOOLEAN -> Boolean.toString(i == 0);
     };

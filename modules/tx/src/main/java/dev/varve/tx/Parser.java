@@ -54,7 +54,7 @@ final class Parser {
     this.db = db;
     this.minded = minded;
     this.plan = plan;
-    this.reader = new ValueReader(db, plan);
+    this.reader = new ValueReader(db, plan, this::map);
   }
 
   static boolean callsFunctions(List<?> data) {

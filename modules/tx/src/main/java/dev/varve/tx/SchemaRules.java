@@ -30,10 +30,6 @@ final class SchemaRules {
       return Objects.equals(facts.get(a), v);
     }
 
-    @Nullable ValueType type() {
-      return facts.get(BuiltIns.VALUE_TYPE) instanceof Long id ? BuiltIns.type(id) : null;
-    }
-
     VarveException invalid(String cause) {
       return place.invalid(facts.getOrDefault(BuiltIns.IDENT, "entity " + e) + " " + cause);
     }
@@ -147,7 +143,9 @@ final class SchemaRules {
     } catch (VarveException e) {
       throw change.place().locate(e);
     }
-    if (isReserved(ident) && !TimeZoneVersions.records(ident)) {
+    boolean madeOnFirstUse =
+        ident.equals(ValueType.DATE.ident()) || TimeZoneVersions.records(ident);
+    if (isReserved(ident) && !(madeOnFirstUse && change.newEntity())) {
       throw change.place().invalid(ident + " is in a namespace that is kept for built-in names");
     }
     long owner = schema.entity(ident);
@@ -171,7 +169,7 @@ final class SchemaRules {
     if (isReserved(ident)) {
       throw attribute.invalid("is a built-in name, so it cannot be an attribute's");
     }
-    ValueType type = attribute.type();
+    ValueType type = typeOf(attribute);
     if (type == null) {
       throw attribute.invalid("needs a db/valueType, such as string, long or ref");
     }
@@ -212,7 +210,7 @@ final class SchemaRules {
   private void checkTuple(Definition tuple, boolean many) {
     for (int form : List.of(BuiltIns.TUPLE_TYPE, BuiltIns.TUPLE_TYPES)) {
       for (Object name : listed(tuple.facts().get(form))) {
-        ValueType type = name instanceof Keyword ident ? BuiltIns.type(schema.entity(ident)) : null;
+        ValueType type = ValueType.named(name);
         if (type == null || type == ValueType.TUPLE) {
           throw tuple.invalid("has a slot of type " + name + ", which a tuple cannot hold");
         }
@@ -231,12 +229,20 @@ final class SchemaRules {
     }
   }
 
+  private @Nullable ValueType typeOf(Definition attribute) {
+    if (!(attribute.facts().get(BuiltIns.VALUE_TYPE) instanceof Long e)) {
+      return null;
+    }
+    Definition made = definitions.get(e);
+    return ValueType.named(made != null ? made.facts().get(BuiltIns.IDENT) : schema.ident(e));
+  }
+
   private boolean canBeSource(Keyword ident) {
     long e = newIdents.getOrDefault(ident, schema.entity(ident));
     Definition changed = definitions.get(e);
     if (changed != null) {
-      return changed.type() != null
-          && changed.type() != ValueType.TUPLE
+      return typeOf(changed) != null
+          && typeOf(changed) != ValueType.TUPLE
           && changed.is(BuiltIns.CARDINALITY, BuiltIns.CARDINALITY_ONE);
     }
     Attribute source = schema.attribute(e);

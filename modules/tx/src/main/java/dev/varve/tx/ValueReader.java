@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the attributes, entities and values of a request, as the schema says they are typed. */
@@ -29,7 +30,14 @@ final class ValueReader {
   /** Refs by id, and by the attribute and value of a lookup ref. */
   private final Map<Object, Ref> known = new HashMap<>();
 
-  ValueReader(Db db, Plan plan) {
+  private final BiFunction<Map<?, ?>, Place, Ref> entityMaker;
+
+  /** The entity of {@code :db.type/date}, if this transaction is the first to use that type. */
+  private @Nullable Ref dateType;
+
+  /** Takes what adds a map's entity to the plan. */
+  ValueReader(Db db, Plan plan, BiFunction<Map<?, ?>, Place, Ref> entityMaker) {
+    this.entityMaker = entityMaker;
     this.db = db;
     this.schema = db.schema();
     this.plan = plan;
@@ -137,9 +145,27 @@ final class ValueReader {
           attribute.ident() + " cannot be null: leave it out, or use db/retract to remove it");
     }
     Object spelled = attribute.id() <= BuiltIns.TUPLE_TYPES ? longName(attribute, given) : given;
+    if (needsDateType(attribute, spelled)) {
+      if (dateType == null) {
+        dateType = entityMaker.apply(Map.of("db/ident", ValueType.DATE.ident()), place);
+      }
+      if (attribute.isRef()) {
+        return dateType;
+      }
+    }
     return attribute.type() == ValueType.TUPLE
         ? tuple(attribute, spelled, place)
         : scalar(attribute, attribute.type(), spelled, place);
+  }
+
+  private boolean needsDateType(Attribute attribute, Object spelled) {
+    int a = attribute.id();
+    if (a != BuiltIns.VALUE_TYPE && a != BuiltIns.TUPLE_TYPE && a != BuiltIns.TUPLE_TYPES) {
+      return false;
+    }
+    Keyword date = ValueType.DATE.ident();
+    return (spelled instanceof List<?> slots ? slots.contains(date) : spelled.equals(date))
+        && schema.entity(date) == Ids.NONE;
   }
 
   private Object scalar(Attribute attribute, ValueType type, Object given, Place place) {

@@ -94,7 +94,7 @@ final class Dice {
       case INSTANT -> Instant.ofEpochMilli((below(12) - 2) * 123_456_789_123L);
       case UUID -> new UUID(below(8) * 0x1111_1111_1111_1111L, 7);
       case URI -> URI.create("urn:claim:" + below(6));
-      case REF, TUPLE, BYTES -> throw new IllegalArgumentException("no pool of " + type);
+      case REF, TUPLE, BYTES, DATE -> throw new IllegalArgumentException("no pool of " + type);
     };
   }
 }

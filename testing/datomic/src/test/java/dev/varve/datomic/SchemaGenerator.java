@@ -17,6 +17,7 @@ final class SchemaGenerator {
       Stream.of(ValueType.values())
           .filter(
               type -> type != ValueType.REF && type != ValueType.TUPLE && type != ValueType.BYTES)
+          .filter(type -> type != ValueType.DATE) // Datomic has none.
           .toList();
   static final List<Keyword> KINDS =
       Stream.of("kind/a", "kind/b", "kind/c").map(Keyword::of).toList();

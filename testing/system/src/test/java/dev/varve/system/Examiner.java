@@ -10,6 +10,7 @@ import dev.varve.api.Fact;
 import dev.varve.api.HistoryRequest;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
+import dev.varve.model.ValueType;
 import dev.varve.model.Values;
 import dev.varve.oracle.Dice;
 import dev.varve.oracle.JsonShape;
@@ -141,6 +142,7 @@ record Examiner(ReferenceDb model, RandomHistory patterns, Dice dice) {
     for (Fact fact : actual) {
       if (fact.e() >= FIRST_USER_ENTITY
           && !Ids.isTransaction(fact.e())
+          && !fact.v().equals(ValueType.DATE.ident())
           && isData(fact.a().text())) {
         found.add(
             new Datom(

@@ -30,6 +30,7 @@ public final class History {
   private final List<Datom> pending = new ArrayList<>();
   private final Map<List<Long>, NavigableMap<Object, Object>> held = new HashMap<>();
   private int nextAttribute = Ids.FIRST_USER_MEMBER;
+  private long dateType = Ids.NONE;
 
   /** Draws transactions over attributes of every type, whose index and cardinality change. */
   public static History random(RandomGenerator random, int transactions) {
@@ -111,9 +112,20 @@ public final class History {
   public int define(ValueType type, boolean many) {
     int a = nextAttribute++;
     add(a, BuiltIns.IDENT, new Keyword("test/a" + a));
-    add(a, BuiltIns.VALUE_TYPE, BuiltIns.typeId(type));
+    add(a, BuiltIns.VALUE_TYPE, typeId(type));
     add(a, BuiltIns.CARDINALITY, many ? BuiltIns.CARDINALITY_MANY : BuiltIns.CARDINALITY_ONE);
     return a;
+  }
+
+  private long typeId(ValueType type) {
+    if (type != ValueType.DATE) {
+      return BuiltIns.typeId(type);
+    }
+    if (dateType == Ids.NONE) {
+      dateType = nextAttribute++;
+      add(dateType, BuiltIns.IDENT, type.ident());
+    }
+    return dateType;
   }
 
   public void set(long e, int a, Object v) {

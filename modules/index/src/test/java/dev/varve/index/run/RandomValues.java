@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -51,6 +52,7 @@ public final class RandomValues {
           Instants.ofMicros(
               random.nextLong(-5, 5)
                   * new long[] {1, 1000, 1_000_000, 86_400_000_000L}[random.nextInt(4)]);
+      case DATE -> LocalDate.ofEpochDay(number(random) % 700_000);
       case UUID -> new UUID(number(random), number(random));
       case BOOLEAN -> random.nextBoolean();
       case BYTES -> Bytes.copyOf(text(random).getBytes(StandardCharsets.UTF_8));

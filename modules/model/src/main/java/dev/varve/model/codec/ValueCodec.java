@@ -7,11 +7,14 @@ import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.TempId;
+import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
+import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Encodes a value, or request data made of values, lists and maps, as a tag byte and a body.
  *
  * <p>The tags are part of the stored format. Equal values have equal bytes, except decimals, which
- * keep their scale. An {@link Integer} is written as a long, and instants keep microseconds.
+ * keep their scale. An {@link Integer} is written as a long, and instants keep microseconds. A date
+ * is its count of days since 1970.
  */
 public final class ValueCodec {
   /** The deepest nesting of lists and maps. */
@@ -49,6 +53,7 @@ public final class ValueCodec {
   public static final int LIST = 15;
   private static final int MAP = 16;
   private static final int TEMPID = 17;
+  public static final int DATE = 18;
 
   private ValueCodec() {}
 
@@ -69,7 +74,7 @@ public final class ValueCodec {
   public static void skip(ByteReader in) {
     int tag = in.readByte();
     switch (tag) {
-      case LONG, INSTANT -> in.readVarLong();
+      case LONG, INSTANT, DATE -> in.readVarLong();
       case STRING, KEYWORD, BYTES, BIGINT, URI_TAG, SYMBOL -> in.skip(in.readVarInt());
       case BIGDEC -> {
         in.readVarLong();
@@ -108,6 +113,9 @@ public final class ValueCodec {
       case BigInteger number -> out.writeByte(BIGINT).writeBytes(number.toByteArray());
       case URI uri -> out.writeByte(URI_TAG).writeString(wellFormed(uri.toString()));
       case Symbol symbol -> out.writeByte(SYMBOL).writeString(wellFormed(symbol.text()));
+      case LocalDate date ->
+          out.writeByte(DATE)
+              .writeSigned(((LocalDate) Coercion.to(ValueType.DATE, date)).toEpochDay());
       case TempId id -> out.writeByte(TEMPID).writeString(id.partition()).writeSigned(id.number());
       case Collection<?> items -> {
         out.writeByte(LIST).writeVarLong(items.size());
@@ -156,6 +164,7 @@ public final class ValueCodec {
       case STRING -> in.readString();
       case KEYWORD -> new Keyword(in.readString());
       case INSTANT -> Instants.ofMicros(in.readSigned());
+      case DATE -> readDate(in);
       case BIGDEC -> readDecimal(in);
       case UUID_TAG -> new UUID(in.readLong(), in.readLong());
       case BYTES -> Bytes.copyOf(in.readBytes());
@@ -201,6 +210,14 @@ public final class ValueCodec {
       throw VarveException.corrupt("a number has no digits");
     }
     return new BigInteger(in.buffer(), in.skip(length), length);
+  }
+
+  private static LocalDate readDate(ByteReader in) {
+    try {
+      return LocalDate.ofEpochDay(in.readSigned());
+    } catch (DateTimeException e) {
+      throw new VarveException(ErrorCode.CORRUPT, "a stored date is out of range", e);
+    }
   }
 
   private static URI readUri(ByteReader in) {

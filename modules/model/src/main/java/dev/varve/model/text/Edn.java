@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Scalars are null, {@link Boolean}, {@link String}, {@link Keyword}, {@link Symbol}, {@link
  * Long}, {@link BigInteger}, {@link BigDecimal} and {@link Double}. The tags are {@code #inst}
- * ({@link Instant}), {@code #uuid}, {@code #db/id} ({@link TempId}), {@code #bytes} (base64, {@link
- * Bytes}), {@code #uri}, and {@code #symbol} and {@code #keyword} for a name that EDN would read as
- * something else. A vector is a {@link List} and a list is an {@link EdnList}. Sets and maps keep
- * the order in which they were written. From Clojure's notation, a type hint is skipped and a
- * regular expression is read as its text.
+ * ({@link Instant}), {@code #date} ({@link LocalDate}), {@code #uuid}, {@code #db/id} ({@link
+ * TempId}), {@code #bytes} (base64, {@link Bytes}), {@code #uri}, and {@code #symbol} and {@code
+ * #keyword} for a name that EDN would read as something else. A vector is a {@link List} and a list
+ * is an {@link EdnList}. Sets and maps keep the order in which they were written. From Clojure's
+ * notation, a type hint is skipped and a regular expression is read as its text.
  *
  * <p>Malformed text is an invalid error that names the line and the column.
  */
@@ -85,6 +86,7 @@ public final class Edn {
       case BigDecimal number -> out.append(number).append('M');
       case BigInteger number -> out.append(number).append('N');
       case Instant instant -> quote(out.append("#inst "), Instants.format(instant));
+      case LocalDate date -> quote(out.append("#date "), date.toString());
       case UUID uuid -> quote(out.append("#uuid "), uuid.toString());
       case Bytes bytes -> quote(out.append("#bytes "), bytes.toString());
       case URI uri -> quote(out.append("#uri "), uri.toString());

@@ -297,6 +297,7 @@ final class EdnReader {
   private static Object tagged(String tag, @Nullable Object body) {
     return switch (tag) {
       case "#inst" -> Coercion.to(ValueType.INSTANT, inst(body));
+      case "#date" -> Coercion.to(ValueType.DATE, body);
       case "#uuid" -> Coercion.to(ValueType.UUID, body);
       case "#bytes" -> Coercion.to(ValueType.BYTES, body);
       case "#uri" -> Coercion.to(ValueType.URI, body);

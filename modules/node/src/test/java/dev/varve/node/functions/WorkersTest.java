@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,6 +66,7 @@ public class WorkersTest {
             case "growth" ->
                 "rows: " + Stream.generate(() -> new byte[1000]).limit(200_000).toList().size();
             case "creep" -> creep(Integer.parseInt((String) arguments.getLast()));
+            case "nextDay" -> ((LocalDate) arguments.getLast()).plusDays(1).toString();
             case "copy" ->
                 (String)
                     before
@@ -253,6 +255,12 @@ public class WorkersTest {
             VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE))
         .hasMessageContaining("test/probe needs more than the 64 MiB");
     assertThat(bystander.join()).isEqualTo("again");
+  }
+
+  @Test
+  void aDateReachesAFunctionAsALocalDate() {
+    transact(apart, List.of(List.of("test/probe", "nextDay", LocalDate.of(2024, 2, 28))));
+    assertThat(apart.db().query("[:find ?d . :where [:x/out :db/doc ?d]]")).isEqualTo("2024-02-29");
   }
 
   @Test

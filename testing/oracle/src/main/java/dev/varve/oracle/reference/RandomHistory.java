@@ -227,7 +227,7 @@ public final class RandomHistory {
 
   private static boolean canBeUnique(String type, boolean many) {
     return !many
-        && List.of("string", "long", "bigdec", "uuid", "keyword", "instant").contains(type);
+        && List.of("string", "long", "bigdec", "uuid", "keyword", "instant", "date").contains(type);
   }
 
   private String name(Definition a) {

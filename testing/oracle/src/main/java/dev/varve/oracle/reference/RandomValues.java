@@ -2,6 +2,7 @@ package dev.varve.oracle.reference;
 
 import dev.varve.oracle.Dice;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,15 @@ final class RandomValues {
                       "2024-02-29T12:00:00.001Z",
                       "9999-12-31T23:59:59.999Z")),
               Map.entry(
+                  "date",
+                  List.of(
+                      "0000-01-01",
+                      "1582-10-10",
+                      "1969-12-31",
+                      "1970-01-01",
+                      "2024-02-29",
+                      "9999-12-31")),
+              Map.entry(
                   "uuid",
                   List.of(
                       "00000000-0000-0000-0000-000000000000",
@@ -68,6 +78,7 @@ final class RandomValues {
       case "string" -> "s" + dice.below(200);
       case "long" -> dice.below(200) - 100;
       case "bigdec" -> BigDecimal.valueOf(dice.below(200), 1 + dice.index(2)).toString();
+      case "date" -> LocalDate.ofEpochDay(dice.below(200) - 100).toString();
       case "uuid" -> dice.uuid().toString();
       default -> dice.pick(Objects.requireNonNull(POOLS.get(type)));
     };

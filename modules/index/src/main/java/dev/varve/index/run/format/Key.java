@@ -13,6 +13,7 @@ import java.math.BigInteger;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -150,6 +151,7 @@ public final class Key {
         tuple.forEach(this::value);
         out.writeByte(0);
       }
+      case LocalDate date -> signed(16, date.toEpochDay());
       default ->
           throw VarveException.invalid("a " + value.getClass().getName() + " is not a value");
     }

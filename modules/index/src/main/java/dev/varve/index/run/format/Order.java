@@ -83,7 +83,7 @@ public enum Order {
   public static long prefix(Rows rows, int i) {
     ByteReader body = rows.body(i);
     switch (rows.tag(i)) {
-      case ValueCodec.LONG, ValueCodec.INSTANT -> {
+      case ValueCodec.LONG, ValueCodec.INSTANT, ValueCodec.DATE -> {
         return body.readSigned();
       }
       case ValueCodec.STRING, ValueCodec.KEYWORD, ValueCodec.BYTES -> body.readVarLong();
@@ -125,7 +125,7 @@ public enum Order {
       ByteReader left = x.body(i);
       ByteReader right = y.body(j);
       switch (tag) {
-        case ValueCodec.LONG, ValueCodec.INSTANT -> {
+        case ValueCodec.LONG, ValueCodec.INSTANT, ValueCodec.DATE -> {
           return Long.compare(left.readSigned(), right.readSigned());
         }
         case ValueCodec.STRING, ValueCodec.KEYWORD, ValueCodec.BYTES -> {
