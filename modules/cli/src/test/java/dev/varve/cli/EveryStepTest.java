@@ -79,6 +79,7 @@ class EveryStepTest {
     List<Cluster.Node> nodes =
         List.of(new Cluster.Node("peer-1", Role.PEER, http, http, false, false));
     ClusterFile.write(dir.clusterFile(), new Cluster(database, nodes));
+    dir.newAuthority(nodes);
     Files.writeString(dir.adminToken(), "varve_test");
     Thread.ofPlatform().daemon().start(this::serve);
     System.setErr(new PrintStream(OutputStream.nullOutputStream()));
@@ -143,11 +144,13 @@ class EveryStepTest {
   }
 
   private void serve() {
+    Path pem = new ClusterDir(home).credentials("peer-1");
     while (!peer.isClosed()) {
-      try (Socket call = peer.accept()) {
+      try (Socket plain = peer.accept();
+          Socket call = MockPeer.secureIfAsked(plain, pem)) {
         String request = request(call);
         String reply;
-        if (request.startsWith("GET /health")) {
+        if (request.contains(" /health ")) {
           reply = whole("{\"name\":\"peer-1\",\"db\":\"%s\"}".formatted(database));
         } else {
           reply = replies.get(request.contains("cursor") || request.contains("from=") ? 1 : 0);

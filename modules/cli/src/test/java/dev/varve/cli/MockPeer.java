@@ -83,7 +83,7 @@ final class MockPeer implements Closeable {
   }
 
   /** Returns the socket to talk on. A plain request loses its first letter. */
-  private static Socket secureIfAsked(Socket caller, Path pem) throws IOException {
+  static Socket secureIfAsked(Socket caller, Path pem) throws IOException {
     caller.setTcpNoDelay(true);
     if (caller.getInputStream().read() != TLS_HANDSHAKE) {
       return caller;
